@@ -1,0 +1,146 @@
+//! A block at each stage of its life: ordered, executed, final.
+//!
+//! ```text
+//! Block.bytes   = time, salt, [Parcel]      or nothing, for a new leader's first block
+//! Parcel.bytes  = Batch, Batch, ...         or nothing, for a barrier
+//! ```
+//!
+//! Batches are encoded once, by their gateway, and decoded once on each replica, by execution.
+//! Ordering sees only bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Balance, Batch, Certificate, ClientId, Effect, Header, Height, Incarnation,
+    MemberId, ReplicaId, Request, Term, Timestamp, codec,
+};
+
+/// Names one parcel among all that any gateway ever sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The gateway.
+    pub replica: ReplicaId,
+    /// The life in which it sent the parcel.
+    pub incarnation: Incarnation,
+    /// Counts that life's parcels.
+    pub number: u64,
+}
+
+/// The batches that a gateway took in at about one moment. Every parcel is also a *barrier*: once
+/// it is final, so is everything that was acknowledged anywhere before it was first sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// How the gateway knows it again.
+    pub ticket: Ticket,
+    /// Encoded [`Batch`]es, end to end.
+    pub bytes: Bytes,
+}
+
+/// A block as Raft knows it. By Raft's log matching, it names the whole log up to there.
+///
+/// Ordered as Raft ranks logs: by term, then by height.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BlockId {
+    /// The term of the leader that cut it.
+    pub term: Term,
+    /// Its place in the log.
+    pub height: Height,
+}
+
+/// One Raft entry. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Its term and height.
+    pub id: BlockId,
+    /// What [`Block::pack`] made, or nothing.
+    pub bytes: Bytes,
+}
+
+/// Secret randomness from the leader. It blinds the leaves of a block's tree, so that a receipt's
+/// path says nothing about other members' requests.
+pub type Salt = [u8; 32];
+
+/// A decoded block.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Body {
+    /// The leader's clock, or zero. The header's time is the later of this and its parent's.
+    pub time: Timestamp,
+    /// See [`Salt`].
+    pub salt: Salt,
+    /// The batches of all parcels, in order.
+    pub batches: Vec<Batch>,
+    /// Each parcel, with the index of its first request.
+    pub tickets: Vec<(Ticket, u32)>,
+}
+
+impl Block {
+    /// The bytes of a block that holds these parcels.
+    pub fn pack(time: Timestamp, salt: &Salt, parcels: &[Parcel]) -> Bytes {
+        codec::encode(&(time, salt, parcels)).into()
+    }
+
+    /// Decodes the block. This cannot fail, because a block that stopped one replica would stop
+    /// them all: whatever is malformed is left out, alike everywhere.
+    pub fn open(&self) -> Body {
+        let (time, salt, parcels): (_, _, Vec<(Ticket, &[u8])>) =
+            codec::decode(&self.bytes).unwrap_or_default();
+        let mut body = Body { time, salt, ..Body::default() };
+        let mut index = 0;
+        for (ticket, mut bytes) in parcels {
+            body.tickets.push((ticket, index));
+            while let Ok((batch, rest)) = codec::decode_prefix::<Batch>(bytes) {
+                index += batch.requests.len() as u32;
+                body.batches.push(batch);
+                bytes = rest;
+            }
+        }
+        body
+    }
+}
+
+impl Body {
+    /// Every request with its sender, in the order of their indexes.
+    pub fn requests(&self) -> impl Iterator<Item = (ClientId, &Request)> {
+        self.batches.iter().flat_map(|batch| batch.requests.iter().map(|one| (batch.client, one)))
+    }
+}
+
+/// An account as a block found it. Statements and feeds are built from these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The account.
+    pub account: AccountId,
+    /// Its owner.
+    pub owner: MemberId,
+    /// Its balance before the block.
+    pub balance: Balance,
+}
+
+/// A block with its results. **Speculative** until it is wrapped in a [`FinalBlock`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    /// The block as it was ordered.
+    pub block: Block,
+    /// The block decoded.
+    pub body: Body,
+    /// What replicas vote on.
+    pub header: Header,
+    /// One for each request, by index.
+    pub effects: Vec<Effect>,
+    /// Each account that a settled payment or issue names, once, in no particular order.
+    pub openings: Vec<Opening>,
+}
+
+/// A block that will never change. Only these reach a client, the history or a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalBlock {
+    /// The block and its results.
+    pub executed: Arc<Executed>,
+    /// Its own certificate, or `None` if it became final through a descendant's.
+    pub certificate: Option<Certificate>,
+}

@@ -1,0 +1,156 @@
+//! Votes, certificates, and how anyone checks them from the cluster's public keys.
+
+use std::collections::BTreeSet;
+
+use ed25519_dalek::Signer;
+pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, ClusterId, Digest, Header, ReplicaId};
+
+/// The most replicas in a cluster.
+pub const REPLICAS_MAX: usize = 7;
+
+/// How many of `replicas` make a majority.
+pub fn quorum(replicas: usize) -> usize {
+    replicas / 2 + 1
+}
+
+/// What a vote says: this block has this header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    /// The block.
+    pub block: BlockId,
+    /// The hash of its header.
+    pub header: Digest,
+}
+
+impl Claim {
+    /// The claim that `header` is right.
+    pub fn of(header: &Header) -> Self {
+        Self { block: header.id(), header: header.hash() }
+    }
+
+    /// What is signed: `"kestrel vote v1"`, the cluster, the term and the height as 8
+    /// little-endian bytes each, and the header's hash.
+    pub fn message(&self, cluster: ClusterId) -> Vec<u8> {
+        let (term, height) = (self.block.term.0.to_le_bytes(), self.block.height.0.to_le_bytes());
+        [&b"kestrel vote v1"[..], &cluster.0.0, &term, &height, &self.header.0].concat()
+    }
+
+    /// Signs the claim.
+    pub fn sign(&self, cluster: ClusterId, key: &SigningKey) -> Signature {
+        key.sign(&self.message(cluster))
+    }
+}
+
+/// One replica's word that a block and its header are on its disk, given in the block's own term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    /// What it vouches for.
+    pub claim: Claim,
+    /// Its signature.
+    pub signature: Signature,
+}
+
+/// A majority's votes for one claim. It makes that block and all before it final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// What they all signed.
+    pub claim: Claim,
+    /// Who signed.
+    pub signatures: Vec<(ReplicaId, Signature)>,
+}
+
+/// Proof that a header is final: the chain of headers from it to one that has a certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finality {
+    /// The header in question.
+    pub header: Header,
+    /// Those that follow it, up to the certified one. Usually none.
+    pub descendants: Vec<Header>,
+    /// Certifies the last header of the chain.
+    pub certificate: Certificate,
+}
+
+/// Why a certificate or a chain of headers proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unproven {
+    /// Fewer than a majority signed.
+    #[error("fewer than a majority of the replicas signed")]
+    TooFewSigners,
+    /// A signer is listed twice.
+    #[error("replica {0} is listed twice among the signers")]
+    RepeatedSigner(ReplicaId),
+    /// A signature is not that replica's, or there is no such replica.
+    #[error("the signature of replica {0} is not valid for this cluster")]
+    BadSignature(ReplicaId),
+    /// The headers do not lead to the one that was signed.
+    #[error("the headers do not lead to the one that was signed")]
+    BrokenChain,
+}
+
+/// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
+pub trait Verifier: Send + Sync {
+    /// How many replicas the cluster has.
+    fn replicas(&self) -> usize;
+
+    /// Whether `signer` made `signature` on `claim`.
+    fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
+}
+
+/// All that is needed to check a cluster's word without trusting any one replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterKeys {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Each replica's public key, by id.
+    pub keys: Vec<VerifyingKey>,
+}
+
+impl Verifier for ClusterKeys {
+    fn replicas(&self) -> usize {
+        self.keys.len()
+    }
+
+    fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {
+        let key = self.keys.get(signer.index());
+        key.is_some_and(|key| key.verify_strict(&claim.message(self.cluster), signature).is_ok())
+    }
+}
+
+impl Certificate {
+    /// Checks that a majority of distinct replicas signed, and that no signature is false.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
+        let mut signers = BTreeSet::new();
+        for (signer, signature) in &self.signatures {
+            if !signers.insert(signer) {
+                return Err(Unproven::RepeatedSigner(*signer));
+            }
+            if !verifier.is_signed(&self.claim, *signer, signature) {
+                return Err(Unproven::BadSignature(*signer));
+            }
+        }
+        if signers.len() < quorum(verifier.replicas()) {
+            return Err(Unproven::TooFewSigners);
+        }
+        Ok(())
+    }
+}
+
+impl Finality {
+    /// Checks the chain and its certificate.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
+        let mut last = &self.header;
+        for header in &self.descendants {
+            if header.parent != last.hash() {
+                return Err(Unproven::BrokenChain);
+            }
+            last = header;
+        }
+        if Claim::of(last) != self.certificate.claim {
+            return Err(Unproven::BrokenChain);
+        }
+        self.certificate.verify(verifier)
+    }
+}

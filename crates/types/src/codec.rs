@@ -1,0 +1,36 @@
+//! The one binary encoding, used between replicas and on disk: [postcard].
+//!
+//! Fields and variants are identified by position, so their order is part of the format. Add
+//! variants at the end; any other change needs a new wire or disk version.
+
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not exactly one value of the expected type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed bytes")]
+pub struct Malformed;
+
+/// Encodes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// Appends the encoding of `value` to `bytes`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+}
+
+/// Decodes one value that fills `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// Decodes one value from the front of `bytes`, and returns it with what follows.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}

@@ -1,0 +1,46 @@
+//! What replicas sign.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, ClusterId, Digest, Height, Term, Timestamp};
+
+/// Commits to a block, to everything before it, and to the state after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The term of the leader that cut the block.
+    pub term: Term,
+    /// The block's place in the log.
+    pub height: Height,
+    /// Never before the parent's.
+    pub time: Timestamp,
+    /// How many requests the log holds up to and including this block, repeats too.
+    pub requests_total: u64,
+    /// The hash of the previous header.
+    pub parent: Digest,
+    /// The Merkle root of the block's requests with their effects.
+    pub requests_root: Digest,
+    /// The Merkle root of everything that execution reads, after the block.
+    pub state: Digest,
+}
+
+impl Header {
+    /// The block's term and height.
+    pub fn id(&self) -> BlockId {
+        BlockId { term: self.term, height: self.height }
+    }
+
+    /// BLAKE3 of `"kestrel header v1"` and the fields in order, numbers as 8 little-endian bytes.
+    pub fn hash(&self) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"kestrel header v1").update(&self.cluster.0.0);
+        for number in [self.term.0, self.height.0, self.time.0, self.requests_total] {
+            hasher.update(&number.to_le_bytes());
+        }
+        for digest in [self.parent, self.requests_root, self.state] {
+            hasher.update(&digest.0);
+        }
+        hasher.finalize().into()
+    }
+}

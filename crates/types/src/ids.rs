@@ -1,0 +1,189 @@
+//! Numbers that must never be mistaken for one another.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    )*};
+}
+
+numbers! {
+    /// A block's place in the log, which is also its Raft index.
+    Height(u64);
+    /// A Raft term. At most one leader cuts blocks in each.
+    Term(u64);
+    /// A replica's place in the cluster, from 0.
+    ReplicaId(u8);
+    /// One life of a replica's process, drawn at random when it starts.
+    Incarnation(u64);
+    /// A member bank, or the operator.
+    MemberId(u64);
+    /// One of a member's keys. Never reused within the member.
+    KeyId(u32);
+    /// A client's number for one request.
+    Seq(u64);
+    /// An account.
+    AccountId(u64);
+    /// A member's own name for one of its open holds.
+    HoldId(u64);
+    /// A sum of money in minor units.
+    Amount(u64);
+    /// What an account holds, in minor units. Negative when overdrawn.
+    Balance(i64);
+    /// Microseconds since the Unix epoch, by the clock of the leader that cut a block.
+    Timestamp(u64);
+}
+
+impl Height {
+    /// The height after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// The height before this one; zero is its own predecessor.
+    #[must_use]
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
+    /// How many blocks this height lies above `other`, or zero.
+    pub fn above(self, other: Self) -> u64 {
+        self.0.saturating_sub(other.0)
+    }
+}
+
+impl ReplicaId {
+    /// The replica's index in any list that has an entry for each.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl MemberId {
+    /// The member that administers the ledger.
+    pub const OPERATOR: Self = Self(0);
+}
+
+/// One sender of requests. Each of its sequence numbers is applied at most once, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClientId {
+    /// The member that the client acts for.
+    pub member: MemberId,
+    /// The member's own number for the client.
+    pub number: u64,
+}
+
+/// Where a request stands in the log.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Place {
+    /// The block.
+    pub height: Height,
+    /// The request's position among all those of the block, from 0.
+    pub index: u32,
+}
+
+/// An ISO 4217 code: three capital letters.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "[u8; 3]")]
+pub struct Currency([u8; 3]);
+
+/// Text that is not a currency code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a currency is three capital letters, such as EUR")]
+pub struct InvalidCurrency;
+
+impl Currency {
+    /// The currency of accounts that name none.
+    pub const EUR: Self = Self(*b"EUR");
+
+    /// The three letters.
+    pub fn letters(self) -> [u8; 3] {
+        self.0
+    }
+}
+
+impl TryFrom<[u8; 3]> for Currency {
+    type Error = InvalidCurrency;
+
+    fn try_from(letters: [u8; 3]) -> Result<Self, Self::Error> {
+        letters.iter().all(u8::is_ascii_uppercase).then_some(Self(letters)).ok_or(InvalidCurrency)
+    }
+}
+
+impl FromStr for Currency {
+    type Err = InvalidCurrency;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        <[u8; 3]>::try_from(text.as_bytes()).map_err(|_| InvalidCurrency)?.try_into()
+    }
+}
+
+impl fmt::Display for Currency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.escape_ascii().fmt(f)
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl From<blake3::Hash> for Digest {
+    fn from(hash: blake3::Hash) -> Self {
+        Self(hash.into())
+    }
+}
+
+impl FromStr for Digest {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.12}")
+    }
+}
+
+/// Names one cluster. Every header and vote commits to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub Digest);

@@ -1,0 +1,61 @@
+//! The bearer keys that members authenticate with. The ledger keeps only their hashes.
+
+use std::{fmt, str::FromStr};
+
+use crate::{Digest, KeyId, MemberId};
+
+/// Who a request comes from, once its key has been checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Identity {
+    /// The member.
+    pub member: MemberId,
+    /// The key that it used.
+    pub key: KeyId,
+}
+
+/// A member's secret, written `kestrel_<member>_<key id>_<64 hex digits>`.
+#[derive(Clone)]
+pub struct MemberKey {
+    /// Who the key claims to be.
+    pub identity: Identity,
+    /// Random bytes, of which the ledger knows only the [`hash`](Self::hash).
+    pub secret: [u8; 32],
+}
+
+/// Text that is not a member key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")]
+pub struct InvalidKey;
+
+impl MemberKey {
+    /// What the ledger keeps. The secret has full entropy, so a fast hash is enough.
+    pub fn hash(&self) -> Digest {
+        Digest(blake3::derive_key("kestrel member key v1", &self.secret))
+    }
+
+    /// The key as text, secret included. Not `Display`, so that it cannot slip into a log.
+    pub fn reveal(&self) -> String {
+        let Identity { member, key } = self.identity;
+        format!("kestrel_{member}_{key}_{}", hex::encode(self.secret))
+    }
+}
+
+impl FromStr for MemberKey {
+    type Err = InvalidKey;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts: Vec<_> = text.splitn(4, '_').collect();
+        let ["kestrel", member, key, secret] = parts[..] else { return Err(InvalidKey) };
+        let identity = Identity {
+            member: member.parse().map_err(|_| InvalidKey)?,
+            key: key.parse().map_err(|_| InvalidKey)?,
+        };
+        Ok(Self { identity, secret: hex::FromHex::from_hex(secret).map_err(|_| InvalidKey)? })
+    }
+}
+
+impl fmt::Debug for MemberKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("MemberKey").field("identity", &self.identity).finish_non_exhaustive()
+    }
+}

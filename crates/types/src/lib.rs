@@ -1,0 +1,24 @@
+//! The vocabulary that every part of Kestrel shares.
+//!
+//! A member sends [`Request`]s in a [`Batch`]. Its gateway wraps batches in a [`Parcel`], and the
+//! leader cuts parcels into a [`Block`]. Executing a block gives an [`Executed`], which is a guess
+//! until a [`Certificate`] turns it into a [`FinalBlock`].
+
+mod block;
+mod certificate;
+pub mod codec;
+mod header;
+mod ids;
+mod key;
+mod operation;
+mod outcome;
+mod record;
+
+pub use block::*;
+pub use certificate::*;
+pub use header::*;
+pub use ids::*;
+pub use key::*;
+pub use operation::*;
+pub use outcome::*;
+pub use record::*;

@@ -1,0 +1,126 @@
+//! What a member can ask the ledger to do.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, MemberId, Seq};
+
+/// The most requests in one batch.
+pub const BATCH_REQUESTS_MAX: usize = 1024;
+/// The most transfers in one [`Operation::Linked`].
+pub const LINKED_TRANSFERS_MAX: usize = 16;
+/// The longest reference or member name, in bytes.
+pub const TEXT_BYTES_MAX: usize = 64;
+
+/// Requests of one client, which are executed in order and in one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The sender.
+    pub client: ClientId,
+    /// The key that the gateway checked. Execution checks that it is still in force, so a
+    /// revocation holds from its place in the log however far a gateway lags.
+    pub key: KeyId,
+    /// At most [`BATCH_REQUESTS_MAX`].
+    pub requests: Vec<Request>,
+}
+
+/// An operation under the number that makes it safe to send again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The client's number for it.
+    pub seq: Seq,
+    /// What to do.
+    pub operation: Operation,
+}
+
+/// A movement of money between two accounts of one currency.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The payer, which the sender must own.
+    pub from: AccountId,
+    /// The payee.
+    pub to: AccountId,
+    /// How much.
+    pub amount: Amount,
+    /// The bank's own reference, such as a UETR. At most [`TEXT_BYTES_MAX`] bytes.
+    pub reference: Option<Box<str>>,
+}
+
+/// One change to the ledger. It takes effect whole or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Moves money.
+    Transfer(Transfer),
+    /// Settles all of up to [`LINKED_TRANSFERS_MAX`] transfers in order, or none of them.
+    Linked(Box<[Transfer]>),
+    /// Reserves money for a later [`Operation::Confirm`].
+    Hold(Box<Hold>),
+    /// Pays all or part of a hold, and releases the rest.
+    Confirm(Box<Confirm>),
+    /// Ends a hold without paying.
+    Release(HoldId),
+    /// Administers the ledger.
+    Admin(Box<Admin>),
+}
+
+/// A reservation of money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Its name, unique among the member's open holds.
+    pub id: HoldId,
+    /// The largest payment that may follow.
+    pub transfer: Transfer,
+    /// How long after its block's time it expires.
+    pub lifetime_ms: u64,
+}
+
+/// The payment that ends a hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirm {
+    /// The hold.
+    pub id: HoldId,
+    /// The payment. It repeats the hold's accounts, so that its receipt stands alone.
+    pub transfer: Transfer,
+}
+
+/// What only the operator may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Admin {
+    /// Admits a member, with no keys yet.
+    AddMember { member: MemberId, name: Box<str> },
+    /// Gives a member the key that has this hash.
+    AddKey { member: MemberId, key: KeyId, hash: Digest },
+    /// Withdraws a key for ever.
+    RevokeKey { member: MemberId, key: KeyId },
+    /// Opens an empty account.
+    OpenAccount { account: AccountId, owner: MemberId, currency: Currency },
+    /// Stops an account from paying or being paid, or lets it again.
+    SetFrozen { account: AccountId, frozen: bool },
+    /// Closes an empty account for ever.
+    CloseAccount { account: AccountId },
+    /// Creates money in an account.
+    Issue { account: AccountId, amount: Amount },
+    /// Lets an account go this far below zero.
+    SetOverdraft { account: AccountId, limit: Amount },
+    /// Bounds what a member may pay other members, net of what they pay it; `None` lifts the bound.
+    SetDebitCap { member: MemberId, currency: Currency, cap: Option<Amount> },
+}
+
+impl Transfer {
+    /// A transfer with no reference.
+    pub fn new(from: AccountId, to: AccountId, amount: Amount) -> Self {
+        Self { from, to, amount, reference: None }
+    }
+}
+
+impl Operation {
+    /// The transfers that move money between accounts if this operation settles.
+    pub fn payments(&self) -> &[Transfer] {
+        match self {
+            Self::Transfer(transfer) => std::slice::from_ref(transfer),
+            Self::Linked(transfers) => transfers,
+            Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
+            Self::Hold(_) | Self::Release(_) | Self::Admin(_) => &[],
+        }
+    }
+}

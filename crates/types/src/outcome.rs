@@ -1,0 +1,123 @@
+//! What becomes of a request: first inside execution, then as its client is told.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Place;
+
+/// What execution did with a request. Execution never reads history, so of a repeat it knows only
+/// that it is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Effect {
+    /// The request used up its number.
+    Recorded(Outcome),
+    /// The number was already used. Nothing changed.
+    Duplicate,
+    /// The number would pass a bound on clients or gaps. Nothing changed.
+    OverBound,
+    /// The batch's key is not in force. Nothing changed.
+    KeyRevoked,
+}
+
+/// The ledger's decision on a request. It uses up the request's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It took effect.
+    Settled,
+    /// It broke a rule and changed nothing else.
+    Refused(Refusal),
+}
+
+/// What a gateway tells a client about one request. Made from final blocks alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The decision and its place. A retry gets those of the first attempt.
+    Final(Outcome, Place),
+    /// The number was used for a different operation.
+    Conflict,
+    /// The number was used, so long ago that its outcome is past retention.
+    TooOld,
+    /// The number was used, and this replica does not hold that history yet. Retryable.
+    HistoryMissing,
+    /// See [`Effect::OverBound`]. Retryable.
+    OverBound,
+    /// See [`Effect::KeyRevoked`]. Retryable with another key.
+    KeyRevoked,
+}
+
+macro_rules! refusals {
+    ($($variant:ident $code:literal $iso:expr, $text:literal;)*) => {
+        /// The rule that a request broke.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        pub enum Refusal {
+            $(#[doc = $text] $variant,)*
+        }
+
+        impl Refusal {
+            /// Every refusal, in the order of their discriminants.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// A stable name for programs.
+            pub fn code(self) -> &'static str {
+                match self { $(Self::$variant => $code),* }
+            }
+
+            /// The ISO 20022 status reason, where one fits.
+            pub fn iso20022(self) -> Option<&'static str> {
+                match self { $(Self::$variant => $iso),* }
+            }
+
+            /// A sentence for people.
+            pub fn explanation(self) -> &'static str {
+                match self { $(Self::$variant => $text),* }
+            }
+        }
+    };
+}
+
+refusals! {
+    ZeroAmount "zero_amount" Some("AM12"), "The amount is zero.";
+    SameAccount "same_account" Some("AG01"), "The payer and the payee are one account.";
+    UnknownPayer "unknown_payer" Some("AC02"), "The paying account does not exist.";
+    UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist.";
+    NotOwner "not_owner" Some("AG01"), "The paying account belongs to another member.";
+    AccountClosed "account_closed" Some("AC04"), "An account is closed.";
+    AccountFrozen "account_frozen" Some("AC06"), "An account is frozen.";
+    CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
+    InsufficientFunds "insufficient_funds" Some("AM04"), "The payer has too little available.";
+    DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap.";
+    InvalidLink "invalid_link" None, "A link holds no transfers, or too many.";
+    HoldExists "hold_exists" None, "The member already has an open hold of that id.";
+    UnknownHold "unknown_hold" None, "The member has no such open hold: it may have expired.";
+    HoldMismatch "hold_mismatch" None, "The accounts are not those of the hold.";
+    ExceedsHold "exceeds_hold" Some("AM12"), "The amount is more than was held.";
+    InvalidLifetime "invalid_lifetime" None, "The hold's lifetime is zero or too long.";
+    TooManyHolds "too_many_holds" None, "The member has too many open holds.";
+    NotOperator "not_operator" Some("AG01"), "Only the operator may do this.";
+    UnknownMember "unknown_member" None, "The member does not exist.";
+    MemberExists "member_exists" None, "The member already exists.";
+    UnknownKey "unknown_key" None, "The member has no such key in force.";
+    KeyExists "key_exists" None, "The member has, or has had, a key of that id.";
+    LastOperatorKey "last_operator_key" None, "The operator's last key cannot be revoked.";
+    UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
+    AccountExists "account_exists" None, "The account id is taken, or is zero.";
+    AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
+    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow.";
+}
+
+impl Refusal {
+    /// The refusal that has this [`code`](Self::code).
+    pub fn from_code(code: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|refusal| refusal.code() == code)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Settled => f.write_str("settled"),
+            Self::Refused(refusal) => write!(f, "refused:{}", refusal.code()),
+        }
+    }
+}
