@@ -1,0 +1,159 @@
+//! `cluster.toml`: all that a member needs to reach a cluster and to check its word. It holds no
+//! secret.
+//!
+//! ```toml
+//! version = 1
+//! cluster = "<64 hex digits>"
+//! ca_certificate = """
+//! -----BEGIN CERTIFICATE-----
+//! ..."""
+//!
+//! [[replica]]                       # one for each, in the order of their ids
+//! address = "10.0.0.1:7400"
+//! public_key = "<64 hex digits>"
+//! ```
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use kestrel_types::{ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u32 = 1;
+
+/// A cluster as its members know it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Profile {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The PEM certificate of the authority that signs the replicas' TLS certificates. It may be
+    /// followed by others while one is being replaced.
+    pub ca_certificate: String,
+    /// The replicas, by id.
+    pub replicas: Vec<ReplicaProfile>,
+}
+
+/// One replica as members know it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaProfile {
+    /// Where it serves members: `host:port`.
+    pub address: String,
+    /// What its votes are checked with.
+    pub public_key: VerifyingKey,
+}
+
+/// Why a profile cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ProfileError {
+    /// The file cannot be read.
+    #[error("cannot read the cluster's profile {}: {}", .0.display(), .1)]
+    Unreadable(PathBuf, io::Error),
+    /// The text is not a profile.
+    #[error("not a valid cluster profile: {0}")]
+    Invalid(String),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProfileText {
+    version: u32,
+    #[serde(with = "hex")]
+    cluster: [u8; 32],
+    ca_certificate: String,
+    replica: Vec<ReplicaText>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReplicaText {
+    address: String,
+    #[serde(with = "hex")]
+    public_key: [u8; 32],
+}
+
+impl Profile {
+    /// The name in a replica's TLS certificate. It does not depend on the address, so a replica
+    /// can be reached through a proxy or moved to another machine.
+    pub fn server_name(replica: ReplicaId) -> String {
+        format!("replica-{replica}.kestrel")
+    }
+
+    /// Reads a profile from a file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path);
+        Self::from_toml(&text.map_err(|error| ProfileError::Unreadable(path.into(), error))?)
+    }
+
+    /// Parses a profile.
+    pub fn from_toml(text: &str) -> Result<Self, ProfileError> {
+        let invalid = ProfileError::Invalid;
+        let text: ProfileText = toml::from_str(text).map_err(|error| invalid(error.to_string()))?;
+        if text.version != VERSION {
+            return Err(invalid(format!("its version is {}, not {VERSION}", text.version)));
+        }
+        if !(1..=REPLICAS_MAX).contains(&text.replica.len()) {
+            return Err(invalid(format!("it must list 1 to {REPLICAS_MAX} replicas")));
+        }
+        let replicas = text.replica.into_iter().enumerate().map(|(id, replica)| {
+            let public_key = VerifyingKey::from_bytes(&replica.public_key)
+                .map_err(|_| invalid(format!("replica {id}'s public_key is no Ed25519 key")))?;
+            Ok(ReplicaProfile { address: replica.address, public_key })
+        });
+        Ok(Self {
+            cluster: ClusterId(Digest(text.cluster)),
+            ca_certificate: text.ca_certificate,
+            replicas: replicas.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// The text of the file.
+    pub fn to_toml(&self) -> String {
+        let replicas = self.replicas.iter().map(|replica| ReplicaText {
+            address: replica.address.clone(),
+            public_key: replica.public_key.to_bytes(),
+        });
+        let text = ProfileText {
+            version: VERSION,
+            cluster: self.cluster.0.0,
+            ca_certificate: self.ca_certificate.clone(),
+            replica: replicas.collect(),
+        };
+        toml::to_string_pretty(&text).expect("a profile is plain TOML")
+    }
+
+    /// What receipts and proofs are checked against.
+    pub fn keys(&self) -> ClusterKeys {
+        let keys = self.replicas.iter().map(|replica| replica.public_key).collect();
+        ClusterKeys { cluster: self.cluster, keys }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::SigningKey;
+
+    use super::*;
+
+    fn profile() -> Profile {
+        let public_key = SigningKey::from_bytes(&[1; 32]).verifying_key();
+        Profile {
+            cluster: ClusterId(Digest([7; 32])),
+            ca_certificate: "-----BEGIN CERTIFICATE-----\nAAAA\n".into(),
+            replicas: vec![ReplicaProfile { address: "bank.example:7400".into(), public_key }],
+        }
+    }
+
+    #[test]
+    fn a_profile_survives_its_file() {
+        assert_eq!(Profile::from_toml(&profile().to_toml()).unwrap(), profile());
+    }
+
+    #[test]
+    fn an_unknown_version_is_refused_by_name() {
+        let text = profile().to_toml().replace("version = 1", "version = 2");
+        assert!(Profile::from_toml(&text).unwrap_err().to_string().contains("version is 2"));
+    }
+}
