@@ -1,0 +1,80 @@
+//! One flat directory of files: all that a replica asks of its operating system.
+//!
+//! Nothing is durable until it is synced. A file's bytes need [`File::sync`]; its name, and the
+//! loss of a name, need [`Disk::sync`]. Power loss keeps any part of the rest, in any order.
+
+mod real;
+mod sim;
+
+use std::io;
+
+pub use real::{RealDisk, RealFile};
+pub use sim::{SimDisk, SimFile};
+
+/// A directory. Clones share it. Every error says what was being done to which file.
+pub trait Disk: Clone + Send + Sync + 'static {
+    /// One of its files, open for reading and writing.
+    type File: File;
+
+    /// Makes an empty file, in place of any that has this name.
+    fn create(&self, name: &str) -> io::Result<Self::File>;
+
+    /// Opens a file, or fails with [`io::ErrorKind::NotFound`].
+    fn open(&self, name: &str) -> io::Result<Self::File>;
+
+    /// The names of all files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Atomically gives a file another name, in place of any file that has it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a name, if it is there. Whoever has the file open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes every creation, renaming and removal so far durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The whole of a file, if there is one.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match self.open(name) {
+            Ok(file) => file.read_vec(0, file.size()? as usize).map(Some),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Durably gives a file these contents. A crash leaves the old ones or the new.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.draft");
+        let file = self.create(&draft)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync()
+    }
+}
+
+/// An open file. It has no cursor, so any number of threads may use it at once.
+pub trait File: Send + Sync + 'static {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, growing the file if need be.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file, or grows it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+
+    /// Makes its bytes and its length durable. After a failure nothing is known of either.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Reads exactly `length` bytes.
+    fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,115 @@
+//! A directory of the operating system's.
+
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use super::{Disk, File};
+
+/// A real directory. What it creates, only its owner can read.
+#[derive(Clone, Debug)]
+pub struct RealDisk {
+    path: Arc<Path>,
+}
+
+/// A file of a [`RealDisk`].
+#[derive(Debug)]
+pub struct RealFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+fn cannot<'a>(verb: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> io::Error + 'a {
+    move |error| io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", path.display()))
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(cannot("sync", path))
+}
+
+impl RealDisk {
+    /// Opens the directory, making it and its parents if need be.
+    pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        let mut builder = fs::DirBuilder::new();
+        builder.recursive(true).mode(0o700).create(&path).map_err(cannot("create", &path))?;
+        path.ancestors().skip(1).take(missing).try_for_each(sync_directory)?;
+        Ok(Self { path: path.into() })
+    }
+
+    /// Where the directory is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<RealFile> {
+        let path = self.path.join(name);
+        let file = options.read(true).write(true).open(&path).map_err(cannot("open", &path))?;
+        Ok(RealFile { file, path })
+    }
+}
+
+impl Disk for RealDisk {
+    type File = RealFile;
+
+    fn create(&self, name: &str) -> io::Result<RealFile> {
+        self.remove(name)?;
+        self.open_with(name, fs::OpenOptions::new().create_new(true).mode(0o600))
+    }
+
+    fn open(&self, name: &str) -> io::Result<RealFile> {
+        self.open_with(name, &mut fs::OpenOptions::new())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(cannot("list", &self.path))? {
+            names.extend(entry.map_err(cannot("list", &self.path))?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.path.join(from);
+        fs::rename(&from, self.path.join(to)).map_err(cannot("rename", &from))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.map_err(cannot("remove", &path)),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        sync_directory(&self.path)
+    }
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(cannot("measure", &self.path))?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(cannot("read", &self.path))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(cannot("write", &self.path))
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size).map_err(cannot("resize", &self.path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(cannot("sync", &self.path))
+    }
+}
