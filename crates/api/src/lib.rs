@@ -1,0 +1,32 @@
+//! Kestrel's gRPC contract, generated from `proto/`, and its translation to [`kestrel_types`].
+//!
+//! Towards the wire, conversions are `From`. From the wire they are `TryFrom`, check every bound,
+//! and fail with [`Invalid`]: nothing unchecked gets past this crate, in either direction.
+
+mod answer;
+mod operation;
+mod problem;
+mod proof;
+
+pub use operation::requests;
+pub use problem::{Invalid, Problem, ProblemCode};
+
+/// The generated messages, clients and servers.
+#[allow(missing_docs, unreachable_pub, clippy::all, reason = "generated code")]
+pub mod pb {
+    tonic::include_proto!("kestrel.v1");
+}
+
+/// The encoded `FileDescriptorSet` of the contract, for reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The largest message that a replica takes.
+pub const REQUEST_BYTES_MAX: usize = 4 << 20;
+/// The largest message that a replica sends.
+pub const RESPONSE_BYTES_MAX: usize = 16 << 20;
+/// A replica stops reading a `Submit` stream that has this many batches unanswered or unread.
+pub const STREAM_BATCHES_MAX: usize = 1 << 14;
+/// Likewise in requests.
+pub const STREAM_REQUESTS_MAX: usize = 1 << 18;
+/// The longest silence on a `Submit` stream whose replica is well and owes replies.
+pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_millis(50);

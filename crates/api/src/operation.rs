@@ -1,0 +1,253 @@
+//! Requests, to and from the wire.
+//!
+//! Only what could not be stored is invalid here. A zero amount or an empty link is well formed:
+//! the ledger refuses it, and the refusal has a place in the log.
+
+use kestrel_types::{
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Hold, HoldId, KeyId,
+    LINKED_TRANSFERS_MAX, MemberId, Operation, Request, Seq, TEXT_BYTES_MAX, Transfer,
+};
+
+use crate::{
+    Invalid,
+    pb::{self, admin::Command, request::Operation as Wire},
+    proof::digest,
+};
+
+/// Checks and converts the requests of one batch.
+pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
+    if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
+        return Err(Invalid("a batch holds from 1 to 1024 requests"));
+    }
+    requests.into_iter().map(Request::try_from).collect()
+}
+
+fn text(text: String) -> Result<Box<str>, Invalid> {
+    if text.len() > TEXT_BYTES_MAX {
+        return Err(Invalid("a reference or a name holds at most 64 bytes"));
+    }
+    Ok(text.into())
+}
+
+fn currency(code: &str) -> Result<Currency, Invalid> {
+    code.parse().map_err(|_| Invalid("a currency is three capital letters, such as EUR"))
+}
+
+fn required(transfer: Option<pb::Transfer>) -> Result<Transfer, Invalid> {
+    transfer.ok_or(Invalid("a hold or its confirmation needs a transfer"))?.try_into()
+}
+
+impl From<&Transfer> for pb::Transfer {
+    fn from(transfer: &Transfer) -> Self {
+        Self {
+            from: transfer.from.0,
+            to: transfer.to.0,
+            amount: transfer.amount.0,
+            reference: transfer.reference.as_deref().map(str::to_owned).unwrap_or_default(),
+        }
+    }
+}
+
+impl TryFrom<pb::Transfer> for Transfer {
+    type Error = Invalid;
+
+    fn try_from(
+        pb::Transfer { from, to, amount, reference }: pb::Transfer,
+    ) -> Result<Self, Invalid> {
+        let reference = if reference.is_empty() { None } else { Some(text(reference)?) };
+        Ok(Self { from: AccountId(from), to: AccountId(to), amount: Amount(amount), reference })
+    }
+}
+
+impl From<&Request> for pb::Request {
+    fn from(request: &Request) -> Self {
+        let operation = match &request.operation {
+            Operation::Transfer(transfer) => Wire::Transfer(transfer.into()),
+            Operation::Linked(transfers) => {
+                Wire::Linked(pb::Linked { transfers: transfers.iter().map(Into::into).collect() })
+            }
+            Operation::Hold(hold) => Wire::Hold(Box::new(pb::Hold {
+                id: hold.id.0,
+                transfer: Some((&hold.transfer).into()),
+                lifetime_ms: hold.lifetime_ms,
+            })),
+            Operation::Confirm(confirm) => Wire::Confirm(Box::new(pb::Confirm {
+                id: confirm.id.0,
+                transfer: Some((&confirm.transfer).into()),
+            })),
+            Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
+            Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
+        };
+        Self { seq: request.seq.0, operation: Some(operation) }
+    }
+}
+
+impl TryFrom<pb::Request> for Request {
+    type Error = Invalid;
+
+    fn try_from(request: pb::Request) -> Result<Self, Invalid> {
+        let operation = match request.operation.ok_or(Invalid("a request needs an operation"))? {
+            Wire::Transfer(transfer) => Operation::Transfer(transfer.try_into()?),
+            Wire::Linked(pb::Linked { transfers }) => {
+                if transfers.len() > LINKED_TRANSFERS_MAX {
+                    return Err(Invalid("a link holds at most 16 transfers"));
+                }
+                let transfers = transfers.into_iter().map(Transfer::try_from);
+                Operation::Linked(transfers.collect::<Result<_, _>>()?)
+            }
+            Wire::Hold(hold) => Operation::Hold(Box::new(Hold {
+                id: HoldId(hold.id),
+                transfer: required(hold.transfer)?,
+                lifetime_ms: hold.lifetime_ms,
+            })),
+            Wire::Confirm(confirm) => Operation::Confirm(Box::new(Confirm {
+                id: HoldId(confirm.id),
+                transfer: required(confirm.transfer)?,
+            })),
+            Wire::Release(release) => Operation::Release(HoldId(release.id)),
+            Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
+        };
+        Ok(Self { seq: Seq(request.seq), operation })
+    }
+}
+
+impl From<&Admin> for pb::Admin {
+    fn from(admin: &Admin) -> Self {
+        let command = match *admin {
+            Admin::AddMember { member, ref name } => {
+                Command::AddMember(pb::AddMember { member: member.0, name: name.to_string() })
+            }
+            Admin::AddKey { member, key, hash } => {
+                Command::AddKey(pb::AddKey { member: member.0, key: key.0, hash: hash.0.into() })
+            }
+            Admin::RevokeKey { member, key } => {
+                Command::RevokeKey(pb::RevokeKey { member: member.0, key: key.0 })
+            }
+            Admin::OpenAccount { account, owner, currency } => {
+                let (account, owner, currency) = (account.0, owner.0, currency.to_string());
+                Command::OpenAccount(pb::OpenAccount { account, owner, currency })
+            }
+            Admin::SetFrozen { account, frozen } => {
+                Command::SetFrozen(pb::SetFrozen { account: account.0, frozen })
+            }
+            Admin::CloseAccount { account } => {
+                Command::CloseAccount(pb::CloseAccount { account: account.0 })
+            }
+            Admin::Issue { account, amount } => {
+                Command::Issue(pb::Issue { account: account.0, amount: amount.0 })
+            }
+            Admin::SetOverdraft { account, limit } => {
+                Command::SetOverdraft(pb::SetOverdraft { account: account.0, limit: limit.0 })
+            }
+            Admin::SetDebitCap { member, currency, cap } => Command::SetDebitCap(pb::SetDebitCap {
+                member: member.0,
+                currency: currency.to_string(),
+                cap: cap.map(|cap| cap.0),
+            }),
+        };
+        Self { command: Some(command) }
+    }
+}
+
+impl TryFrom<pb::Admin> for Admin {
+    type Error = Invalid;
+
+    fn try_from(admin: pb::Admin) -> Result<Self, Invalid> {
+        Ok(match admin.command.ok_or(Invalid("an admin request needs a command"))? {
+            Command::AddMember(pb::AddMember { member, name }) => {
+                Self::AddMember { member: MemberId(member), name: text(name)? }
+            }
+            Command::AddKey(pb::AddKey { member, key, hash }) => {
+                Self::AddKey { member: MemberId(member), key: KeyId(key), hash: digest(&hash)? }
+            }
+            Command::RevokeKey(pb::RevokeKey { member, key }) => {
+                Self::RevokeKey { member: MemberId(member), key: KeyId(key) }
+            }
+            Command::OpenAccount(open) => Self::OpenAccount {
+                account: AccountId(open.account),
+                owner: MemberId(open.owner),
+                currency: currency(&open.currency)?,
+            },
+            Command::SetFrozen(pb::SetFrozen { account, frozen }) => {
+                Self::SetFrozen { account: AccountId(account), frozen }
+            }
+            Command::CloseAccount(pb::CloseAccount { account }) => {
+                Self::CloseAccount { account: AccountId(account) }
+            }
+            Command::Issue(pb::Issue { account, amount }) => {
+                Self::Issue { account: AccountId(account), amount: Amount(amount) }
+            }
+            Command::SetOverdraft(pb::SetOverdraft { account, limit }) => {
+                Self::SetOverdraft { account: AccountId(account), limit: Amount(limit) }
+            }
+            Command::SetDebitCap(set) => Self::SetDebitCap {
+                member: MemberId(set.member),
+                currency: currency(&set.currency)?,
+                cap: set.cap.map(Amount),
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::Digest;
+
+    use super::*;
+
+    fn transfer(reference: &str) -> Transfer {
+        let plain = Transfer::new(AccountId(1), AccountId(2), Amount(3));
+        Transfer { reference: Some(reference.into()), ..plain }
+    }
+
+    fn wire(operation: Operation) -> pb::Request {
+        (&Request { seq: Seq(8), operation }).into()
+    }
+
+    #[test]
+    fn every_operation_survives_the_wire() {
+        let (member, key, account, amount) = (MemberId(1), KeyId(2), AccountId(3), Amount(4));
+        let (id, currency) = (HoldId(5), Currency::EUR);
+        let commands = [
+            Admin::AddMember { member, name: "Bank".into() },
+            Admin::AddKey { member, key, hash: Digest([7; 32]) },
+            Admin::RevokeKey { member, key },
+            Admin::OpenAccount { account, owner: member, currency },
+            Admin::SetFrozen { account, frozen: true },
+            Admin::CloseAccount { account },
+            Admin::Issue { account, amount },
+            Admin::SetOverdraft { account, limit: amount },
+            Admin::SetDebitCap { member, currency, cap: Some(Amount(0)) },
+            Admin::SetDebitCap { member, currency, cap: None },
+        ];
+        let payments = [
+            Operation::Transfer(Transfer::new(account, AccountId(u64::MAX), amount)),
+            Operation::Linked([transfer("a"), transfer("b")].into()),
+            Operation::Hold(Box::new(Hold { id, transfer: transfer("c"), lifetime_ms: 6 })),
+            Operation::Confirm(Box::new(Confirm { id, transfer: transfer("d") })),
+            Operation::Release(id),
+        ];
+        for operation in commands.map(Box::new).map(Operation::Admin).into_iter().chain(payments) {
+            let decoded = Request::try_from(wire(operation.clone()));
+            assert_eq!(decoded, Ok(Request { seq: Seq(8), operation }));
+        }
+    }
+
+    #[test]
+    fn each_bound_is_exact() {
+        let paying = |bytes| wire(Operation::Transfer(transfer(&"x".repeat(bytes))));
+        let linking = |legs| wire(Operation::Linked(vec![transfer("x"); legs].into()));
+        for (batch, valid) in [
+            (vec![], false),
+            (vec![paying(1); BATCH_REQUESTS_MAX], true),
+            (vec![paying(1); BATCH_REQUESTS_MAX + 1], false),
+            (vec![paying(TEXT_BYTES_MAX)], true),
+            (vec![paying(TEXT_BYTES_MAX + 1)], false),
+            (vec![linking(LINKED_TRANSFERS_MAX)], true),
+            (vec![linking(LINKED_TRANSFERS_MAX + 1)], false),
+            (vec![pb::Request::default()], false),
+        ] {
+            assert_eq!(requests(batch).is_ok(), valid);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Headers and proofs, to and from the wire. Converting one does not verify it.
+
+use kestrel_types::{
+    Certificate, Claim, ClusterId, Digest, Finality, Header, Height, ReplicaId, Signature, Term,
+    Timestamp,
+};
+
+use crate::{Invalid, pb};
+
+pub(crate) fn digest(bytes: &[u8]) -> Result<Digest, Invalid> {
+    bytes.try_into().map(Digest).map_err(|_| Invalid("a digest is 32 bytes"))
+}
+
+impl From<&Header> for pb::Header {
+    fn from(header: &Header) -> Self {
+        Self {
+            cluster: header.cluster.0.0.into(),
+            term: header.term.0,
+            height: header.height.0,
+            time_us: header.time.0,
+            requests_total: header.requests_total,
+            parent: header.parent.0.into(),
+            requests_root: header.requests_root.0.into(),
+            state: header.state.0.into(),
+        }
+    }
+}
+
+impl TryFrom<pb::Header> for Header {
+    type Error = Invalid;
+
+    fn try_from(header: pb::Header) -> Result<Self, Invalid> {
+        Ok(Self {
+            cluster: ClusterId(digest(&header.cluster)?),
+            term: Term(header.term),
+            height: Height(header.height),
+            time: Timestamp(header.time_us),
+            requests_total: header.requests_total,
+            parent: digest(&header.parent)?,
+            requests_root: digest(&header.requests_root)?,
+            state: digest(&header.state)?,
+        })
+    }
+}
+
+impl From<&Finality> for pb::Finality {
+    fn from(finality: &Finality) -> Self {
+        let vote = |(replica, signature): &(ReplicaId, Signature)| pb::Vote {
+            replica: replica.0.into(),
+            signature: signature.to_bytes().into(),
+        };
+        Self {
+            header: Some((&finality.header).into()),
+            descendants: finality.descendants.iter().map(Into::into).collect(),
+            votes: finality.certificate.signatures.iter().map(vote).collect(),
+        }
+    }
+}
+
+impl TryFrom<pb::Finality> for Finality {
+    type Error = Invalid;
+
+    fn try_from(finality: pb::Finality) -> Result<Self, Invalid> {
+        let vote = |vote: pb::Vote| {
+            let replica = vote.replica.try_into().map_err(|_| Invalid("no such replica"))?;
+            let signature = Signature::from_slice(&vote.signature);
+            Ok((ReplicaId(replica), signature.map_err(|_| Invalid("a signature is 64 bytes"))?))
+        };
+        let header = finality.header.ok_or(Invalid("a proof needs a header"))?.try_into()?;
+        let descendants: Vec<Header> =
+            finality.descendants.into_iter().map(Header::try_from).collect::<Result<_, _>>()?;
+        let certificate = Certificate {
+            claim: Claim::of(descendants.last().unwrap_or(&header)),
+            signatures: finality.votes.into_iter().map(vote).collect::<Result<_, _>>()?,
+        };
+        Ok(Self { header, descendants, certificate })
+    }
+}
