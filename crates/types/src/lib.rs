@@ -4,21 +4,28 @@
 //! leader cuts parcels into a [`Block`]. Executing a block gives an [`Executed`], which is a guess
 //! until a [`Certificate`] turns it into a [`FinalBlock`].
 
+mod account;
 mod block;
 mod certificate;
 pub mod codec;
 mod header;
 mod ids;
 mod key;
+mod leaf;
+pub mod merkle;
 mod operation;
 mod outcome;
+mod receipt;
 mod record;
 
+pub use account::*;
 pub use block::*;
 pub use certificate::*;
 pub use header::*;
 pub use ids::*;
 pub use key::*;
+pub use leaf::*;
 pub use operation::*;
 pub use outcome::*;
+pub use receipt::*;
 pub use record::*;

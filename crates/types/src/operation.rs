@@ -10,6 +10,8 @@ pub const BATCH_REQUESTS_MAX: usize = 1024;
 pub const LINKED_TRANSFERS_MAX: usize = 16;
 /// The longest reference or member name, in bytes.
 pub const TEXT_BYTES_MAX: usize = 64;
+/// The longest that a hold may last: 366 days.
+pub const HOLD_LIFETIME_MS_MAX: u64 = 366 * 24 * 60 * 60 * 1000;
 
 /// Requests of one client, which are executed in order and in one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +104,8 @@ pub enum Admin {
     Issue { account: AccountId, amount: Amount },
     /// Lets an account go this far below zero.
     SetOverdraft { account: AccountId, limit: Amount },
-    /// Bounds what a member may pay other members, net of what they pay it; `None` lifts the bound.
+    /// Bounds what a member has paid other members since genesis or holds for them, net of what
+    /// they have paid it. `None` lifts the bound.
     SetDebitCap { member: MemberId, currency: Currency, cap: Option<Amount> },
 }
 
@@ -121,6 +124,14 @@ impl Operation {
             Self::Linked(transfers) => transfers,
             Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
             Self::Hold(_) | Self::Release(_) | Self::Admin(_) => &[],
+        }
+    }
+
+    /// The transfers that this operation names: its payments, or the one that it reserves for.
+    pub fn transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Hold(hold) => std::slice::from_ref(&hold.transfer),
+            _ => self.payments(),
         }
     }
 }

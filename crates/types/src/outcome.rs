@@ -104,6 +104,9 @@ refusals! {
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
     SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow.";
+    OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that.";
+    InvalidName "invalid_name" None, "The member's name is too long.";
+    LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
 }
 
 impl Refusal {

@@ -1,0 +1,188 @@
+//! The one shape of Merkle tree, for requests and for state.
+//!
+//! A node is the hash of its four children, with zeros for those that are missing. A tree has as
+//! few levels as hold its leaves: one leaf is its own root, and the root of none is zero.
+//!
+//! Every hash is keyed BLAKE3, and most are of whole 64-byte blocks, so that the processor can
+//! compute sixteen at once. `docs/receipts.md` is the specification.
+
+use blake3::{IncrementCounter, platform::Platform};
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+/// A leaf or an inner node.
+pub type Node = [u8; 32];
+
+/// The children of one node.
+pub type Children = [Node; ARITY];
+
+/// The secret part of a leaf. Without it, the leaf's content cannot be guessed from its hash.
+pub type Blind = [u8; 16];
+
+/// How many children a node has.
+pub const ARITY: usize = 4;
+
+/// How many messages are worth hashing at once.
+pub const HASHES_AT_ONCE: usize = 32;
+
+/// A BLAKE3 key. It keeps one kind of hash from passing for another.
+#[derive(Clone, Copy)]
+pub struct Domain(pub [u8; 32]);
+
+impl Domain {
+    const NODE: Self = Self::named("kestrel node v1");
+
+    /// The key that is `name` padded with zeros.
+    pub const fn named(name: &str) -> Self {
+        let mut key = [0; 32];
+        key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+        Self(key)
+    }
+
+    /// The keyed hash of `message`.
+    pub fn hash(&self, message: &[u8]) -> Node {
+        blake3::keyed_hash(&self.0, message).into()
+    }
+
+    /// Fills `hashes` with the [`hash`](Self::hash) of each message, several times as fast as one
+    /// by one. `N` is 64 or 128.
+    ///
+    /// The `blake3` crate does not document this entry point, so a test holds it to the public one.
+    pub fn hash_each<'a, const N: usize>(
+        &self,
+        mut messages: impl Iterator<Item = &'a [u8; N]>,
+        hashes: &mut [Node],
+    ) {
+        const CHUNK_START: u8 = 1;
+        const CHUNK_END_AND_ROOT: u8 = 2 | 8;
+        const KEYED_HASH: u8 = 16;
+
+        let key = blake3::platform::words_from_le_bytes_32(&self.0);
+        let platform = Platform::detect();
+        let mut inputs = [const { &[0; N] }; HASHES_AT_ONCE];
+        for hashes in hashes.chunks_mut(HASHES_AT_ONCE) {
+            let inputs = &mut inputs[..hashes.len()];
+            inputs.fill_with(|| messages.next().expect("a message for each hash"));
+            platform.hash_many(
+                inputs,
+                &key,
+                0,
+                IncrementCounter::No,
+                KEYED_HASH,
+                CHUNK_START,
+                CHUNK_END_AND_ROOT,
+                hashes.as_flattened_mut(),
+            );
+        }
+    }
+}
+
+/// Fills `parents` with the node above each of `families`.
+pub fn hash_children<'a>(families: impl Iterator<Item = &'a Children>, parents: &mut [Node]) {
+    let bytes = |children: &'a Children| children.as_flattened().first_chunk::<128>();
+    Domain::NODE.hash_each(families.filter_map(bytes), parents);
+}
+
+/// How many levels a tree has above its `leaves`.
+pub fn height(leaves: usize) -> usize {
+    leaves.next_power_of_two().ilog2().div_ceil(ARITY.ilog2()) as usize
+}
+
+/// The root of the tree over `level`.
+pub fn root(mut level: Vec<Node>) -> Digest {
+    while level.len() > 1 {
+        level = climb(&mut level);
+    }
+    Digest(level.first().copied().unwrap_or_default())
+}
+
+/// Pads `level` to whole families, and returns the level above it.
+fn climb(level: &mut Vec<Node>) -> Vec<Node> {
+    level.resize(level.len().next_multiple_of(ARITY), Node::default());
+    let mut parents = vec![Node::default(); level.len() / ARITY];
+    hash_children(level.as_chunks().0.iter(), &mut parents);
+    parents
+}
+
+/// The way from one leaf to the root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Path {
+    /// The leaf's position, from 0.
+    pub index: u32,
+    /// The other three children at each level, left to right, from the leaves up.
+    pub siblings: Vec<[Digest; ARITY - 1]>,
+}
+
+impl Path {
+    /// The path of leaf `index` in a tree whose nodes `node(level, position)` gives.
+    pub fn through(index: u32, height: usize, node: impl Fn(usize, usize) -> Node) -> Self {
+        let siblings = (0..height).map(|level| {
+            let own = index as usize / ARITY.pow(level as u32);
+            let first = own - own % ARITY;
+            [0, 1, 2].map(|nth| Digest(node(level, first + nth + usize::from(first + nth >= own))))
+        });
+        Self { index, siblings: siblings.collect() }
+    }
+
+    /// The path of leaf `index` in the tree over `leaves`.
+    pub fn of(index: u32, leaves: Vec<Node>) -> Self {
+        let height = height(leaves.len());
+        let mut levels = vec![leaves];
+        for level in 0..height {
+            let parents = climb(&mut levels[level]);
+            levels.push(parents);
+        }
+        Self::through(index, height, |level, position| levels[level][position])
+    }
+
+    /// The root that `leaf` leads to, unless the index lies outside a tree of this height.
+    pub fn root(&self, leaf: Node) -> Option<Digest> {
+        let (mut node, mut position) = (leaf, self.index as usize);
+        for siblings in &self.siblings {
+            let mut children = siblings.map(|sibling| sibling.0).to_vec();
+            children.insert(position % ARITY, node);
+            node = Domain::NODE.hash(children.as_flattened());
+            position /= ARITY;
+        }
+        (position == 0).then_some(Digest(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hashes_like_the_public_function<const N: usize>() {
+        let domain = Domain::named("test");
+        for count in 0..70 {
+            let messages: Vec<[u8; N]> =
+                (0..count).map(|nth| std::array::from_fn(|byte| nth ^ byte as u8)).collect();
+            let mut hashes = vec![Node::default(); messages.len()];
+            domain.hash_each(messages.iter(), &mut hashes);
+            assert!(messages.iter().map(|message| domain.hash(message)).eq(hashes));
+        }
+    }
+
+    #[test]
+    fn hashing_many_equals_hashing_each() {
+        hashes_like_the_public_function::<64>();
+        hashes_like_the_public_function::<128>();
+    }
+
+    #[test]
+    fn a_path_leads_only_its_own_leaf_to_the_root() {
+        for count in 1..70 {
+            let leaves: Vec<Node> = (1..=count).map(|nth| [nth; 32]).collect();
+            let root = Some(root(leaves.clone()));
+            for (index, leaf) in (0..).zip(&leaves) {
+                let path = Path::of(index, leaves.clone());
+                assert_eq!(path.root(*leaf), root);
+                assert_ne!(path.root([0xff; 32]), root);
+                for index in [index ^ 1, index + 256] {
+                    assert_ne!(Path { index, ..path.clone() }.root(*leaf), root);
+                }
+            }
+        }
+    }
+}
