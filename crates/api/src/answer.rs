@@ -38,7 +38,12 @@ impl From<Answer> for pb::Answer {
             Answer::OverBound => bare(Verdict::OverBound),
             Answer::KeyRevoked => bare(Verdict::KeyRevoked),
         };
-        Self { verdict: verdict.into(), refusal, height: place.height.0, index: place.index }
+        let iso20022 = match answer {
+            Answer::Final(Outcome::Refused(refusal), _) => refusal.iso20022().unwrap_or("").into(),
+            _ => String::new(),
+        };
+        let Place { height: Height(height), index } = place;
+        Self { verdict: verdict.into(), refusal, height, index, iso20022 }
     }
 }
 
@@ -113,8 +118,8 @@ mod tests {
     #[test]
     fn an_unknown_answer_is_never_taken_for_a_final_one() {
         for (verdict, refusal) in [(0, 0), (99, 0), (2, 0), (2, -1), (2, 999), (8, 0)] {
-            let wire = pb::Answer { verdict, refusal, height: 1, index: 0 };
-            assert!(Answer::try_from(wire).is_err(), "{wire:?}");
+            let wire = pb::Answer { verdict, refusal, ..Default::default() };
+            assert!(Answer::try_from(wire).is_err(), "{verdict} {refusal}");
         }
     }
 }

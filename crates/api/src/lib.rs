@@ -20,8 +20,8 @@ pub mod pb {
 /// The encoded `FileDescriptorSet` of the contract, for reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
-/// The largest message that a replica takes.
-pub const REQUEST_BYTES_MAX: usize = 4 << 20;
+/// The largest message that a replica takes on a `Submit` stream.
+pub const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The largest message that a replica sends.
 pub const RESPONSE_BYTES_MAX: usize = 16 << 20;
 /// A replica stops reading a `Submit` stream that has this many batches unanswered or unread.

@@ -68,6 +68,7 @@ impl ProblemCode {
             Self::Unauthenticated => Code::Unauthenticated,
             Self::Forbidden => Code::PermissionDenied,
             Self::NotFound => Code::NotFound,
+            Self::Conflict => Code::AlreadyExists,
             Self::TooOld => Code::OutOfRange,
             Self::Overloaded => Code::ResourceExhausted,
             Self::CatchingUp | Self::Draining | Self::Stalled | Self::HistoryMissing => {
