@@ -2,5 +2,9 @@
 
 mod disk;
 pub mod frame;
+mod log;
+pub mod snapshot;
+mod version;
 
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
+pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner};

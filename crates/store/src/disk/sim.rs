@@ -167,10 +167,20 @@ impl SimDisk {
     /// A separate disk that durably holds what a reader of this one sees now.
     #[must_use]
     pub fn copy(&self) -> Self {
+        Self::holding(&self.0.lock().names, |contents| &contents.bytes)
+    }
+
+    /// A separate disk that holds only what has been synced to this one.
+    #[must_use]
+    pub fn durable(&self) -> Self {
+        Self::holding(&self.0.lock().durable_names, |contents| &contents.durable)
+    }
+
+    fn holding(names: &BTreeMap<String, Inode>, bytes: fn(&Contents) -> &Vec<u8>) -> Self {
         let copy = |(name, inode): (&String, &Inode)| {
-            (name.clone(), Contents::inode(inode.lock().bytes.clone()))
+            (name.clone(), Contents::inode(bytes(&inode.lock()).clone()))
         };
-        let names: BTreeMap<_, _> = self.0.lock().names.iter().map(copy).collect();
+        let names: BTreeMap<_, _> = names.iter().map(copy).collect();
         let state = State { durable_names: names.clone(), names, ..State::default() };
         Self(Arc::new(Mutex::new(state)))
     }

@@ -1,0 +1,76 @@
+//! What a log's records add up to.
+
+use kestrel_types::{Block, BlockId, Certificate, Header, Height, Promise, Record};
+
+/// The state that a log holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogContents {
+    /// The last promise.
+    pub promise: Promise,
+    /// The block before the first, if a [`Record::Restart`] names it.
+    pub base: Option<BlockId>,
+    /// Blocks of consecutive heights.
+    pub blocks: Vec<Logged>,
+}
+
+/// A block with what the log says about it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Logged {
+    /// The block.
+    pub block: Block,
+    /// What executing it gave.
+    pub header: Option<Header>,
+    /// What made it final.
+    pub certificate: Option<Certificate>,
+}
+
+impl LogContents {
+    /// Takes in the next record. One about a block that the log does not hold is dropped.
+    pub fn apply(&mut self, record: Record) {
+        match record {
+            Record::Promise(promise) => self.promise = promise,
+            Record::Block(block) => {
+                let parent = block.id.height.0.checked_sub(1).map(Height);
+                match parent.and_then(|parent| self.count_through(parent)) {
+                    Some(count) => self.blocks.truncate(count),
+                    None => (self.base, self.blocks) = (None, Vec::new()),
+                }
+                self.blocks.push(Logged { block, header: None, certificate: None });
+            }
+            Record::Header(header) => {
+                if let Some(index) = self.position(header.id()) {
+                    self.blocks[index].header = Some(header);
+                }
+            }
+            Record::Certificate(certificate) => {
+                if let Some(index) = self.position(certificate.claim.block) {
+                    self.blocks[index].certificate = Some(certificate);
+                }
+            }
+            Record::Restart(base) => (self.base, self.blocks) = (Some(base), Vec::new()),
+        }
+    }
+
+    /// The lowest height whose block the log holds or names as its base.
+    pub fn start(&self) -> Option<Height> {
+        self.base.or(self.blocks.first().map(|first| first.block.id)).map(|id| id.height)
+    }
+
+    /// The index of the first block above `id`, if the log passes through `id`.
+    pub fn after(&self, id: BlockId) -> Option<usize> {
+        if self.base == Some(id) { Some(0) } else { Some(self.position(id)? + 1) }
+    }
+
+    /// The index of this very block.
+    pub fn position(&self, id: BlockId) -> Option<usize> {
+        let index = self.count_through(id.height)?.checked_sub(1)?;
+        (self.blocks[index].block.id == id).then_some(index)
+    }
+
+    /// How many blocks lie at or below `height`, if the log reaches it at all.
+    fn count_through(&self, height: Height) -> Option<usize> {
+        let above_start = usize::try_from(height.0.checked_sub(self.start()?.0)?).ok()?;
+        let count = above_start.checked_add(self.base.is_none().into())?;
+        (count <= self.blocks.len()).then_some(count)
+    }
+}

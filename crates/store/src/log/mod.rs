@@ -1,0 +1,206 @@
+//! The write-ahead log: a replica's promises, blocks, headers and certificates, in one sequence.
+//!
+//! Everything appended between two syncs is one *write*: one frame, with the next number. A write
+//! begins only after the last was synced, so at most the final one can be torn, and a sound write
+//! that follows a bad one proves that synced data was lost. See [`segment`] for the bytes,
+//! [`recovery`] for what opening does about damage, and [`witness`] for how an old disk is told
+//! from a current one.
+
+mod contents;
+mod recovery;
+mod segment;
+mod witness;
+
+use std::{collections::VecDeque, io};
+
+pub use contents::{LogContents, Logged};
+use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId};
+use segment::{Carried, Entry, Head, Segment};
+use serde::{Deserialize, Serialize};
+pub use witness::Nonce;
+use witness::{Mark, Stamp, Witness};
+
+use crate::{Disk, File};
+
+/// Present from the moment that the disk is known to have gone back until it is trusted again.
+const WENT_BACK: &str = "went-back";
+
+/// The sizes of a [`Log`].
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// A segment is closed once it holds this much. Space is given back a segment at a time.
+    pub segment_bytes: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { segment_bytes: 16 << 20 }
+    }
+}
+
+/// Whose log it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The replica.
+    pub replica: ReplicaId,
+}
+
+/// One life of the process that opens a log.
+#[derive(Clone, Debug, Default)]
+pub struct Life {
+    /// Who it is. Anyone else's log is refused.
+    pub owner: Owner,
+    /// Names this boot of the machine.
+    pub boot_id: String,
+    /// Fresh, random and secret.
+    pub nonce: Nonce,
+}
+
+/// An open log. After any error it must be dropped.
+pub struct Log<D: Disk> {
+    disk: D,
+    options: LogOptions,
+    life: Life,
+    witness: Witness<D>,
+    provenance: Provenance,
+    /// What the witness said on opening, if the disk bore it out.
+    inherited: Option<Mark>,
+    /// Oldest first. The last is the one being written.
+    segments: VecDeque<Segment>,
+    file: D::File,
+    /// The state after all that was appended.
+    carried: Carried,
+    /// The entries of the next write.
+    pending: Vec<u8>,
+}
+
+impl<D: Disk> Log<D> {
+    /// Reads the log, cuts it at its first bad write, syncs it, and judges its [`Provenance`].
+    /// `witness` is a directory off the data disk that does not outlive the machine's boot.
+    pub fn open(
+        disk: D,
+        witness: D,
+        life: Life,
+        options: LogOptions,
+    ) -> io::Result<(Self, LogContents)> {
+        let mut witness = Witness::new(witness, &life.boot_id);
+        let mut scan = recovery::scan(&disk, life.owner)?;
+        let mark = witness.read()?;
+        let contradicted = mark.is_some_and(|mark| !scan.carried.bears_out(mark));
+        if let Some(reason) = scan.loss.or(contradicted.then_some("it is behind its witness")) {
+            disk.replace(WENT_BACK, reason.as_bytes())?;
+        }
+        let provenance = match mark {
+            _ if disk.read(WENT_BACK)?.is_some() => Provenance::WentBack,
+            Some(_) => Provenance::Witnessed,
+            None => Provenance::Unknown,
+        };
+        let inherited = mark.filter(|_| provenance == Provenance::Witnessed);
+        if inherited.is_none() {
+            witness.delete()?;
+        }
+        let file = match scan.repair(&disk)? {
+            Some(file) => file,
+            None => {
+                let (segment, file) = Segment::create(&disk, &Head::new(&life, scan.carried))?;
+                scan.segments.push_back(segment);
+                file
+            }
+        };
+        let recovery::Scan { segments, carried, contents, .. } = scan;
+        let pending = Vec::new();
+        let log = Self {
+            disk,
+            options,
+            life,
+            witness,
+            provenance,
+            inherited,
+            segments,
+            file,
+            carried,
+            pending,
+        };
+        Ok((log, contents))
+    }
+
+    /// What is known of the disk.
+    pub fn provenance(&self) -> Provenance {
+        self.provenance
+    }
+
+    /// Remembers, until [`Log::trust`], that the disk has lost something for this reason.
+    pub fn went_back(&mut self, reason: &str) -> io::Result<()> {
+        self.disk.replace(WENT_BACK, reason.as_bytes())?;
+        (self.provenance, self.inherited) = (Provenance::WentBack, None);
+        self.witness.delete()
+    }
+
+    /// Adds a record to the next write.
+    pub fn append(&mut self, record: Record) {
+        self.push(&Entry::Record(record));
+    }
+
+    /// How much the next write holds so far.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Makes all that was appended durable and then, if the disk is trusted, tells the witness.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        self.carried.writes += 1;
+        let segment = self.segments.back_mut().expect("there is always a segment");
+        segment.write(&self.file, self.carried.writes, &self.pending)?;
+        self.pending.clear();
+        self.file.sync()?;
+        if segment.bytes >= self.options.segment_bytes {
+            let (segment, file) =
+                Segment::create(&self.disk, &Head::new(&self.life, self.carried))?;
+            self.segments.push_back(segment);
+            self.file = file;
+        }
+        self.witness.update(self.mark())
+    }
+
+    /// Syncs, declares the disk current, and keeps a witness from now on.
+    pub fn trust(&mut self) -> io::Result<()> {
+        if self.witness.is_kept() {
+            return self.sync();
+        }
+        self.push(&Entry::Stamp(Stamp { nonce: self.life.nonce, inherited: self.inherited }));
+        self.sync()?;
+        if self.provenance == Provenance::WentBack {
+            self.disk.remove(WENT_BACK)?;
+            self.disk.sync()?;
+        }
+        self.provenance = Provenance::Witnessed;
+        self.witness.begin(self.mark())
+    }
+
+    /// Gives up the segments that hold only blocks below `height`. The block at `height` stays, as
+    /// the evidence that the log follows the snapshot there.
+    ///
+    /// Freeing a file can take far longer than a sync, so that is left to the caller, who must
+    /// durably remove each of the names before the next.
+    pub fn compact(&mut self, height: Height) -> Vec<String> {
+        let closed = self.segments.iter().take(self.segments.len() - 1);
+        let obsolete = closed.take_while(|segment| segment.reach < height).count();
+        self.segments.drain(..obsolete).map(|segment| segment.name).collect()
+    }
+
+    fn push(&mut self, entry: &Entry) {
+        let segment = self.segments.back_mut().expect("there is always a segment");
+        segment.note(entry);
+        self.carried.note(entry);
+        kestrel_types::codec::encode_into(entry, &mut self.pending);
+    }
+
+    fn mark(&self) -> Mark {
+        Mark { nonce: self.life.nonce, writes: self.carried.writes }
+    }
+}

@@ -1,0 +1,114 @@
+//! Reading the log back, and cutting it at its first bad write.
+//!
+//! A torn last write and a damaged one look alike, so the scan blames neither: that is left to the
+//! witness. What is cut off is kept in files named `cut-*`, for the operator to study or delete.
+
+use std::{collections::VecDeque, io};
+
+use super::{
+    LogContents, Owner,
+    segment::{Carried, Entry, FORMAT, Head, Segment},
+};
+use crate::{Disk, File, frame, version::unsupported};
+
+/// No log comes near this many writes, so counting them cannot overflow.
+const WRITES_MAX: u64 = u64::MAX / 2;
+
+/// The sound part of a log.
+#[derive(Default)]
+pub(super) struct Scan {
+    pub(super) segments: VecDeque<Segment>,
+    pub(super) carried: Carried,
+    pub(super) contents: LogContents,
+    /// How the log itself shows that synced data is gone, if it does.
+    pub(super) loss: Option<&'static str>,
+    /// Where the last sound write of the last sound segment begins.
+    last_write: Option<u64>,
+    /// The segments that follow the cut.
+    orphans: Vec<String>,
+}
+
+pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
+    let mut scan = Scan::default();
+    for name in disk.list()?.into_iter().filter(|name| Segment::is_name(name)) {
+        if scan.loss.is_none() {
+            let bytes = disk.read(&name)?.unwrap_or_default();
+            if scan.read_segment(&name, &bytes, owner)? {
+                continue;
+            }
+            scan.loss = Some("a part of its log is damaged or missing");
+        }
+        scan.orphans.push(name);
+    }
+    if scan.segments.is_empty() {
+        scan.loss.get_or_insert("it was empty");
+    }
+    scan.contents.promise = scan.carried.promise;
+    Ok(scan)
+}
+
+impl Scan {
+    /// Returns whether the segment continues the log.
+    fn read_segment(&mut self, name: &str, bytes: &[u8], owner: Owner) -> io::Result<bool> {
+        let Some((payload, rest)) = frame::split(bytes, 0) else { return Ok(false) };
+        let Some(head) = FORMAT.decode::<Head>(name, payload)? else { return Ok(false) };
+        if head.owner != owner {
+            return Err(unsupported(format!(
+                "{name} belongs to replica {} of cluster {}: give this replica a data directory \
+                 of its own",
+                head.owner.replica, head.owner.cluster.0
+            )));
+        }
+        let follows = self.segments.is_empty() || head.carried == self.carried;
+        if !follows || head.carried.writes > WRITES_MAX {
+            return Ok(false);
+        }
+        let mut offset = bytes.len() - rest.len();
+        let mut segment = Segment::new(name.into(), &head, offset);
+        (self.carried, self.last_write) = (head.carried, None);
+        while let Some((entries, end)) =
+            segment.read(bytes, offset, |number| number == self.carried.writes + 1)
+        {
+            self.carried.writes += 1;
+            for entry in entries {
+                segment.note(&entry);
+                self.carried.note(&entry);
+                if let Entry::Record(record) = entry {
+                    self.contents.apply(record);
+                }
+            }
+            (self.last_write, offset) = (Some(offset as u64), end);
+        }
+        segment.bytes = offset as u64;
+        let later = self.carried.writes + 2..self.carried.writes + bytes.len() as u64;
+        let is_later =
+            |start| segment.read(bytes, start, |number| later.contains(&number)).is_some();
+        if (offset..bytes.len()).any(is_later) {
+            self.loss = Some("a synced write of its log is damaged");
+        }
+        self.segments.push_back(segment);
+        Ok(true)
+    }
+
+    /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.
+    pub(super) fn repair<D: Disk>(&self, disk: &D) -> io::Result<Option<D::File>> {
+        for name in &self.orphans {
+            disk.rename(name, &format!("cut-{name}"))?;
+        }
+        disk.sync()?;
+        let Some(Segment { name, bytes: end, .. }) = self.segments.back() else { return Ok(None) };
+        let file = disk.open(name)?;
+        let excess = file.size()? - end;
+        if excess > 0 {
+            disk.replace(&format!("cut-{name}-at-{end}"), &file.read_vec(*end, excess as usize)?)?;
+            file.resize(*end)?;
+        }
+        // If the last life died of a failed sync, the kernel still shows its last write but counts
+        // it as flushed. Only writing it again makes the sync below mean anything.
+        if let Some(start) = self.last_write {
+            file.write_at(start, &file.read_vec(start, (end - start) as usize)?)?;
+        }
+        file.sync()?;
+        Ok(Some(file))
+    }
+}

@@ -1,0 +1,146 @@
+//! One file of the log, named `log-` and the number of writes before it.
+//!
+//! ```text
+//! segment = frame("KSTL-LOG", version, Head), write, write, ...
+//! write   = frame(number u64 LE, Entry, Entry, ...)      salted with Head.salt + its offset
+//! ```
+//!
+//! The head is durable before the file gets its name, and carries forward all that outlives the
+//! blocks, so that any run of the newest segments is a whole log. The salt is secret because
+//! clients choose some of the bytes, and must not be able to forge a write inside a torn one.
+
+use std::io;
+
+use kestrel_types::{Height, Promise, Record, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Life, Owner,
+    witness::{Mark, Stamp},
+};
+use crate::{Disk, File, frame, version::Format};
+
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 1 };
+
+const PREFIX: &str = "log-";
+
+/// One item of a write.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Entry {
+    Record(Record),
+    Stamp(Stamp),
+}
+
+/// What each segment hands on to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Carried {
+    /// The number of the last write.
+    pub(super) writes: u64,
+    pub(super) promise: Promise,
+    /// That of the last life that was trusted.
+    stamp: Option<Stamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Head {
+    pub(super) owner: Owner,
+    salt: u64,
+    pub(super) carried: Carried,
+}
+
+/// What is remembered of a segment.
+pub(super) struct Segment {
+    pub(super) name: String,
+    salt: u64,
+    /// Where its last sound write ends.
+    pub(super) bytes: u64,
+    /// The greatest height that it holds a block or a restart for.
+    pub(super) reach: Height,
+}
+
+impl Carried {
+    pub(super) fn note(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Record(Record::Promise(promise)) => self.promise = *promise,
+            Entry::Stamp(stamp) => self.stamp = Some(*stamp),
+            Entry::Record(_) => {}
+        }
+    }
+
+    /// Whether the log holds everything that the witness saw synced.
+    pub(super) fn bears_out(&self, mark: Mark) -> bool {
+        self.stamp.is_some_and(|stamp| {
+            stamp.inherited == Some(mark)
+                || (stamp.nonce == mark.nonce && self.writes >= mark.writes)
+        })
+    }
+}
+
+impl Head {
+    pub(super) fn new(life: &Life, carried: Carried) -> Self {
+        Self { owner: life.owner, salt: life.nonce.0 as u64 ^ carried.writes, carried }
+    }
+}
+
+impl Segment {
+    pub(super) fn is_name(name: &str) -> bool {
+        name.strip_prefix(PREFIX).is_some_and(|number| number.parse::<u64>().is_ok())
+    }
+
+    pub(super) fn new(name: String, head: &Head, head_bytes: usize) -> Self {
+        Self { name, salt: head.salt, bytes: head_bytes as u64, reach: Height(0) }
+    }
+
+    pub(super) fn create<D: Disk>(disk: &D, head: &Head) -> io::Result<(Self, D::File)> {
+        let (name, bytes) = (format!("{PREFIX}{:020}", head.carried.writes), FORMAT.encode(head));
+        disk.replace(&name, &bytes)?;
+        let file = disk.open(&name)?;
+        Ok((Self::new(name, head, bytes.len()), file))
+    }
+
+    pub(super) fn note(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Record(Record::Block(block)) => self.reach = self.reach.max(block.id.height),
+            Entry::Record(Record::Restart(at)) => self.reach = self.reach.max(at.height),
+            _ => {}
+        }
+    }
+
+    pub(super) fn write(
+        &mut self,
+        file: &impl File,
+        number: u64,
+        entries: &[u8],
+    ) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(frame::HEADER_BYTES + size_of::<u64>() + entries.len());
+        frame::append_with(&mut bytes, self.salt.wrapping_add(self.bytes), |bytes| {
+            bytes.extend(number.to_le_bytes());
+            bytes.extend_from_slice(entries);
+        });
+        file.write_at(self.bytes, &bytes)?;
+        self.bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// The entries of the write at this offset of the file and where it ends, if it is sound and
+    /// its number is `wanted`.
+    pub(super) fn read(
+        &self,
+        file: &[u8],
+        offset: usize,
+        wanted: impl Fn(u64) -> bool,
+    ) -> Option<(Vec<Entry>, usize)> {
+        let number = file.get(offset + frame::HEADER_BYTES..)?.first_chunk()?;
+        if !wanted(u64::from_le_bytes(*number)) {
+            return None;
+        }
+        let (payload, rest) = frame::split(&file[offset..], self.salt.wrapping_add(offset as u64))?;
+        let (mut bytes, mut entries) = (payload.get(number.len()..)?, Vec::new());
+        while !bytes.is_empty() {
+            let (entry, rest) = codec::decode_prefix(bytes).ok()?;
+            entries.push(entry);
+            bytes = rest;
+        }
+        Some((entries, file.len() - rest.len()))
+    }
+}

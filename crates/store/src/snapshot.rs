@@ -1,0 +1,175 @@
+//! Snapshot files: the ledger's state at one header, as a manifest and the chunks that it lists.
+//!
+//! ```text
+//! ┌───────────────────────────────────────┬───────────────────────────┬─────────────────────────┐
+//! │ frame("KSTL-SNP", version, Summary)   │ frame(chunk), ...         │ frame(offsets u64 LE)   │
+//! └───────────────────────────────────────┴───────────────────────────┴─────────────────────────┘
+//! ```
+//!
+//! Chunks lie in the order in which they came, each salted with its index plus one, and the last
+//! frame says where. What they mean is the ledger's business. A file gets its name only once it is
+//! whole and durable.
+
+use std::io;
+
+use bytes::Bytes;
+use kestrel_types::{Finality, Header, Height};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, File, frame, version::Format};
+
+const FORMAT: Format = Format { kind: *b"KSTL-SNP", version: 1 };
+const PREFIX: &str = "snapshot-";
+const OFFSETS_SALT: u64 = u64::MAX;
+
+/// Why a snapshot's header can be believed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Anchor {
+    /// The cluster was founded on it.
+    Genesis(Header),
+    /// A majority certified it.
+    Certified(Finality),
+}
+
+impl Anchor {
+    /// The header whose state the snapshot holds.
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Genesis(header) | Self::Certified(Finality { header, .. }) => header,
+        }
+    }
+
+    /// The proof, unless this is the genesis.
+    pub fn finality(&self) -> Option<&Finality> {
+        match self {
+            Self::Genesis(_) => None,
+            Self::Certified(finality) => Some(finality),
+        }
+    }
+}
+
+/// All of a snapshot but its chunks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Its header.
+    pub anchor: Anchor,
+    /// Ties the chunks to the header's state digest.
+    pub manifest: Bytes,
+    /// How many chunks there are.
+    pub chunks: u32,
+}
+
+/// The name of a replica's snapshot at this height.
+pub fn name(height: Height) -> String {
+    format!("{PREFIX}{:020}", height.0)
+}
+
+/// The heights of a replica's snapshots, lowest first.
+pub fn heights(disk: &impl Disk) -> io::Result<Vec<Height>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect())
+}
+
+/// A snapshot being written.
+pub struct Draft<D: Disk> {
+    disk: D,
+    name: String,
+    file: D::File,
+    /// Zero for a chunk that has not come.
+    offsets: Vec<u64>,
+    written_bytes: u64,
+    synced_bytes: u64,
+}
+
+impl<D: Disk> Draft<D> {
+    /// Begins a file under this provisional name.
+    pub fn create(disk: &D, name: &str, summary: &Summary) -> io::Result<Self> {
+        let mut draft = Self {
+            disk: disk.clone(),
+            name: name.into(),
+            file: disk.create(name)?,
+            offsets: vec![0; summary.chunks as usize],
+            written_bytes: 0,
+            synced_bytes: 0,
+        };
+        draft.write(&FORMAT.encode(summary))?;
+        Ok(draft)
+    }
+
+    /// Writes a chunk, and syncs after every `sync_bytes` so that no other sync on the same device
+    /// ever waits behind more than that.
+    pub fn add(&mut self, index: u32, chunk: &[u8], sync_bytes: usize) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(frame::HEADER_BYTES + chunk.len());
+        frame::append_with(&mut bytes, chunk_salt(index), |bytes| bytes.extend_from_slice(chunk));
+        self.offsets[index as usize] = self.written_bytes;
+        for slice in bytes.chunks(sync_bytes) {
+            self.write(slice)?;
+            if self.written_bytes - self.synced_bytes >= sync_bytes as u64 {
+                self.file.sync()?;
+                self.synced_bytes = self.written_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the file durable under its real name. Every chunk must have been added.
+    pub fn publish(mut self, name: &str) -> io::Result<()> {
+        assert!(!self.offsets.contains(&0), "a snapshot lacks a chunk");
+        let mut bytes = Vec::new();
+        frame::append_with(&mut bytes, OFFSETS_SALT, |bytes| {
+            bytes.extend(self.offsets.iter().flat_map(|offset| offset.to_le_bytes()));
+        });
+        self.write(&bytes)?;
+        self.file.sync()?;
+        self.disk.rename(&self.name, name)?;
+        self.disk.sync()
+    }
+
+    /// Removes what was written.
+    pub fn abandon(self) -> io::Result<()> {
+        self.disk.remove(&self.name)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(self.written_bytes, bytes)?;
+        self.written_bytes += bytes.len() as u64;
+        Ok(())
+    }
+}
+
+fn chunk_salt(index: u32) -> u64 {
+    u64::from(index) + 1
+}
+
+/// A snapshot open for reading. It stays readable after its name is removed.
+pub struct SnapshotFile<D: Disk> {
+    file: D::File,
+    summary: Summary,
+    offsets: Vec<u64>,
+}
+
+impl<D: Disk> SnapshotFile<D> {
+    /// Opens a snapshot, unless its summary or its offsets are damaged.
+    pub fn open(disk: &D, name: &str) -> io::Result<Option<Self>> {
+        let file = disk.open(name)?;
+        let Some(head) = frame::read(&file, 0, 0)? else { return Ok(None) };
+        let Some(summary) = FORMAT.decode::<Summary>(name, &head)? else { return Ok(None) };
+        let table_bytes = u64::from(summary.chunks) * size_of::<u64>() as u64;
+        let start = file.size()?.saturating_sub(frame::HEADER_BYTES as u64 + table_bytes);
+        let table = frame::read(&file, start, OFFSETS_SALT)?;
+        Ok(table.filter(|table| table.len() as u64 == table_bytes).map(|table| {
+            let offsets = table.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+            Self { file, summary, offsets }
+        }))
+    }
+
+    /// What it holds.
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// A chunk, unless it is damaged or there is none with this index.
+    pub fn chunk(&self, index: u32) -> io::Result<Option<Vec<u8>>> {
+        let offset = self.offsets.get(index as usize);
+        offset.map_or(Ok(None), |&offset| frame::read(&self.file, offset, chunk_salt(index)))
+    }
+}
