@@ -1,5 +1,49 @@
 //! The Rust client of Kestrel.
+//!
+//! ```no_run
+//! use kestrel_client::{Client, Freshness, Options, Profile, types::*};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let profile = Profile::load("kestrel-dev/cluster.toml")?;
+//! let key = std::fs::read_to_string("kestrel-dev/keys/member-1.key")?.trim().parse()?;
+//! let client = Client::new(&profile, key, Options::default())?;
+//!
+//! let transfer = Transfer::new(AccountId(101), AccountId(201), Amount(2_500));
+//! let decision = client.submit(1, Seq(1), Operation::Transfer(transfer)).await?;
+//! let account = client.balance(AccountId(101), Freshness::Session).await?;
+//! println!("{}: {} left", decision.outcome, account.balance);
+//! # Ok(()) }
+//! ```
+//!
+//! A request ends in one of three ways. A [`Decision`] is final: settled, or refused with a
+//! reason. [`Error::Conflict`] is final too: the number belongs to another operation. After any
+//! other [`Error`] the outcome is not known, and the only safe thing to do is to send the same
+//! operation under the same number again.
+//!
+//! A submission goes from `submit` into the `inbox`, where it joins a batch. One `driver` task
+//! moves batches into the `outbox`, which keeps them until they are answered, and sends them over
+//! the `link` that the `route` has chosen. Reads share the links, through `call`.
 
+mod call;
+mod client;
+mod driver;
+mod error;
+mod inbox;
+mod link;
+mod operator;
+mod options;
+mod outbox;
 mod profile;
+mod read;
+mod route;
+mod submit;
 
+pub use call::Freshness;
+pub use client::{Client, Stats};
+pub use error::{Delay, Error, Obstacle, Trouble};
+pub use kestrel_types as types;
+pub use operator::{BalancePage, LogBlock, LogPage};
+pub use options::Options;
 pub use profile::{Profile, ProfileError, ReplicaProfile};
+pub use read::{Account, AccountState, Member, OpenHold, Position, Recorded};
+pub use submit::{Completion, Decision, Submitter};

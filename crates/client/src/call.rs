@@ -1,0 +1,139 @@
+//! How any read finds a replica, moves to another, and gives up.
+
+use std::{pin::pin, sync::atomic::Ordering, time::Duration};
+
+use kestrel_api::{
+    Invalid, Problem, ProblemCode,
+    pb::{ledger_client::LedgerClient, operator_client::OperatorClient},
+};
+use kestrel_types::{Height, ReplicaId};
+use tokio::time::{Instant, sleep, timeout_at};
+use tonic::{Request, Response, Status, transport::Channel};
+
+use crate::{Client, Error, Obstacle, driver::View, link};
+
+/// A replica that has taken this long over a read is pinged, which shows whether it is still there.
+const DOUBT_AFTER: Duration = Duration::from_millis(250);
+/// A replica that answers pings but not the read is left after this long.
+const ATTEMPT_MAX: Duration = Duration::from_secs(8);
+/// The pause once every usable replica has been tried.
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+
+/// How recent the state behind a read must be. Whichever is chosen, it is final.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Freshness {
+    /// It includes everything that this client has been told: its own acknowledged transfers and
+    /// its earlier reads. The nearest replica answers alone, except for a client that has been
+    /// told nothing yet, whose read is linearizable.
+    #[default]
+    Session,
+    /// It includes everything acknowledged to anyone before the read began. It takes as long as a
+    /// transfer.
+    Linearizable,
+    /// It is final at least this far. See [`Client::token`].
+    AtLeast(Height),
+}
+
+pub(crate) fn ledger(channel: Channel) -> LedgerClient<Channel> {
+    LedgerClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
+}
+
+pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
+    OperatorClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
+}
+
+impl From<Invalid> for Error {
+    fn from(invalid: Invalid) -> Self {
+        Self::Malformed(invalid.0)
+    }
+}
+
+impl Client {
+    /// The token that a read with this freshness carries.
+    pub(crate) fn token_for(&self, freshness: Freshness) -> Option<u64> {
+        match freshness {
+            Freshness::Session => Some(self.token().0).filter(|&token| token > 0),
+            Freshness::Linearizable => None,
+            Freshness::AtLeast(height) => Some(height.0),
+        }
+    }
+
+    /// Notes that the application is about to see the state at `height`.
+    pub(crate) fn observe(&self, height: u64) -> Height {
+        self.0.shared.acknowledge(Height(height));
+        Height(height)
+    }
+
+    /// Makes a call that changes nothing, on one replica after another until the deadline.
+    pub(crate) async fn call<M: Clone, R, F>(
+        &self,
+        message: M,
+        method: impl Fn(Channel, Request<M>) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let (begun, shared) = (Instant::now(), &self.0.shared);
+        let mut obstacle = Obstacle::NoReplica;
+        let attempts = async {
+            let mut tried = Vec::new();
+            loop {
+                let (id, channel) = self.pick(&mut tried).await?;
+                obstacle = Obstacle::Unanswered(id);
+                let attempt = method(channel, shared.bearer.sign(message.clone()));
+                let status = match self.watch_over(id, attempt).await {
+                    Some(Ok(response)) => return Ok(response.into_inner()),
+                    Some(Err(status)) => status,
+                    None => continue,
+                };
+                obstacle = Obstacle::TurnedAway(id, link::describe(&status));
+                let Some(problem) = Problem::from_status(&status) else { continue };
+                if let Some(error) = Error::lasting(&problem) {
+                    return Err(error);
+                }
+                if problem.code == ProblemCode::Overloaded {
+                    shared.overloads.fetch_add(1, Ordering::Relaxed);
+                    sleep(problem.retry_after).await;
+                }
+            }
+        };
+        let result = timeout_at(begun + shared.options.deadline, attempts).await;
+        result.unwrap_or_else(|_| Err(self.0.view.borrow().unknown(begun.elapsed(), obstacle)))
+    }
+
+    /// The best usable replica that has not been `tried` in this round.
+    async fn pick(&self, tried: &mut Vec<ReplicaId>) -> Result<(ReplicaId, Channel), Error> {
+        loop {
+            let mut view = self.0.view.clone();
+            let untried = {
+                let known = |view: &View| !view.usable.is_empty() || view.denial().is_some();
+                let view = view.wait_for(known).await.expect("the driver outlives its client");
+                view.denial().map_or(Ok(()), Err)?;
+                view.usable.iter().find(|(id, _)| !tried.contains(id)).cloned()
+            };
+            if let Some((id, channel)) = untried {
+                tried.push(id);
+                return Ok((id, channel));
+            }
+            tried.clear();
+            sleep(ROUND_PAUSE).await;
+        }
+    }
+
+    /// Waits for `attempt`, unless replica `id` is given up first.
+    async fn watch_over<T>(&self, id: ReplicaId, attempt: impl Future<Output = T>) -> Option<T> {
+        let (mut attempt, mut view) = (pin!(attempt), self.0.view.clone());
+        let gone = |view: &View| view.usable.iter().all(|(usable, _)| *usable != id);
+        for _ in 0..ATTEMPT_MAX.div_duration_f64(DOUBT_AFTER) as u32 {
+            tokio::select! {
+                biased;
+                result = &mut attempt => return Some(result),
+                _ = view.wait_for(gone) => return None,
+                () = sleep(DOUBT_AFTER) => {}
+            }
+            self.0.shared.doubted.fetch_or(1 << id.0, Ordering::Relaxed);
+            self.nudge();
+        }
+        None
+    }
+}

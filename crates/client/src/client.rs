@@ -1,0 +1,128 @@
+//! The handle that applications hold.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Instant,
+};
+
+use kestrel_types::{Height, Identity, MemberKey, ReplicaId};
+use tokio::sync::{mpsc, watch};
+use tonic::transport::Endpoint;
+
+use crate::{
+    Error, Obstacle, Options, Profile,
+    driver::{Driver, Shared, View},
+    link::{self, Bearer},
+    submit::Waiters,
+};
+
+/// One member's connection to a cluster. Clones share it, and it serves any number of the member's
+/// client numbers.
+///
+/// It sends to the nearest serving replica and keeps a spare connection warm. When a replica
+/// fails, calls move to the next and are repeated there under the same numbers, until they have an
+/// answer or their [deadline](Options::deadline) passes.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Inner>);
+
+pub(crate) struct Inner {
+    pub(crate) shared: Arc<Shared>,
+    /// Wakes the driver, and tells it by closing that the last handle is gone.
+    pub(crate) nudges: mpsc::Sender<()>,
+    pub(crate) view: watch::Receiver<View>,
+    pub(crate) waiters: Waiters,
+    identity: Identity,
+    endpoints: Vec<Endpoint>,
+}
+
+/// What a client has met so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The replica that it sends to now.
+    pub replica: Option<ReplicaId>,
+    /// How many batches and reads were turned away for overload, and sent again.
+    pub overloads: u64,
+    /// How often it gave up on the replica that it was using.
+    pub failovers: u64,
+}
+
+impl Client {
+    /// Starts to connect, and returns at once: calls wait for the first replica that serves.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
+        let endpoints = link::endpoints(profile)?;
+        let shared = Shared::new(options, Bearer::new(&key), Arc::new(AtomicU64::new(0)));
+        Ok(Self::start(shared, key.identity, endpoints, None))
+    }
+
+    /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
+    /// shares this one's read token.
+    pub fn pinned(&self, replica: ReplicaId) -> Self {
+        let Inner { shared, identity, endpoints, .. } = &*self.0;
+        let shared = Shared::new(shared.options, shared.bearer.clone(), shared.token.clone());
+        Self::start(shared, *identity, endpoints.clone(), Some(replica))
+    }
+
+    fn start(
+        shared: Shared,
+        identity: Identity,
+        endpoints: Vec<Endpoint>,
+        only: Option<ReplicaId>,
+    ) -> Self {
+        let shared = Arc::new(shared);
+        let allowed = endpoints.iter().enumerate().map(|(index, endpoint)| {
+            only.is_none_or(|only| only.index() == index).then(|| endpoint.clone())
+        });
+        let (nudges, nudged) = mpsc::channel(1);
+        let (publisher, view) = watch::channel(View::default());
+        tokio::spawn(Driver::new(shared.clone(), allowed.collect(), publisher).run(nudged));
+        Self(Arc::new(Inner { shared, nudges, view, waiters: Waiters::new(), identity, endpoints }))
+    }
+
+    /// Waits until every replica that is up has been measured and the nearest chosen, which takes
+    /// about two seconds. Calls work without it.
+    pub async fn ready(&self) -> Result<(), Error> {
+        let (begun, mut view) = (Instant::now(), self.0.view.clone());
+        let known = view.wait_for(|view| view.settled || view.denial().is_some());
+        drop(tokio::time::timeout(self.0.shared.options.deadline, known).await);
+        let view = view.borrow();
+        match view.denial() {
+            Some(error) => Err(error),
+            None if view.usable.is_empty() => {
+                Err(view.unknown(begun.elapsed(), Obstacle::NoReplica))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The member and key that the client acts with.
+    pub fn identity(&self) -> Identity {
+        self.0.identity
+    }
+
+    /// The highest block that this client has been told of. Another process that reads
+    /// [at least](crate::Freshness::AtLeast) this far sees all that this one has seen.
+    pub fn token(&self) -> Height {
+        Height(self.0.shared.token.load(Ordering::Acquire))
+    }
+
+    /// What the client has met so far.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            replica: self.0.view.borrow().usable.first().map(|&(id, _)| id),
+            overloads: self.0.shared.overloads.load(Ordering::Relaxed),
+            failovers: self.0.shared.failovers.load(Ordering::Relaxed),
+        }
+    }
+
+    pub(crate) fn nudge(&self) {
+        // If the channel is full, a nudge is already on its way.
+        let _ = self.0.nudges.try_send(());
+    }
+}

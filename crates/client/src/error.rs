@@ -1,0 +1,121 @@
+//! Every way in which a call can end without the ledger's decision.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_types::ReplicaId;
+
+/// Why a call has no result. A refusal is not among these: it is a [`Decision`](crate::Decision).
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The deadline passed. A request **may yet settle**: send it again under the same number.
+    #[error("not yet known: {0}")]
+    Unknown(Arc<Delay>),
+    /// The number was already used for a different operation. This one was not applied.
+    #[error("conflict: this sequence number was already used for a different operation")]
+    Conflict,
+    /// The number was used, or the data was written, before what the cluster still retains.
+    #[error("too old: the cluster no longer retains that history")]
+    TooOld,
+    /// The key is unknown or revoked. This says nothing of earlier attempts under the same number.
+    #[error("the key was not accepted: {0}")]
+    Unauthenticated(Arc<str>),
+    /// Only the operator may ask this.
+    #[error("not permitted: {0}")]
+    Forbidden(Arc<str>),
+    /// There is no such thing, or it is another member's.
+    #[error("not found: {0}")]
+    NotFound(Arc<str>),
+    /// The call is malformed. Nothing was recorded.
+    #[error("invalid: {0}")]
+    Invalid(Arc<str>),
+    /// A replica's response breaks the contract, as one of a much newer version might.
+    #[error("a replica's response is malformed: {0}")]
+    Malformed(&'static str),
+    /// The client already holds [`Options::queued_max`](crate::Options::queued_max) unsent
+    /// requests. This one was not sent.
+    #[error("the client's queue is full: wait for answers before submitting more")]
+    QueueFull,
+}
+
+impl Error {
+    /// The error for a problem that no retry would mend.
+    pub(crate) fn lasting(problem: &Problem) -> Option<Self> {
+        let detail = problem.detail.as_str().into();
+        match problem.code {
+            ProblemCode::Invalid => Some(Self::Invalid(detail)),
+            ProblemCode::Unauthenticated => Some(Self::Unauthenticated(detail)),
+            ProblemCode::Forbidden => Some(Self::Forbidden(detail)),
+            ProblemCode::NotFound => Some(Self::NotFound(detail)),
+            ProblemCode::TooOld => Some(Self::TooOld),
+            _ => None,
+        }
+    }
+}
+
+/// What a call was still waiting for when its deadline passed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delay {
+    /// How long it waited.
+    pub waited: Duration,
+    /// What stood in its way last.
+    pub obstacle: Obstacle,
+    /// What is wrong with each replica that the client cannot use.
+    pub troubles: Vec<(ReplicaId, Trouble)>,
+}
+
+/// What kept a call from its answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// No replica was fit to be asked.
+    #[error("no replica is serving")]
+    NoReplica,
+    /// The replica took the call and has not answered.
+    #[error("replica {0} has not answered")]
+    Unanswered(ReplicaId),
+    /// The cluster asked this member to slow down.
+    #[error("the cluster is overloaded and holds this member back")]
+    Overloaded,
+    /// The request's number was used, and the replicas asked lack the history of that use.
+    #[error("the number was used before, and its outcome is not at hand yet")]
+    HistoryMissing,
+    /// The ledger takes no more gaps from this client, or no more clients from this member.
+    #[error("too many client numbers or gaps in sequence numbers: send the missing numbers first")]
+    OverBound,
+    /// The replica turned the call away for now.
+    #[error("replica {0} said: {1}")]
+    TurnedAway(ReplicaId, Arc<str>),
+}
+
+/// Why a replica is not fit to be asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// The first attempt to connect has not ended.
+    #[error("still connecting")]
+    Connecting,
+    /// The connection failed or broke.
+    #[error("unreachable ({0})")]
+    Unreachable(Arc<str>),
+    /// It does not accept the key.
+    #[error("does not accept the key ({0})")]
+    Denied(Arc<str>),
+    /// By its own word it is catching up, shutting down or out of touch with a majority.
+    #[error("catching up, stopping, or cut off from a majority")]
+    NotServing,
+    /// It owes an answer and has stopped sending even keep-alives.
+    #[error("silent")]
+    Silent,
+}
+
+impl fmt::Display for Delay {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "after {:.1} s, {}", self.waited.as_secs_f64(), self.obstacle)?;
+        let alike = self.troubles.chunk_by(|(_, one), (_, other)| one == other);
+        for group in alike {
+            let ids: Vec<_> = group.iter().map(|(id, _)| id.to_string()).collect();
+            let plural = if ids.len() > 1 { "s" } else { "" };
+            write!(f, "; replica{plural} {}: {}", ids.join(", "), group[0].1)?;
+        }
+        Ok(())
+    }
+}

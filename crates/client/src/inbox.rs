@@ -1,0 +1,88 @@
+//! Where requests wait between [`Submitter::submit`](crate::Submitter::submit) and their first
+//! send. They are put straight into the batches that they will travel in, so a submission costs a
+//! lock and two pushes.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kestrel_types::{BATCH_REQUESTS_MAX, Request};
+
+use crate::{Completion, Error};
+
+/// A draft takes requests for this long, which bounds how early its last one's deadline falls.
+const DRAFT_OPEN_FOR: Duration = Duration::from_millis(50);
+/// How many of the newest drafts are searched for one of the same sender.
+const DRAFTS_SEARCHED: usize = 32;
+
+/// Where the completions of one [`Submitter`](crate::Submitter) go.
+pub(crate) type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;
+
+/// Requests of one client number and one sink, in the order of their submission.
+pub(crate) struct Draft {
+    pub(crate) sink: Sink,
+    pub(crate) client: u64,
+    /// When the first request was submitted. The deadline runs from here.
+    pub(crate) begun: Instant,
+    pub(crate) requests: Vec<Request>,
+    /// One for each request.
+    pub(crate) tags: Vec<u64>,
+}
+
+impl Draft {
+    /// Ends every request with `error`.
+    pub(crate) fn fail(self, error: &Error) {
+        let failed = self.tags.iter().map(|&tag| Completion { tag, result: Err(error.clone()) });
+        (self.sink)(&failed.collect::<Vec<_>>());
+    }
+}
+
+/// Unsent drafts, oldest first.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    drafts: VecDeque<Draft>,
+    requests: usize,
+}
+
+impl Inbox {
+    /// How many requests wait.
+    pub(crate) fn len(&self) -> usize {
+        self.requests
+    }
+
+    pub(crate) fn push(&mut self, now: Instant, sink: &Sink, client: u64, one: (Request, u64)) {
+        let (request, tag) = one;
+        self.requests += 1;
+        let newest = (self.drafts.iter_mut().rev().take(DRAFTS_SEARCHED))
+            .find(|draft| draft.client == client && Arc::ptr_eq(&draft.sink, sink));
+        match newest {
+            Some(draft)
+                if draft.tags.len() < BATCH_REQUESTS_MAX && now < draft.begun + DRAFT_OPEN_FOR =>
+            {
+                draft.requests.push(request);
+                draft.tags.push(tag);
+            }
+            _ => self.drafts.push_back(Draft {
+                sink: sink.clone(),
+                client,
+                begun: now,
+                requests: vec![request],
+                tags: vec![tag],
+            }),
+        }
+    }
+
+    /// When the oldest draft was begun.
+    pub(crate) fn oldest(&self) -> Option<Instant> {
+        self.drafts.front().map(|draft| draft.begun)
+    }
+
+    /// Takes the oldest draft, if it is `wanted`.
+    pub(crate) fn pop_if(&mut self, wanted: impl FnOnce(&Draft) -> bool) -> Option<Draft> {
+        let draft = self.drafts.pop_front_if(|draft| wanted(draft))?;
+        self.requests -= draft.tags.len();
+        Some(draft)
+    }
+}

@@ -1,0 +1,70 @@
+//! What only the operator can read: the whole log, and every balance.
+
+use kestrel_api::pb;
+use kestrel_types::{AccountId, Balance, ClientId, Effect, Height, Request, Timestamp};
+
+use crate::{Client, Error, Freshness, call::operator};
+
+/// A stretch of the final log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogPage {
+    /// Its blocks, but for those that hold no request.
+    pub blocks: Vec<LogBlock>,
+    /// Where the next page starts. The read is complete once this is above `through`.
+    pub next: Height,
+    /// The last block of the whole read, as asked for or as found.
+    pub through: Height,
+}
+
+/// A final block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogBlock {
+    /// Its place in the log.
+    pub height: Height,
+    /// Its time.
+    pub time: Timestamp,
+    /// Every request by its index, repeats too, with its sender and what execution did with it.
+    pub entries: Vec<(ClientId, Request, Effect)>,
+}
+
+/// Some of the ledger's accounts at one final height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BalancePage {
+    /// In the order in which the accounts were opened.
+    pub balances: Vec<(AccountId, Balance)>,
+    /// The cursor of the next page, or `None` on the last.
+    pub next: Option<u64>,
+    /// The height that this page is true of. On a busy ledger later pages are of later heights.
+    pub height: Height,
+}
+
+impl Client {
+    /// The first page of the final log `from` one height `through` another, or through the newest.
+    pub async fn log(&self, from: Height, through: Option<Height>) -> Result<LogPage, Error> {
+        let request = pb::ReadLogRequest { from_height: from.0, to_height: through.map(|h| h.0) };
+        let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await?;
+        let block = |block: pb::LogBlock| {
+            let entries = block.entries.into_iter().map(TryInto::try_into);
+            let (height, time) = (Height(block.height), Timestamp(block.time_us));
+            Ok(LogBlock { height, time, entries: entries.collect::<Result<_, _>>()? })
+        };
+        Ok(LogPage {
+            blocks: page.blocks.into_iter().map(block).collect::<Result<_, Error>>()?,
+            next: Height(page.next_height),
+            through: self.observe(page.to_height),
+        })
+    }
+
+    /// A page of all balances. The first page's cursor is zero.
+    pub async fn balances(&self, cursor: u64, freshness: Freshness) -> Result<BalancePage, Error> {
+        let request = pb::ListBalancesRequest { cursor, token: self.token_for(freshness) };
+        let page =
+            self.call(request, |to, it| async { operator(to).list_balances(it).await }).await?;
+        let accounts = page.accounts.into_iter().map(AccountId);
+        Ok(BalancePage {
+            balances: accounts.zip(page.balances.into_iter().map(Balance)).collect(),
+            next: page.next,
+            height: self.observe(page.height),
+        })
+    }
+}

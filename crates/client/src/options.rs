@@ -1,0 +1,29 @@
+//! What an application may tune. The defaults suit a member bank.
+
+use std::time::Duration;
+
+/// A client's deadline and bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// How long a call may take, retries included, before it ends as
+    /// [`Error::Unknown`](crate::Error::Unknown).
+    pub deadline: Duration,
+    /// The least time between two sends. A request that finds the client quiet leaves at once;
+    /// those that follow closely share a batch.
+    pub linger: Duration,
+    /// The most requests that are sent and unanswered at once.
+    pub in_flight_max: usize,
+    /// The most requests that wait to be sent.
+    pub queued_max: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(30),
+            linger: Duration::from_micros(500),
+            in_flight_max: 48 * 1024,
+            queued_max: 1024 * 1024,
+        }
+    }
+}

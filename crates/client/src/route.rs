@@ -1,0 +1,411 @@
+//! Which replica to send to, and which connections to keep. No IO: time is passed in.
+//!
+//! The client first connects to every replica and measures its round trip a few times. After that
+//! it keeps the nearest usable replica and a warm spare, and keeps trying any that would be
+//! nearer. A replica is unusable when its connection breaks, when it says so itself, or when it
+//! owes an answer and falls silent. One that let the client down is on probation for a moment
+//! after it returns, so that a replica that flaps does not take the client along.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use kestrel_types::{REPLICAS_MAX, ReplicaId};
+
+use crate::Trouble;
+
+/// The least silence, beyond the round trip, that makes a replica suspect. It sends a keep-alive
+/// every 50 ms while it owes an answer.
+const PATIENCE_MIN: Duration = Duration::from_millis(170);
+/// The most, however unevenly it has been heard lately.
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
+/// A suspect gets this much more, counted from when the client noticed. If it was the client's own
+/// process that stalled, the keep-alives are in its socket and are read meanwhile.
+const SECOND_LOOK: Duration = Duration::from_millis(20);
+/// How fast a long gap between messages is forgotten.
+const GAP_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A connection that takes this long to open, or stays silent this long, is made anew.
+const HANG_UP_AFTER: Duration = Duration::from_secs(5);
+/// A replica that sends keep-alives but no answer for this long is passed over.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+const PROBATION: Duration = Duration::from_secs(1);
+const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
+const REDIAL_MIN: Duration = Duration::from_millis(50);
+const REDIAL_MAX: Duration = Duration::from_secs(2);
+/// A round trip is the least of this many pings, since a queue only ever adds to one.
+const SAMPLES: usize = 5;
+/// The pause after a survey's first ping. It doubles after each.
+const SURVEY_PAUSE: Duration = Duration::from_millis(100);
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// A replica that was too far to keep is measured again after this long.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+/// The nearest replica and a spare.
+const KEPT: usize = 2;
+
+/// What the route wants done to a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Dial,
+    Ping,
+    HangUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Connection {
+    Closed { redial_at: Instant },
+    Opening { since: Instant },
+    Open,
+}
+
+/// What the client knows of one replica.
+struct Replica {
+    connection: Connection,
+    /// `None` while it is usable, or is closed only for being far.
+    trouble: Option<Trouble>,
+    round_trips: VecDeque<Duration>,
+    /// The pings of its present survey that have been answered.
+    surveyed: usize,
+    /// When its last ping was answered.
+    measured_at: Instant,
+    pinged_at: Option<Instant>,
+    /// The batches that it owes an answer to.
+    owed: usize,
+    /// When it was last heard, or began to owe something.
+    quiet_since: Instant,
+    /// When it last answered a batch, or began to owe one.
+    answered_at: Instant,
+    /// The longest recent gap between its messages while it owed something.
+    gap_peak: Duration,
+    second_look_at: Option<Instant>,
+    redial_pause: Duration,
+    let_down: bool,
+    probation_until: Option<Instant>,
+}
+
+impl Replica {
+    fn new(now: Instant) -> Self {
+        Self {
+            connection: Connection::Closed { redial_at: now },
+            trouble: Some(Trouble::Connecting),
+            round_trips: VecDeque::new(),
+            surveyed: 0,
+            measured_at: now,
+            pinged_at: None,
+            owed: 0,
+            quiet_since: now,
+            answered_at: now,
+            gap_peak: Duration::ZERO,
+            second_look_at: None,
+            redial_pause: REDIAL_MIN,
+            let_down: false,
+            probation_until: None,
+        }
+    }
+
+    fn is_usable(&self) -> bool {
+        self.connection == Connection::Open && self.trouble.is_none()
+    }
+
+    fn owes(&self) -> bool {
+        self.owed > 0 || self.pinged_at.is_some()
+    }
+
+    /// Zero until it is measured: for all that the client knows, it is the nearest.
+    fn round_trip(&self) -> Duration {
+        self.round_trips.iter().min().copied().unwrap_or_default()
+    }
+
+    /// Lower is better.
+    fn rank(&self) -> (Option<Instant>, Duration) {
+        (self.probation_until, self.round_trip())
+    }
+
+    fn suspect_at(&self) -> Instant {
+        let patience = (2 * self.gap_peak).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        self.quiet_since + self.round_trip() + patience
+    }
+
+    fn ping_at(&self) -> Instant {
+        let pause = match self.surveyed {
+            0 => Duration::ZERO,
+            pings @ 1..SAMPLES => SURVEY_PAUSE * (1 << (pings - 1)),
+            _ => PING_INTERVAL,
+        };
+        self.measured_at + pause
+    }
+
+    fn close(&mut self, redial_at: Instant) {
+        self.connection = Connection::Closed { redial_at };
+        (self.owed, self.pinged_at, self.second_look_at) = (0, None, None);
+    }
+
+    /// `spread` in 0..1 keeps the clients of a dead replica from redialling in step.
+    fn fail(&mut self, now: Instant, trouble: Trouble, spread: f64) {
+        self.close(now + self.redial_pause.mul_f64(0.5 + spread / 2.0));
+        self.redial_pause = (self.redial_pause * 2).min(REDIAL_MAX);
+        self.trouble = Some(trouble);
+    }
+
+    /// Notices what time alone tells. Returns when to look again.
+    fn observe(&mut self, now: Instant) -> Option<Instant> {
+        self.probation_until.take_if(|until| *until <= now);
+        if self.connection != Connection::Open || !self.owes() {
+            return self.probation_until;
+        }
+        if self.trouble == Some(Trouble::Silent) {
+            return None;
+        }
+        if self.owed > 0 && now >= self.answered_at + STUCK_AFTER {
+            self.answered_at = now;
+            self.probation_until = Some(now + PASSED_OVER_FOR);
+        }
+        let mut look_at = self.suspect_at();
+        if look_at <= now {
+            look_at = *self.second_look_at.get_or_insert(now + SECOND_LOOK);
+        }
+        if look_at <= now {
+            self.trouble = Some(Trouble::Silent);
+            return None;
+        }
+        Some(self.probation_until.map_or(look_at, |until| until.min(look_at)))
+    }
+
+    /// What to do with its connection, or else when to ask again.
+    fn tend(&mut self, now: Instant, wanted: bool, spread: f64) -> Result<Action, Option<Instant>> {
+        let due = |at: Instant| if at <= now { Ok(()) } else { Err(Some(at)) };
+        let surveying = self.surveyed < SAMPLES;
+        let stalled_since = match self.connection {
+            Connection::Closed { redial_at } => {
+                if !wanted && !surveying {
+                    due(self.measured_at + SURVEY_INTERVAL)?;
+                    self.surveyed = 0;
+                }
+                due(redial_at)?;
+                self.connection = Connection::Opening { since: now };
+                return Ok(Action::Dial);
+            }
+            Connection::Opening { since } => since,
+            Connection::Open if self.owes() && self.trouble == Some(Trouble::Silent) => {
+                self.quiet_since
+            }
+            Connection::Open if self.pinged_at.is_some() => return Err(None),
+            Connection::Open if !wanted && !surveying && self.owed == 0 => {
+                self.close(now);
+                self.trouble = None;
+                return Ok(Action::HangUp);
+            }
+            Connection::Open => {
+                due(self.ping_at())?;
+                self.ping(now);
+                return Ok(Action::Ping);
+            }
+        };
+        due(stalled_since + HANG_UP_AFTER)?;
+        self.fail(now, Trouble::Unreachable("timed out".into()), spread);
+        Ok(Action::HangUp)
+    }
+
+    fn ping(&mut self, now: Instant) {
+        if !self.owes() {
+            self.quiet_since = now;
+        }
+        self.pinged_at = Some(now);
+    }
+}
+
+/// The client's view of all replicas, and its choice among them.
+pub(crate) struct Route {
+    /// Indexed by id. `None` for a replica that this client is not to use.
+    replicas: Vec<Option<Replica>>,
+    current: Option<ReplicaId>,
+    spread: f64,
+    /// How things stood at the last [`Route::take_changed`].
+    shown: Shown,
+}
+
+/// The current replica, whether the route is settled, and each replica's state.
+type Shown = (Option<ReplicaId>, bool, [(bool, Option<Trouble>); REPLICAS_MAX]);
+
+impl Route {
+    /// A route over the replicas that are `allowed`, by id. `spread` is random in 0..1.
+    pub(crate) fn new(now: Instant, allowed: impl Iterator<Item = bool>, spread: f64) -> Self {
+        let replicas = allowed.map(|allowed| allowed.then(|| Replica::new(now))).collect();
+        Self { replicas, current: None, spread, shown: Shown::default() }
+    }
+
+    fn all(&self) -> impl Iterator<Item = (ReplicaId, &Replica)> {
+        (0..).zip(&self.replicas).filter_map(|(id, slot)| Some((ReplicaId(id), slot.as_ref()?)))
+    }
+
+    fn replica(&mut self, id: ReplicaId) -> &mut Replica {
+        self.replicas[id.index()].as_mut().expect("only allowed replicas are dialled")
+    }
+
+    /// Where to send.
+    pub(crate) fn current(&self) -> Option<ReplicaId> {
+        self.current
+    }
+
+    /// The replicas that may be asked, the current one first.
+    pub(crate) fn usable(&self) -> Vec<ReplicaId> {
+        let mut usable: Vec<_> = self.all().filter(|(_, replica)| replica.is_usable()).collect();
+        usable.sort_by_key(|(id, replica)| (Some(*id) != self.current, replica.rank()));
+        usable.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// Whether the batches that a replica holds are better left with it than sent elsewhere.
+    pub(crate) fn is_relied_on(&self, id: ReplicaId) -> bool {
+        self.replicas[id.index()].as_ref().is_some_and(|replica| {
+            replica.is_usable() && (self.current == Some(id) || replica.probation_until.is_none())
+        })
+    }
+
+    pub(crate) fn troubles(&self) -> Vec<(ReplicaId, Trouble)> {
+        self.all().filter_map(|(id, replica)| Some((id, replica.trouble.clone()?))).collect()
+    }
+
+    /// Whether there is a current replica, and every one that is up has been fully measured.
+    pub(crate) fn is_settled(&self) -> bool {
+        let is_known = |replica: &Replica| match replica.trouble {
+            None => replica.surveyed >= SAMPLES,
+            Some(ref trouble) => *trouble != Trouble::Connecting,
+        };
+        self.current.is_some() && self.all().all(|(_, replica)| is_known(replica))
+    }
+
+    /// Whether anything that the accessors above tell has changed since the last call.
+    pub(crate) fn take_changed(&mut self) -> bool {
+        let mut state: Shown = (self.current, self.is_settled(), Default::default());
+        for (id, replica) in self.all() {
+            state.2[id.index()] = (replica.is_usable(), replica.trouble.clone());
+        }
+        std::mem::replace(&mut self.shown, state) != self.shown
+    }
+
+    /// The stream is open and authenticated. It is usable once it answers the ping that follows.
+    pub(crate) fn opened(&mut self, now: Instant, id: ReplicaId) {
+        let replica = self.replica(id);
+        replica.connection = Connection::Open;
+        replica.trouble.get_or_insert(Trouble::Connecting);
+        replica.ping(now);
+    }
+
+    pub(crate) fn closed(&mut self, now: Instant, id: ReplicaId, trouble: Trouble) {
+        let spread = self.spread;
+        self.replica(id).fail(now, trouble, spread);
+    }
+
+    /// Notes that the replica is to be pinged out of turn, unless it already owes something.
+    pub(crate) fn doubt(&mut self, now: Instant, id: ReplicaId) -> bool {
+        let replica = self.replica(id);
+        let idle = replica.connection == Connection::Open && !replica.owes();
+        if idle {
+            replica.ping(now);
+        }
+        idle
+    }
+
+    pub(crate) fn sent(&mut self, now: Instant, id: ReplicaId) {
+        let replica = self.replica(id);
+        if !replica.owes() {
+            replica.quiet_since = now;
+        }
+        if replica.owed == 0 {
+            replica.answered_at = now;
+        }
+        replica.owed += 1;
+    }
+
+    /// Any message came, with the replica's word on whether it is `serving`.
+    pub(crate) fn heard(&mut self, now: Instant, id: ReplicaId, serving: bool) {
+        let replica = self.replica(id);
+        if replica.owes() {
+            let gap = now - replica.quiet_since;
+            let fading = 0.5f64.powf(gap.div_duration_f64(GAP_HALF_LIFE));
+            let beyond = gap.saturating_sub(replica.round_trip()).min(PATIENCE_MAX);
+            replica.gap_peak = replica.gap_peak.mul_f64(fading).max(beyond);
+        }
+        (replica.quiet_since, replica.second_look_at) = (now, None);
+        replica.trouble = (!serving).then_some(Trouble::NotServing);
+        if serving && std::mem::take(&mut replica.let_down) {
+            replica.probation_until = Some(now + PROBATION);
+        }
+    }
+
+    pub(crate) fn ponged(&mut self, now: Instant, id: ReplicaId) {
+        let replica = self.replica(id);
+        let Some(pinged_at) = replica.pinged_at.take() else { return };
+        if replica.round_trips.len() == SAMPLES {
+            replica.round_trips.pop_front();
+        }
+        replica.round_trips.push_back(now - pinged_at);
+        replica.surveyed = (replica.surveyed + 1).min(SAMPLES);
+        (replica.measured_at, replica.redial_pause) = (now, REDIAL_MIN);
+    }
+
+    /// The replica answered a batch, if only to turn it away.
+    pub(crate) fn answered(&mut self, now: Instant, id: ReplicaId) {
+        let replica = self.replica(id);
+        replica.owed = replica.owed.saturating_sub(1);
+        replica.answered_at = now;
+    }
+
+    /// The replica cannot help just now, though it serves. Another is preferred for a while.
+    pub(crate) fn pass_over(&mut self, now: Instant, id: ReplicaId) {
+        self.replica(id).probation_until = Some(now + PROBATION);
+    }
+
+    /// Brings the route up to date, and returns when to call again.
+    pub(crate) fn poll(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<(ReplicaId, Action)>,
+    ) -> Option<Instant> {
+        let mut wake = self.replicas.iter_mut().flatten().filter_map(|one| one.observe(now)).min();
+        self.choose();
+        let reach = self.reach();
+        for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
+            let Some(replica) = slot else { continue };
+            let wanted = replica.round_trip() <= reach || self.current == Some(id);
+            match replica.tend(now, wanted, self.spread) {
+                Ok(action) => {
+                    actions.push((id, action));
+                    wake = Some(now);
+                }
+                Err(at) => wake = wake.into_iter().chain(at).min(),
+            }
+        }
+        wake
+    }
+
+    /// The round trip of the spare. Replicas beyond it are not worth a connection.
+    fn reach(&self) -> Duration {
+        let mut nearest = [Duration::MAX; KEPT];
+        for (_, replica) in self.all().filter(|(_, replica)| replica.trouble.is_none()) {
+            if replica.probation_until.is_none() && replica.round_trip() < nearest[KEPT - 1] {
+                nearest[KEPT - 1] = replica.round_trip();
+                nearest.sort_unstable();
+            }
+        }
+        nearest[KEPT - 1]
+    }
+
+    /// Moves to the best replica if the current one is unusable or clearly worse.
+    fn choose(&mut self) {
+        let usable = self.all().filter(|(_, replica)| replica.is_usable());
+        let best = usable.map(|(id, replica)| (replica.rank(), id)).min();
+        if let Some(id) = self.current {
+            let replica = self.replica(id);
+            let (probation, round_trip) = replica.rank();
+            let margin = round_trip / 5 + Duration::from_millis(2);
+            let to_beat = (probation, round_trip.saturating_sub(margin));
+            if !replica.is_usable() {
+                replica.let_down = true;
+            } else if best.is_none_or(|(rank, _)| rank >= to_beat) {
+                return;
+            }
+        }
+        self.current = best.map(|(_, id)| id);
+    }
+}

@@ -1,0 +1,144 @@
+//! Submitting requests under numbers that the caller gives: with a callback, or with futures.
+
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use kestrel_api::pb;
+use kestrel_types::{Operation, Outcome, Place, Request, Seq};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{Client, Error, inbox::Sink};
+
+/// The ledger's final word on a request: durable on a majority, and the same for every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "a request may have been refused"]
+pub struct Decision {
+    /// Settled, or refused with a reason.
+    pub outcome: Outcome,
+    /// Where the request stands in the log.
+    pub place: Place,
+}
+
+/// The end of one submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion {
+    /// What the caller gave to [`Submitter::submit`].
+    pub tag: u64,
+    /// The decision, or why there is none.
+    pub result: Result<Decision, Error>,
+}
+
+/// Submits requests at the cost of a lock and a push each, and reports their ends to a callback.
+#[derive(Clone)]
+pub struct Submitter {
+    client: Client,
+    sink: Sink,
+}
+
+impl Submitter {
+    /// Queues `operation` as number `seq` of the member's client `number`. It never blocks, and
+    /// may be called from any thread.
+    ///
+    /// If this returns `Ok`, exactly one [`Completion`] with `tag` follows, even when the same
+    /// number is in flight twice. A client number's requests leave in the order of these calls,
+    /// but a retry may let one overtake another: wait for the first if the second depends on it.
+    pub fn submit(
+        &self,
+        number: u64,
+        seq: Seq,
+        operation: Operation,
+        tag: u64,
+    ) -> Result<(), Error> {
+        self.client.enqueue(&self.sink, number, Request { seq, operation }, tag)
+    }
+}
+
+impl Client {
+    /// A way to submit with no future for each request. `on_complete` runs on the client's own
+    /// task, so it must not block or panic. It may submit.
+    pub fn submitter(
+        &self,
+        on_complete: impl Fn(&[Completion]) + Send + Sync + 'static,
+    ) -> Submitter {
+        Submitter { client: self.clone(), sink: Arc::new(on_complete) }
+    }
+
+    /// Sends `operation` as number `seq` of the member's client `number`, and waits for the
+    /// decision. Calling it again with the same arguments is always safe.
+    ///
+    /// The request is queued by this call, not by the first poll, and dropping the future does not
+    /// take it back.
+    pub fn submit(
+        &self,
+        number: u64,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        let waiters = &self.0.waiters;
+        let (tag, result) = waiters.add();
+        if let Err(error) = self.enqueue(&waiters.sink, number, Request { seq, operation }, tag) {
+            (waiters.sink)(&[Completion { tag, result: Err(error) }]);
+        }
+        async { result.await.expect("the client's runtime outlives its calls") }
+    }
+
+    fn enqueue(&self, sink: &Sink, number: u64, request: Request, tag: u64) -> Result<(), Error> {
+        check(&request)?;
+        let shared = &self.0.shared;
+        let mut inbox = shared.inbox.lock();
+        let queued = inbox.len();
+        if queued >= shared.options.queued_max {
+            return Err(Error::QueueFull);
+        }
+        inbox.push(Instant::now(), sink, number, (request, tag));
+        drop(inbox);
+        // While anything is queued, the driver already knows when it will look again.
+        if queued == 0 {
+            self.nudge();
+        }
+        Ok(())
+    }
+}
+
+/// Applies the gateway's own checks, since one malformed request would fail its whole batch.
+fn check(request: &Request) -> Result<(), Error> {
+    if matches!(&request.operation, Operation::Transfer(plain) if plain.reference.is_none()) {
+        return Ok(());
+    }
+    let checked = Request::try_from(pb::Request::from(request));
+    checked.map(drop).map_err(|invalid| Error::Invalid(invalid.0.into()))
+}
+
+type Waiter = oneshot::Sender<Result<Decision, Error>>;
+
+/// The futures of [`Client::submit`]. They share one sink, and so share batches.
+pub(crate) struct Waiters {
+    sink: Sink,
+    /// The next tag, and who waits for each of the earlier ones.
+    tags: Arc<Mutex<(u64, HashMap<u64, Waiter>)>>,
+}
+
+impl Waiters {
+    pub(crate) fn new() -> Self {
+        let tags = Arc::new(Mutex::new((0, HashMap::<u64, Waiter>::new())));
+        let waiting = tags.clone();
+        let sink = move |completions: &[Completion]| {
+            let (_, waiting) = &mut *waiting.lock();
+            for Completion { tag, result } in completions {
+                if let Some(waiter) = waiting.remove(tag) {
+                    // The caller may have stopped waiting.
+                    let _ = waiter.send(result.clone());
+                }
+            }
+        };
+        Self { sink: Arc::new(sink), tags }
+    }
+
+    fn add(&self) -> (u64, oneshot::Receiver<Result<Decision, Error>>) {
+        let (waiter, result) = oneshot::channel();
+        let (tag, waiting) = &mut *self.tags.lock();
+        *tag += 1;
+        waiting.insert(*tag, waiter);
+        (*tag, result)
+    }
+}
