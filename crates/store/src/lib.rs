@@ -2,9 +2,11 @@
 
 mod disk;
 pub mod frame;
+pub mod history;
 mod log;
 pub mod snapshot;
 mod version;
 
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
+pub use history::{History, HistoryOptions, HistoryReader, Retention};
 pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner};

@@ -6,7 +6,7 @@
 mod real;
 mod sim;
 
-use std::io;
+use std::{io, ops::Range};
 
 pub use real::{RealDisk, RealFile};
 pub use sim::{SimDisk, SimFile};
@@ -70,6 +70,10 @@ pub trait File: Send + Sync + 'static {
 
     /// Makes its bytes and its length durable. After a failure nothing is known of either.
     fn sync(&self) -> io::Result<()>;
+
+    /// Starts these bytes on their way to the disk, so that a later sync has less to wait for. It
+    /// promises nothing.
+    fn start_sync(&self, _bytes: Range<u64>) {}
 
     /// Reads exactly `length` bytes.
     fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -112,4 +112,14 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(cannot("sync", &self.path))
     }
+
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "neither std nor rustix wraps sync_file_range")]
+    fn start_sync(&self, bytes: std::ops::Range<u64>) {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+        let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
+        // SAFETY: the descriptor is open, and the call touches no memory of ours. With this flag
+        // alone it leaves any write error for the next sync to report.
+        unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+    }
 }

@@ -1,0 +1,98 @@
+//! The final blocks, kept for as long as retention says, and everything that is looked up in them.
+//!
+//! One [`History`] writes; any number of [`HistoryReader`]s read. The blocks lie in *segments*,
+//! each a run of consecutive heights with an index of the accounts, members and requests in it.
+//!
+//! ```text
+//!            floor                                                          newest
+//!   expired    │ segment 7 │ segment 8 │   gap   ◄─ segment 10 │ segment 9 ─► │
+//!              │  sealed   │  sealed   │         filled from   │  appended    │
+//!                                                peers
+//!
+//! history-manifest     frame (version, floor)
+//! history-N.blocks     frame StoredBlock, ...      in the order in which they arrived
+//! history-N.index      see `index`                 once the segment is sealed
+//! ```
+//!
+//! Nothing here is the only copy of anything: the log keeps a block until [`History::sync`] has
+//! covered it, and the peers have it too. So appending waits for no disk, and whatever fails its
+//! checksum simply becomes a gap. A reader that needs a gap says so; it never guesses.
+
+mod cache;
+mod catalog;
+mod feed;
+mod find;
+mod index;
+mod reader;
+mod segment;
+mod statement;
+mod stored;
+mod writer;
+
+use std::time::Duration;
+
+pub use catalog::Extent;
+pub use feed::{Feed, FeedEntry, Sent};
+pub use find::{Attempt, Search};
+use kestrel_types::Height;
+pub use reader::HistoryReader;
+pub use statement::{Movement, Statement, StatementEntry, StatementQuery};
+pub use stored::StoredBlock;
+pub use writer::History;
+
+/// How much history to keep. It is dropped a segment at a time, oldest first, when either bound is
+/// passed. The default keeps everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// The most disk space, indexes included.
+    pub bytes_max: Option<u64>,
+    /// The greatest age, by the time of the newest block.
+    pub age_max: Option<Duration>,
+}
+
+/// The sizes of things. They may change from one start to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryOptions {
+    /// A segment takes no more blocks once it is this large. Opening reads unsealed segments whole.
+    pub segment_bytes_max: u32,
+    /// Nor once it has this many, or 16,384.
+    pub segment_blocks_max: u32,
+    /// Roughly how much memory readers may keep decoded blocks in.
+    pub cache_bytes_max: usize,
+    /// A page of a statement or a feed ends early once it has gone through this many requests.
+    pub page_scan_requests_max: usize,
+    /// How much one message to a peer holds, give or take a block.
+    pub message_bytes_max: usize,
+    /// See [`Retention`].
+    pub retention: Retention,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes_max: 64 << 20,
+            segment_blocks_max: index::BLOCKS_MAX,
+            cache_bytes_max: 48 << 20,
+            page_scan_requests_max: 128 << 10,
+            message_bytes_max: 4 << 20,
+            retention: Retention::default(),
+        }
+    }
+}
+
+/// Why the history cannot answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// The answer depends on a block that this replica does not hold yet. Retryable.
+    #[error("this replica does not hold block {0} yet: try again, or try another")]
+    Missing(Height),
+    /// The answer depends on a block that is past retention.
+    #[error("the history before height {oldest} is past retention")]
+    Expired {
+        /// The first height that is still kept.
+        oldest: Height,
+    },
+    /// The operating system refused a read. Retryable.
+    #[error("{0}")]
+    Unreadable(String),
+}

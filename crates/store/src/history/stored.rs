@@ -1,0 +1,77 @@
+//! A final block in the form in which it is kept, sent to peers and backed up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_types::{
+    Block, Certificate, Claim, Digest, Effect, Executed, FinalBlock, Header, Opening, Outcome,
+    codec, requests_root,
+};
+use serde::{Deserialize, Serialize};
+
+/// Nearly every request ends this way, so only the others are written down.
+const USUAL: Effect = Effect::Recorded(Outcome::Settled);
+
+/// A [`FinalBlock`], with everything that is costly to decode left encoded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredBlock {
+    /// Its header.
+    pub header: Header,
+    /// Its own certificate, if it has one.
+    pub certificate: Option<Certificate>,
+    /// The block exactly as it was ordered.
+    bytes: Bytes,
+    /// `[(index, Effect)]` for the unusual effects, then `[Opening]`.
+    results: Bytes,
+}
+
+impl StoredBlock {
+    /// Encodes `block`.
+    pub fn new(block: &FinalBlock) -> Self {
+        let Executed { header, effects, openings, .. } = &*block.executed;
+        let unusual: Vec<_> = (0u32..).zip(effects).filter(|(_, one)| **one != USUAL).collect();
+        let mut results = Vec::with_capacity(8 * unusual.len() + 16 * openings.len() + 8);
+        codec::encode_into(&(unusual, openings), &mut results);
+        Self {
+            header: *header,
+            certificate: block.certificate.clone(),
+            bytes: block.executed.block.bytes.clone(),
+            results: results.into(),
+        }
+    }
+
+    /// The block as it was ordered.
+    pub fn block(&self) -> Block {
+        Block { id: self.header.id(), bytes: self.bytes.clone() }
+    }
+
+    /// About how many bytes it takes when encoded.
+    pub fn size(&self) -> usize {
+        let signatures = self.certificate.as_ref().map_or(0, |one| one.signatures.len());
+        size_of::<Header>() + 72 * signatures + self.bytes.len() + self.results.len()
+    }
+
+    /// Decodes a block from elsewhere, if its header has this hash and commits to its requests and
+    /// effects, and if any certificate is for that header. Signatures are not checked.
+    pub fn check(&self, hash: Digest) -> Option<FinalBlock> {
+        let claim = Claim::of(&self.header);
+        let is_claimed = self.certificate.as_ref().is_none_or(|one| one.claim == claim);
+        let block = self.decode().filter(|_| claim.header == hash && is_claimed)?;
+        let Executed { body, effects, .. } = &*block.executed;
+        (requests_root(body, effects) == self.header.requests_root).then_some(block)
+    }
+
+    /// Decodes it all, unless the results do not fit the block.
+    pub fn decode(&self) -> Option<FinalBlock> {
+        let (unusual, openings): (Vec<(u32, Effect)>, Vec<Opening>) =
+            codec::decode(&self.results).ok()?;
+        let block = self.block();
+        let body = block.open();
+        let mut effects = vec![USUAL; body.batches.iter().map(|one| one.requests.len()).sum()];
+        for (index, effect) in unusual {
+            *effects.get_mut(index as usize)? = effect;
+        }
+        let executed = Arc::new(Executed { block, body, header: self.header, effects, openings });
+        Some(FinalBlock { executed, certificate: self.certificate.clone() })
+    }
+}

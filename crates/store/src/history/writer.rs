@@ -1,0 +1,323 @@
+//! Opening the history, adding to it, and keeping it sound and within bounds.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use kestrel_types::{FinalBlock, Header, Height, Timestamp};
+
+use super::{
+    HistoryOptions, HistoryReader, StoredBlock,
+    index::{BLOCKS_MAX, Index, IndexFile},
+    reader::Shared,
+    segment::{self, Appender, Segment, Serial, Summary, Unsealed, is_damage},
+};
+use crate::{Disk, File, frame};
+
+const MANIFEST: &str = "history-manifest";
+const MANIFEST_SALT: u64 = u64::from_le_bytes(*b"manifest");
+const VERSION: u32 = 1;
+/// One segment for new blocks and one for filling a gap.
+const GROWING_MAX: usize = 2;
+/// Leaves room below 4 GiB for the last block, since offsets have 32 bits.
+const SEGMENT_BYTES_MAX: u32 = 1 << 30;
+
+/// The writing end of the history. After an error it must not be used again.
+pub struct History<D: Disk> {
+    shared: Arc<Shared<D>>,
+    /// The segments that take blocks, the one that has waited longest first.
+    growing: VecDeque<Unsealed<D::File>>,
+    /// The segments that take no more, in the order in which they are sealed.
+    full: VecDeque<Unsealed<D::File>>,
+    next_serial: Serial,
+    buffer: Vec<u8>,
+}
+
+impl<D: Disk> History<D> {
+    /// Opens the history on this disk, or starts one. Whatever is torn or damaged becomes a gap.
+    pub fn open(disk: D, options: HistoryOptions) -> io::Result<Self> {
+        let serials: BTreeSet<_> =
+            disk.list()?.iter().filter_map(|name| Serial::of_file(name)).collect();
+        let mut history = Self {
+            shared: Arc::new(Shared::new(disk, options)),
+            growing: VecDeque::new(),
+            full: VecDeque::new(),
+            next_serial: Serial(serials.last().map_or(0, |last| last.0 + 1)),
+            buffer: Vec::new(),
+        };
+        history.read_manifest()?;
+        let mut unsealed = Vec::new();
+        for serial in serials {
+            match history.read_sealed(serial) {
+                Ok(segment) if history.lacks(&segment.summary) => {
+                    history.shared.catalog.write().insert(segment);
+                }
+                Ok(_) => history.remove_files(serial)?,
+                Err(error) if is_damage(&error) => unsealed.push(serial),
+                Err(error) => return Err(error),
+            }
+        }
+        unsealed.into_iter().try_for_each(|serial| history.salvage(serial))?;
+        Ok(history)
+    }
+
+    /// A reading end.
+    pub fn reader(&self) -> HistoryReader<D> {
+        HistoryReader { shared: Arc::clone(&self.shared) }
+    }
+
+    /// The options that it was opened with.
+    pub fn options(&self) -> &HistoryOptions {
+        &self.shared.options
+    }
+
+    /// Adds a block of any height, unless it is held already or past retention. It can be read at
+    /// once, and is durable after the next [`History::sync`].
+    pub fn append(&mut self, block: &FinalBlock) -> io::Result<()> {
+        let header = block.executed.header;
+        if self.shared.catalog.read().lacks(header.height, header.height) {
+            self.buffer.clear();
+            segment::encode_block(&StoredBlock::new(block), &mut self.buffer);
+            let adjoining = self.growing.iter().position(|one| one.summary.adjoins(header.height));
+            let unsealed = match adjoining.and_then(|position| self.growing.remove(position)) {
+                Some(unsealed) => self.extend_segment(unsealed, block)?,
+                None => self.start_segment(block)?,
+            };
+            self.shelve(unsealed)?;
+        }
+        self.skip_to(header);
+        Ok(())
+    }
+
+    /// Notes that the log is final up to this header. What the history lacks of it is a gap.
+    pub fn skip_to(&mut self, header: Header) {
+        let tip = &mut self.shared.catalog.write().tip;
+        if tip.is_none_or(|tip| tip.height < header.height) {
+            *tip = Some(header);
+        }
+    }
+
+    /// Makes every block so far durable.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.growing.iter_mut().chain(&mut self.full).try_for_each(|one| one.blocks.sync())?;
+        self.shared.disk.sync()
+    }
+
+    /// Does a slice of the sealing that is due, and says whether there is more.
+    pub fn seal_slice(&mut self) -> io::Result<bool> {
+        let Some(mut unsealed) = self.full.pop_front() else { return Ok(false) };
+        let (disk, first) = (&self.shared.disk, unsealed.summary.first);
+        let catalog = self.shared.catalog.read();
+        let index = catalog.segments[catalog.position(first)].index.as_ref();
+        let written = unsealed.write_index_slice(disk, index.expect("it is not sealed"))?;
+        drop(catalog);
+        if written {
+            let index_bytes = unsealed.seal(disk)?;
+            let mut catalog = self.shared.catalog.write();
+            let segment = catalog.segment_mut(first);
+            segment.index_bytes = index_bytes;
+            let index = segment.index.take();
+            // Readers need not wait while its memory is freed.
+            drop((catalog, index));
+        } else {
+            self.full.push_front(unsealed);
+        }
+        Ok(!self.full.is_empty())
+    }
+
+    /// Saves what can be saved of one segment that a reader found damaged, and says whether there
+    /// was one. Its other blocks become a gap.
+    pub fn repair(&mut self) -> io::Result<bool> {
+        let Some(serial) = self.shared.damaged.lock().pop_first() else { return Ok(false) };
+        if !self.withdraw(serial) {
+            return Ok(false);
+        }
+        self.salvage(serial).map(|()| true)
+    }
+
+    /// Gives up the oldest segment, or the gap before it, if that is past retention.
+    pub fn expire(&mut self) -> io::Result<()> {
+        let retention = self.shared.options.retention;
+        let catalog = self.shared.catalog.read();
+        let (Some(oldest), Some(tip)) = (catalog.segments.first(), catalog.tip) else {
+            return Ok(());
+        };
+        let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
+        let cutoff = Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)));
+        let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
+        let Summary { first, last, first_time, last_time, .. } = oldest.summary;
+        drop(catalog);
+        if (too_large || last_time < cutoff) && last < tip.height {
+            self.give_up_through(last)
+        } else if too_large || first_time < cutoff {
+            self.give_up_through(first.previous())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Puts this height and all below it past retention, for good. It must end a segment or lie in
+    /// a gap.
+    pub fn give_up_through(&mut self, height: Height) -> io::Result<()> {
+        if height <= self.shared.catalog.read().floor {
+            return Ok(());
+        }
+        self.write_manifest(height)?;
+        let mut catalog = self.shared.catalog.write();
+        catalog.floor = height;
+        let expired = catalog.position(height.next());
+        let serials: Vec<_> =
+            catalog.segments[..expired].iter().map(|one| one.summary.serial).collect();
+        drop(catalog);
+        serials.into_iter().try_for_each(|serial| {
+            self.withdraw(serial);
+            self.remove_files(serial)
+        })
+    }
+
+    fn read_manifest(&mut self) -> io::Result<()> {
+        let bytes = self.shared.disk.read(MANIFEST)?.unwrap_or_default();
+        let payload = frame::split(&bytes, MANIFEST_SALT).map(|(payload, _)| payload);
+        match payload.map(kestrel_types::codec::decode_prefix) {
+            Some(Ok(((VERSION, floor), _))) => self.shared.catalog.write().floor = floor,
+            Some(_) => {
+                let text =
+                    format!("{MANIFEST} is not of version {VERSION}, which this build reads");
+                return Err(io::Error::new(io::ErrorKind::Unsupported, text));
+            }
+            None => self.write_manifest(Height(0))?,
+        }
+        Ok(())
+    }
+
+    fn write_manifest(&self, floor: Height) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, MANIFEST_SALT, &(VERSION, floor));
+        self.shared.disk.replace(MANIFEST, &bytes)
+    }
+
+    fn read_sealed(&self, serial: Serial) -> io::Result<Segment> {
+        let index = IndexFile(self.shared.disk.open(&serial.index_file())?);
+        let summary = index.summary(serial)?;
+        if self.shared.disk.open(&serial.blocks_file())?.size()? != summary.bytes.into() {
+            return Err(segment::damaged());
+        }
+        Ok(Segment { summary, index: None, index_bytes: index.0.size()? })
+    }
+
+    /// Reads through a segment that the catalog does not list. The sound blocks at the start of its
+    /// file stay there, and those that follow a bad one are appended anew.
+    fn salvage(&mut self, old: Serial) -> io::Result<()> {
+        let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
+        let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
+        let mut blocks = segment::scan(&bytes)
+            .map(|(length, block)| Some((block?.decode()?, length)))
+            .peekable();
+        let mut kept: Option<Segment> = None;
+        while let Some(Some((block, length))) = blocks.peek() {
+            let height = block.executed.header.height;
+            let wanted = self.shared.catalog.read().lacks(height, height);
+            match &mut kept {
+                None if wanted => {
+                    kept = Some(Segment::new(serial, self.new_index(), &block.executed, *length));
+                }
+                Some(segment) if wanted && segment.summary.adjoins(height) => {
+                    segment.extend(&block.executed, *length);
+                }
+                _ => break,
+            }
+            blocks.next();
+        }
+        if let Some(segment) = kept {
+            let summary = segment.summary;
+            disk.rename(&old.blocks_file(), &serial.blocks_file())?;
+            let file = disk.open(&serial.blocks_file())?;
+            self.shared.catalog.write().insert(segment);
+            // The strays must be safe elsewhere before their bytes are cut off here.
+            self.append_durably(blocks.flatten().map(|(block, _)| block))?;
+            file.resize(summary.bytes.into())?;
+            file.sync()?;
+            self.shelve(Unsealed::new(summary, Appender::new(file, summary.bytes.into())))?;
+        } else {
+            self.append_durably(blocks.flatten().map(|(block, _)| block))?;
+        }
+        self.remove_files(old)
+    }
+
+    fn append_durably(&mut self, mut blocks: impl Iterator<Item = FinalBlock>) -> io::Result<()> {
+        blocks.try_for_each(|block| self.append(&block))?;
+        self.sync()
+    }
+
+    fn start_segment(&mut self, block: &FinalBlock) -> io::Result<Unsealed<D::File>> {
+        let serial = self.take_serial();
+        let mut blocks = Appender::new(self.shared.disk.create(&serial.blocks_file())?, 0);
+        blocks.append(&self.buffer)?;
+        let length = self.buffer.len() as u32;
+        let segment = Segment::new(serial, self.new_index(), &block.executed, length);
+        let unsealed = Unsealed::new(segment.summary, blocks);
+        self.shared.catalog.write().insert(segment);
+        Ok(unsealed)
+    }
+
+    fn extend_segment(
+        &mut self,
+        mut unsealed: Unsealed<D::File>,
+        block: &FinalBlock,
+    ) -> io::Result<Unsealed<D::File>> {
+        unsealed.blocks.append(&self.buffer)?;
+        let mut catalog = self.shared.catalog.write();
+        let segment = catalog.segment_mut(unsealed.summary.first);
+        segment.extend(&block.executed, self.buffer.len() as u32);
+        unsealed.summary = segment.summary;
+        Ok(unsealed)
+    }
+
+    /// Queues a segment to grow or to be sealed. Few indexes stay in memory, even if nobody calls
+    /// [`History::seal_slice`].
+    fn shelve(&mut self, unsealed: Unsealed<D::File>) -> io::Result<()> {
+        let (options, summary) = (&self.shared.options, &unsealed.summary);
+        let is_full = summary.bytes >= options.segment_bytes_max.min(SEGMENT_BYTES_MAX)
+            || summary.blocks() >= options.segment_blocks_max.min(BLOCKS_MAX).into();
+        if is_full { &mut self.full } else { &mut self.growing }.push_back(unsealed);
+        if self.growing.len() > GROWING_MAX {
+            self.full.extend(self.growing.pop_front());
+        }
+        while self.full.len() > 1 {
+            self.seal_slice()?;
+        }
+        Ok(())
+    }
+
+    /// Takes a segment away from readers and writer, and says whether they had it.
+    fn withdraw(&mut self, serial: Serial) -> bool {
+        self.growing.retain(|one| one.summary.serial != serial);
+        self.full.retain(|one| one.summary.serial != serial);
+        let segments = &mut self.shared.catalog.write().segments;
+        let position = segments.iter().position(|one| one.summary.serial == serial);
+        position.map(|position| segments.remove(position)).is_some()
+    }
+
+    /// Durably, or a later segment of the same serial might come back with this one's index.
+    fn remove_files(&self, serial: Serial) -> io::Result<()> {
+        let names = [serial.index_file(), serial.draft_file(), serial.blocks_file()];
+        names.iter().try_for_each(|name| self.shared.disk.remove(name))?;
+        self.shared.disk.sync()
+    }
+
+    fn lacks(&self, summary: &Summary) -> bool {
+        self.shared.catalog.read().lacks(summary.first, summary.last)
+    }
+
+    fn new_index(&self) -> Index {
+        Index::new(self.shared.options.segment_bytes_max)
+    }
+
+    fn take_serial(&mut self) -> Serial {
+        let serial = self.next_serial;
+        self.next_serial.0 += 1;
+        serial
+    }
+}
