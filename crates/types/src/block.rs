@@ -84,6 +84,15 @@ impl Block {
         codec::encode(&(time, salt, parcels)).into()
     }
 
+    /// Whether `blocks` could follow `parent` in a log: heights in a row, and terms that never fall
+    /// and never pass `term_max`.
+    pub fn form_chain(parent: BlockId, blocks: &[Self], term_max: Term) -> bool {
+        let follow = |last: BlockId, Self { id, .. }: &Self| {
+            (id.height.above(last.height) == 1 && id.term >= last.term).then_some(*id)
+        };
+        blocks.iter().try_fold(parent, follow).is_some_and(|last| last.term <= term_max)
+    }
+
     /// Decodes the block. This cannot fail, because a block that stopped one replica would stop
     /// them all: whatever is malformed is left out, alike everywhere.
     pub fn open(&self) -> Body {

@@ -1,0 +1,161 @@
+//! Answer: tell clients what became of their batches, and tell readers when they may look.
+//!
+//! Both start from a [`FinalBlock`] and from nothing else.
+//!
+//! Raft's read index would not make a read linearizable here, because a gateway can see a majority
+//! of votes, and acknowledge a transfer, before the leader's commit index moves. So a read waits
+//! for a barrier instead: any parcel of this gateway that was first sent after the read arrived.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kestrel_types::{Answer, Effect, FinalBlock, Height, Place};
+
+use crate::{
+    ArchiveJob, CallId, Command, Freshness, Replica, Reply, Retry, Submission, Unresolved,
+    admit::RETRY_AFTER,
+};
+
+/// The most reads that may wait at once.
+const READS_MAX: usize = 1 << 16;
+/// How long each may wait.
+const READ_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Reads that are waiting, and how far the state that they wait for has come.
+pub(crate) struct Reads {
+    /// Waiting for the parcel of this number or a later one, in the order of both.
+    for_barrier: VecDeque<(u64, CallId, Duration)>,
+    /// Waiting for the history to reach a height. The ledger is told of finality before it is.
+    for_height: BTreeMap<(Height, CallId), Duration>,
+    archived: Height,
+    /// The final blocks that the archive has yet to take, with their sizes.
+    unarchived: VecDeque<(Height, usize)>,
+    unarchived_bytes: usize,
+}
+
+pub(crate) struct Backlog {
+    pub(crate) blocks: u64,
+    pub(crate) bytes: usize,
+}
+
+impl Replica {
+    /// Answers this gateway's batches in a block, and releases the reads behind its parcels.
+    pub(crate) fn answer(&mut self, block: &FinalBlock) {
+        let (executed, now) = (&block.executed, self.now());
+        let height = executed.header.height;
+        self.reads.unarchived.push_back((height, executed.block.bytes.len()));
+        self.reads.unarchived_bytes += executed.block.bytes.len();
+
+        for (ticket, first) in &executed.body.tickets {
+            self.cutter.forget(ticket);
+            if !self.forwarder.issued(ticket) {
+                continue;
+            }
+            self.reads.pass_barrier(ticket.number, height);
+            self.on_barrier_final();
+            let Some(parcel) = self.forwarder.finish(ticket.number) else { continue };
+            if !parcel.resent {
+                let in_flight = self.admission.in_flight_requests();
+                self.throttle.observe(now, now - parcel.sent_at, in_flight);
+            }
+            let mut index = *first;
+            for batch in parcel.batches {
+                self.admission.release(&batch);
+                let place = Place { height, index };
+                index += batch.requests;
+                let effects = &executed.effects[place.index as usize..index as usize];
+                self.out.push(answer_batch(batch, place, effects));
+            }
+        }
+    }
+
+    pub(crate) fn on_read(&mut self, call: CallId, freshness: Freshness) {
+        let expires_at = self.now() + READ_WAIT_MAX;
+        let reply = match (self.open_to_members(), freshness) {
+            (Err(retry), _) => Reply::Retry(call, retry),
+            (_, Freshness::AtLeast(height)) if height <= self.reads.archived => {
+                Reply::Readable(call, self.reads.archived)
+            }
+            _ if self.reads.len() >= READS_MAX => {
+                Reply::Retry(call, Retry::Overloaded(RETRY_AFTER))
+            }
+            (_, Freshness::AtLeast(height)) => {
+                self.reads.for_height.insert((height, call), expires_at);
+                return;
+            }
+            (_, Freshness::Linearizable) => {
+                self.reads.for_barrier.push_back((self.forwarder.barrier(), call, expires_at));
+                return;
+            }
+        };
+        self.out.push(Command::Reply(reply));
+    }
+
+    pub(crate) fn on_archived(&mut self, height: Height) {
+        let reads = &mut self.reads;
+        reads.archived = reads.archived.max(height);
+        while let Some((_, bytes)) = reads.unarchived.pop_front_if(|(at, _)| *at <= height) {
+            reads.unarchived_bytes -= bytes;
+        }
+        while let Some(read) = reads.for_height.first_entry()
+            && read.key().0 <= reads.archived
+        {
+            let ((_, call), _) = read.remove_entry();
+            self.out.push(Command::Reply(Reply::Readable(call, reads.archived)));
+        }
+    }
+
+    pub(crate) fn expire_reads(&mut self) {
+        let now = self.now();
+        let stalled = |call| Command::Reply(Reply::Retry(call, Retry::Stalled));
+        while let Some((_, call, _)) = self.reads.for_barrier.pop_front_if(|read| read.2 <= now) {
+            self.out.push(stalled(call));
+        }
+        let expired = self.reads.for_height.extract_if(.., |_, expires_at| *expires_at <= now);
+        self.out.extend(expired.map(|((_, call), _)| stalled(call)));
+    }
+}
+
+/// The reply to a batch, unless it holds a repeat: only the history knows how that one ended.
+fn answer_batch(batch: Submission, first: Place, effects: &[Effect]) -> Command {
+    let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
+        Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
+        Effect::OverBound => Some(Answer::OverBound),
+        Effect::KeyRevoked => Some(Answer::KeyRevoked),
+        Effect::Duplicate => None,
+    });
+    match answers.collect() {
+        Some(answers) => Command::Reply(Reply::Answered(batch.call, answers)),
+        None => {
+            let (call, batch, effects) = (batch.call, batch.bytes, effects.to_vec());
+            Command::Archive(ArchiveJob::Resolve(Unresolved { call, batch, first, effects }))
+        }
+    }
+}
+
+impl Reads {
+    pub(crate) fn new(archived: Height) -> Self {
+        let (for_barrier, for_height, unarchived) = Default::default();
+        Self { for_barrier, for_height, archived, unarchived, unarchived_bytes: 0 }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.for_barrier.len() + self.for_height.len()
+    }
+
+    pub(crate) fn archived(&self) -> Height {
+        self.archived
+    }
+
+    pub(crate) fn unarchived(&self) -> Backlog {
+        Backlog { blocks: self.unarchived.len() as u64, bytes: self.unarchived_bytes }
+    }
+
+    fn pass_barrier(&mut self, number: u64, height: Height) {
+        while let Some((_, call, expires_at)) = self.for_barrier.pop_front_if(|it| it.0 <= number) {
+            self.for_height.insert((height, call), expires_at);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What a replica is told when it starts.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_types::{
+    Block, Certificate, Claim, Header, Incarnation, Promise, Provenance, ReplicaId, Signature,
+    Verifier,
+};
+use serde::{Deserialize, Serialize};
+
+/// Signs this replica's votes.
+pub type Signer = Box<dyn Fn(&Claim) -> Signature + Send>;
+
+/// Who a replica is.
+pub struct Config {
+    /// Its place in the cluster.
+    pub id: ReplicaId,
+    /// Fresh and random at every start.
+    pub incarnation: Incarnation,
+    /// Fresh, random and secret: blocks' salts are drawn from it.
+    pub entropy: [u8; 32],
+    /// Signs its votes.
+    pub signer: Signer,
+    /// Checks the others', and knows how many there are.
+    pub verifier: Arc<dyn Verifier>,
+    /// Its timers and bounds.
+    pub tuning: Tuning,
+}
+
+/// What a starting replica found on its disk.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    /// Whether the disk can be believed.
+    pub provenance: Provenance,
+    /// The last promise. Its term is at least that of every block and of the certificate.
+    pub promise: Promise,
+    /// The ledger and the history stand at this final header, with nothing speculative on top.
+    pub final_header: Header,
+    /// The newest certificate. `None` at genesis.
+    pub certificate: Option<Certificate>,
+    /// The blocks that follow the final header, in order.
+    pub blocks: Vec<Block>,
+}
+
+/// How much the stages overlap. Only `Speculative` is meant for production: the other two show
+/// what it buys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Pipeline {
+    /// Execute a block as soon as it arrives.
+    #[default]
+    Speculative,
+    /// Execute a block once Raft has committed it.
+    Ordered,
+    /// As `Ordered`, and cut no block until the last one is final.
+    Serial,
+}
+
+/// Timers and bounds. None of them bears on safety; the simulator shrinks them to reach rare paths.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// See [`Pipeline`].
+    pub pipeline: Pipeline,
+    /// The least time between two parcels of a gateway.
+    pub parcel_interval: Duration,
+    /// The least time between two blocks.
+    pub block_interval: Duration,
+    /// The time between pulses, and between the leader's heartbeats.
+    pub pulse_interval: Duration,
+    /// How long the best placed follower bears a silent leader. The others wait longer.
+    pub election_timeout: Duration,
+    /// Whether leadership moves to the best placed replica.
+    pub place_leader: bool,
+    /// A block is closed once it holds this much.
+    pub block_bytes_max: usize,
+    /// The leader cuts no block while this much is ordered but not final.
+    pub window_bytes_max: usize,
+    /// Likewise in blocks.
+    pub window_blocks_max: u64,
+    /// Final blocks kept in memory for followers that lag a little.
+    pub retained_blocks_max: u64,
+    /// Likewise in bytes.
+    pub retained_bytes_max: usize,
+    /// A replica that is this many blocks behind asks for a snapshot first.
+    pub snapshot_gap_blocks: u64,
+    /// What a gateway holds for its clients, queued or in flight.
+    pub gateway_bytes_max: usize,
+    /// The requests that a gateway lets into an idle cluster at once.
+    pub burst_requests: u64,
+    /// The queueing delay at which gateways start to hold the heaviest members back.
+    pub queueing_allowance: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        const MIB: usize = 1 << 20;
+        Self {
+            pipeline: Pipeline::Speculative,
+            parcel_interval: Duration::from_millis(1),
+            block_interval: Duration::from_millis(2),
+            pulse_interval: Duration::from_millis(30),
+            election_timeout: Duration::from_millis(150),
+            place_leader: true,
+            block_bytes_max: MIB,
+            window_bytes_max: 16 * MIB,
+            window_blocks_max: 1024,
+            retained_blocks_max: 2048,
+            retained_bytes_max: 24 * MIB,
+            snapshot_gap_blocks: 16_384,
+            gateway_bytes_max: 32 * MIB,
+            burst_requests: 48 * 1024,
+            queueing_allowance: Duration::from_millis(50),
+        }
+    }
+}

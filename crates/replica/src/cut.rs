@@ -1,0 +1,121 @@
+//! Cut: the leader gathers parcels into blocks.
+//!
+//! It cuts a block as soon as it has a parcel, but at most one in each block interval, and none
+//! while the window of blocks that are ordered but not final is full. That window is the only way
+//! in which ordering waits for execution. A new leader's empty block comes from Raft itself and so
+//! bypasses it: a window full of inherited blocks becomes final only through that one.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kestrel_types::{Block, Parcel, ReplicaId, Term, Ticket, Timestamp};
+
+use crate::{Pipeline, Replica, order::Order};
+
+pub(crate) struct Cutter {
+    /// The term for which the parcels were sent. Gateways send them again for another.
+    term: Term,
+    queue: VecDeque<Parcel>,
+    queue_bytes: usize,
+    /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
+    taken: BTreeSet<Ticket>,
+    cut_at: Duration,
+    entropy: [u8; 32],
+    blocks_cut: u64,
+}
+
+impl Replica {
+    pub(crate) fn on_parcel(&mut self, from: ReplicaId, parcel: Parcel) {
+        let Some((term, leader)) = self.order.as_ref().and_then(Order::leader_or_choice) else {
+            return;
+        };
+        if leader == self.id() && parcel.ticket.replica == from {
+            self.cutter.enter(term);
+            self.cutter.take(parcel, 2 * self.tuning.gateway_bytes_max);
+        }
+    }
+
+    pub(crate) fn cut(&mut self) {
+        if let Some(order) = &self.order {
+            self.cutter.enter(order.term());
+        }
+        while self.block_due().is_some_and(|due| due <= self.now()) {
+            let bytes = self.cutter.cut(self.now(), self.clock.wall, self.tuning.block_bytes_max);
+            self.order.as_mut().expect("only a leader has a block due").propose(bytes);
+            self.order();
+        }
+    }
+
+    pub(crate) fn block_due(&self) -> Option<Duration> {
+        let may_cut = self.is_leader() && !self.elector.is_handing_over() && self.window_has_room();
+        if !may_cut || self.cutter.queue.is_empty() {
+            return None;
+        }
+        let full = self.cutter.queue_bytes >= self.tuning.block_bytes_max;
+        Some(if full { Duration::ZERO } else { self.cutter.cut_at + self.tuning.block_interval })
+    }
+
+    fn window_has_room(&self) -> bool {
+        let blocks_max = match self.tuning.pipeline {
+            Pipeline::Speculative | Pipeline::Ordered => self.tuning.window_blocks_max,
+            Pipeline::Serial => 1,
+        };
+        self.chain.blocks() < blocks_max
+            && self.chain.bytes() < self.tuning.window_bytes_max
+            && !self.is_backlogged()
+    }
+}
+
+impl Cutter {
+    pub(crate) fn new(entropy: [u8; 32]) -> Self {
+        Self {
+            term: Term(0),
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            taken: BTreeSet::new(),
+            cut_at: Duration::ZERO,
+            entropy,
+            blocks_cut: 0,
+        }
+    }
+
+    /// Takes note that a parcel is final. Should it come again, its gateway has missed that.
+    pub(crate) fn forget(&mut self, ticket: &Ticket) {
+        self.taken.remove(ticket);
+    }
+
+    fn enter(&mut self, term: Term) {
+        if term != self.term {
+            *self = Self { term, blocks_cut: self.blocks_cut, ..Self::new(self.entropy) };
+        }
+    }
+
+    fn take(&mut self, parcel: Parcel, queue_bytes_max: usize) {
+        if self.queue_bytes < queue_bytes_max && self.taken.insert(parcel.ticket) {
+            self.queue_bytes += size(&parcel);
+            self.queue.push_back(parcel);
+        }
+    }
+
+    fn cut(&mut self, now: Duration, time: Timestamp, bytes_max: usize) -> Bytes {
+        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && let Some(parcel) = self.queue.pop_front()
+        {
+            bytes += size(&parcel);
+            parcels.push(parcel);
+        }
+        self.queue_bytes -= bytes;
+        self.cut_at = now;
+        self.blocks_cut += 1;
+        let salt = blake3::keyed_hash(&self.entropy, &self.blocks_cut.to_le_bytes());
+        Block::pack(time, salt.as_bytes(), &parcels)
+    }
+}
+
+fn size(parcel: &Parcel) -> usize {
+    size_of::<Ticket>() + parcel.bytes.len()
+}

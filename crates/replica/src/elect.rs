@@ -1,0 +1,242 @@
+//! Elect: when to stand for leader, and when to make way for a better one.
+//!
+//! Followers rank themselves by where the leader would best be if the present one failed. The first
+//! waits one election timeout and each next one a little longer, so the best placed usually stands
+//! alone and wins in one round. None of this bears on safety, which is Raft's.
+
+use std::time::Duration;
+
+use kestrel_types::{ReplicaId, Term, quorum};
+
+use crate::{Message, Notice, RaftKind, RaftMessage, Replica, placement::Map, status::Average};
+
+/// A move must gain this much, besides what the measurements leave uncertain.
+const GAIN_MIN: Duration = Duration::from_micros(800);
+/// The reason for a move must hold this long.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// A replica is sluggish when its lag is above this, and several times the median replica's.
+const SLUGGISH_LAG: Duration = Duration::from_millis(30);
+/// A leader stays so for this long, since it may be slow only while it leads.
+const SLUGGISH_FOR: Duration = Duration::from_secs(15);
+
+pub(crate) struct Elector {
+    /// The election timer runs from here.
+    timer_from: Duration,
+    /// How many replicas should stand before this one.
+    rank: u32,
+    /// Whether the timer has been put back for another's pre-vote since this replica last stood.
+    has_deferred: bool,
+    /// The leader that was last announced.
+    known: Option<(Term, ReplicaId)>,
+    /// When a leader last spoke to this follower.
+    leader_heard_at: Option<Duration>,
+    /// When this replica was last in touch with a leader or, being one, with a majority.
+    pub(crate) led_at: Option<Duration>,
+    /// Since when this leader has known a better one.
+    misplaced_since: Option<Duration>,
+    /// The leader cuts no block until then, so that its successor's log is as long as any.
+    handover_until: Option<Duration>,
+    pub(crate) placed: bool,
+    lag: Average,
+    sluggish_until: Duration,
+}
+
+impl Replica {
+    /// Sets the timer by a Raft message, and says whether Raft should see it.
+    pub(crate) fn heed(&mut self, from: ReplicaId, message: &RaftMessage) -> bool {
+        let (now, elector) = (self.now(), &self.elector);
+        let term = self.order.as_ref().map_or(self.promise.term, |order| order.term());
+        match message.kind {
+            RaftKind::Append { .. } | RaftKind::Heartbeat if message.term >= term => {
+                self.elector.leader_heard_at = Some(now);
+                self.elector.restart_timer(now);
+            }
+            // One replica that cannot hear a sound leader must not unseat it.
+            RaftKind::Canvass { pre: true, end } => {
+                let lease = self.tuning.election_timeout * 2 / 3;
+                if self.is_leader() || elector.leader_heard_at.is_some_and(|at| now - at < lease) {
+                    return false;
+                }
+                let viable = end >= self.chain.end() && self.peers.live_pulse(from, now).is_some();
+                if viable && !elector.has_deferred {
+                    self.elector.timer_from = now;
+                    self.elector.has_deferred = true;
+                }
+            }
+            RaftKind::Canvass { pre: false, end }
+                if message.term > term && end >= self.chain.end() =>
+            {
+                self.elector.timer_from = now;
+            }
+            RaftKind::TakeOver if message.term == term => self.elector.timer_from = now,
+            _ => {}
+        }
+        true
+    }
+
+    /// Stands for election if it is time, and announces a new leader.
+    pub(crate) fn elect(&mut self) {
+        let now = self.now();
+        if self.election_due().is_some_and(|due| due <= now) {
+            self.order.as_mut().expect("an election is due only while Raft runs").stand();
+            self.elector.restart_timer(now);
+        }
+        let leader = self.order.as_ref().and_then(|order| Some((order.term(), order.leader()?)));
+        if let Some((term, id)) = leader
+            && leader != self.elector.known
+        {
+            self.elector.follow(term, id, now);
+            self.notice(Notice::Leader { leader: id, term });
+            self.pulse_soon();
+        }
+    }
+
+    pub(crate) fn election_due(&self) -> Option<Duration> {
+        if self.order.is_none() || self.is_leader() {
+            return None;
+        }
+        let timeout = self.tuning.election_timeout;
+        // Without a leader an election may be under way, and that takes two round trips.
+        let patience = match self.leader() {
+            Some(_) => timeout,
+            None if self.peers.replicas() == 1 => self.tuning.pulse_interval,
+            None => timeout + 2 * self.longest_round_trip(),
+        };
+        Some(self.elector.timer_from + patience + timeout * 2 / 5 * self.elector.rank)
+    }
+
+    /// Runs at every pulse.
+    pub(crate) fn review_leadership(&mut self) {
+        let (now, map) = (self.now(), self.map());
+        if self.is_leader() {
+            return self.lead(map);
+        }
+        if self.leader().is_some_and(|leader| self.peers.live_pulse(leader, now).is_some()) {
+            self.elector.led_at = Some(now);
+        }
+        let map = self.leader().into_iter().fold(map, Map::without);
+        let rank = self.successors(&map).iter().position(|id| *id == self.id());
+        self.elector.rank = rank.unwrap_or(self.peers.replicas() + self.id().index()) as u32;
+    }
+
+    /// Measures how well this replica keeps up. `lateness` is how late the pulse is.
+    pub(crate) fn take_own_measure(&mut self, lateness: Duration) {
+        let now = self.now();
+        let lag = lateness.max(self.chain.execution_lag(now)).max(self.writer.lag(now));
+        // One long pause is not slowness.
+        self.elector.lag.add(lag.min(3 * SLUGGISH_LAG));
+        let mut lags: Vec<_> = self.peers.live(now).map(|(_, pulse)| pulse.lag).collect();
+        lags.sort_unstable();
+        let (own, median) = (self.elector.lag(), lags.get(lags.len() / 2));
+        if own > SLUGGISH_LAG && median.is_some_and(|median| own / 4 > *median) {
+            let penalty = if self.is_leader() { SLUGGISH_FOR } else { PATIENCE };
+            self.elector.sluggish_until = self.elector.sluggish_until.max(now + penalty);
+        }
+    }
+
+    fn lead(&mut self, map: Map) {
+        let now = self.now();
+        if self.peers.live(now).count() + 1 >= quorum(self.peers.replicas()) {
+            self.elector.led_at = Some(now);
+        }
+        let lost = self.elector.led_at.is_none_or(|at| now - at > self.tuning.election_timeout);
+        let order = self.order.as_mut().expect("a leader runs Raft");
+        if lost {
+            order.step_down();
+            self.elector.restart_timer(now);
+            return self.notice(Notice::SteppedDown);
+        }
+        order.heartbeat();
+        self.order();
+
+        self.elector.handover_until.take_if(|until| *until <= now);
+        let better = self.better_leader(&map);
+        self.elector.placed = better.is_none() && map.is_complete();
+        let Some(to) = better.filter(|_| !self.elector.is_handing_over()) else {
+            self.elector.misplaced_since = None;
+            return;
+        };
+        let since = *self.elector.misplaced_since.get_or_insert(now);
+        let ready = self.order.as_ref().is_some_and(|order| order.keeps_up(to));
+        if ready && (self.draining || now - since >= PATIENCE) {
+            // The link keeps order, so this arrives right behind the last block.
+            let take_over = RaftMessage { term: self.promise.term, kind: RaftKind::TakeOver };
+            self.send(to, Message::Raft(take_over));
+            self.elector.handover_until = Some(now + 2 * self.tuning.election_timeout);
+            self.notice(Notice::HandingOver { to });
+        }
+    }
+
+    fn better_leader(&self, map: &Map) -> Option<ReplicaId> {
+        let (now, me) = (self.now(), self.id());
+        if self.draining {
+            return self.successors(&map.clone().without(me)).first().copied();
+        }
+        let best = *self.successors(map).first().filter(|best| **best != me)?;
+        if self.elector.is_sluggish(now) {
+            return Some(best).filter(|best| !self.is_sluggish(*best));
+        }
+        let margin = GAIN_MIN + 2 * self.peers.uncertainty(now);
+        let gains = map.worst_wait(best).saturating_add(margin) < map.worst_wait(me);
+        (self.tuning.place_leader && map.is_complete() && gains).then_some(best)
+    }
+
+    /// The voters that could lead, best first.
+    fn successors(&self, map: &Map) -> Vec<ReplicaId> {
+        let mut ids = map.voters().to_vec();
+        ids.retain(|id| *id != self.id() || !self.draining);
+        ids.sort_by_cached_key(|id| (self.is_sluggish(*id), map.worst_wait(*id).as_millis(), *id));
+        ids
+    }
+
+    fn is_sluggish(&self, id: ReplicaId) -> bool {
+        let own = id == self.id() && self.elector.is_sluggish(self.now());
+        own || self.peers.last_pulse(id).is_some_and(|pulse| pulse.sluggish)
+    }
+
+    fn longest_round_trip(&self) -> Duration {
+        let live = self.peers.live(self.now()).map(|(id, _)| self.peers.round_trip(id));
+        let unmeasured = self.tuning.election_timeout;
+        live.map(|round_trip| round_trip.unwrap_or(unmeasured)).max().unwrap_or(unmeasured)
+    }
+}
+
+impl Elector {
+    pub(crate) fn new(now: Duration) -> Self {
+        Self {
+            timer_from: now,
+            rank: 0,
+            has_deferred: false,
+            known: None,
+            leader_heard_at: None,
+            led_at: None,
+            misplaced_since: None,
+            handover_until: None,
+            placed: false,
+            lag: Average::default(),
+            sluggish_until: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn restart_timer(&mut self, now: Duration) {
+        (self.timer_from, self.has_deferred) = (now, false);
+    }
+
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.handover_until.is_some()
+    }
+
+    pub(crate) fn lag(&self) -> Duration {
+        self.lag.get()
+    }
+
+    pub(crate) fn is_sluggish(&self, now: Duration) -> bool {
+        now < self.sluggish_until
+    }
+
+    fn follow(&mut self, term: Term, leader: ReplicaId, now: Duration) {
+        self.known = Some((term, leader));
+        self.led_at = Some(now);
+        (self.misplaced_since, self.handover_until, self.placed) = (None, None, false);
+    }
+}

@@ -1,0 +1,268 @@
+//! Everything that goes into a replica and everything that comes out.
+//!
+//! Slow work is done by four workers (log, execution, archive, snapshots). Each takes its jobs in
+//! the order they were issued and reports back with an [`Event`]; nothing else about their timing
+//! matters.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kestrel_types::{
+    Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
+    Height, MemberId, Place, Record, ReplicaId, Term, Timestamp, codec,
+};
+
+use crate::{Envelope, Route};
+
+/// The time, as the caller tells it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    /// Since any fixed moment. It never goes back, and every timer runs on it.
+    pub monotonic: Duration,
+    /// Stamped on blocks, and used for nothing else. It may jump.
+    pub wall: Timestamp,
+}
+
+/// The caller's name for a submission or a read. It comes back in exactly one [`Reply`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// An authenticated batch, encoded by the caller so that the replica's thread need not.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub(crate) call: CallId,
+    pub(crate) member: MemberId,
+    pub(crate) requests: u32,
+    pub(crate) bytes: Bytes,
+}
+
+impl Submission {
+    /// Encodes `batch`, whose key and bounds the caller has checked.
+    pub fn new(call: CallId, batch: &Batch) -> Self {
+        let (member, requests) = (batch.client.member, batch.requests.len() as u32);
+        Self { call, member, requests, bytes: codec::encode(batch).into() }
+    }
+}
+
+/// How recent the state behind a read must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// It includes everything acknowledged to anyone before the read arrived.
+    Linearizable,
+    /// It is final at least this far.
+    AtLeast(Height),
+}
+
+/// Counts the writes given to the log worker, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(pub u64);
+
+/// Something that happened.
+#[derive(Debug)]
+pub enum Event {
+    /// A client sent a batch.
+    Submit(Submission),
+    /// A client wants to read.
+    Read(CallId, Freshness),
+    /// A message came from the peer that its route names; the caller has made sure of that.
+    Message(Envelope),
+    /// The link to a peer was made anew, so messages to it may have been lost.
+    Reconnected(ReplicaId),
+    /// This write and all before it are synced and, if trusted, witnessed.
+    Synced(WriteId),
+    /// A block has been executed.
+    Executed(Arc<Executed>),
+    /// The history can be read up to this height.
+    Archived(Height),
+    /// The end of a [`SnapshotJob::Fetch`]: the verified snapshot that is now on disk, if any peer
+    /// had one. Execution already holds its state, ready for [`ExecutionJob::Install`].
+    SnapshotFetched(Option<Box<Finality>>),
+    /// The operator says that this replica's disk never went back.
+    Vouch,
+    /// The process is about to stop: hand over leadership, take no new work, finish what is held.
+    Drain,
+}
+
+/// Something that the replica wants done.
+#[derive(Debug)]
+pub enum Command {
+    /// Send a message. It may be lost, repeated or overtaken.
+    Send(Envelope),
+    /// Answer a call.
+    Reply(Reply),
+    /// A job for the log worker.
+    Log(LogJob),
+    /// A job for the execution worker.
+    Execute(ExecutionJob),
+    /// A job for the archive worker.
+    Archive(ArchiveJob),
+    /// A job for the snapshot worker.
+    Snapshot(SnapshotJob),
+    /// Something worth logging or counting.
+    Notice(Notice),
+    /// Stop serving. The replica does nothing after this.
+    Halt(Box<Divergence>),
+}
+
+/// The end of a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// One answer for each request of the batch, in order.
+    Answered(CallId, Vec<Answer>),
+    /// The final state and the history now reach this height, which is fresh enough for the read.
+    Readable(CallId, Height),
+    /// This call recorded nothing. Send it again, here or elsewhere.
+    Retry(CallId, Retry),
+}
+
+/// Why a call was turned away for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Retry {
+    /// The member has more than its share in flight, or the gateway is full. Wait this long.
+    #[error("overloaded: try again in {} ms", .0.as_millis())]
+    Overloaded(Duration),
+    /// The replica is not yet trusted, or is catching up.
+    #[error("this replica is catching up: try another")]
+    CatchingUp,
+    /// The replica is about to stop.
+    #[error("this replica is shutting down: try another")]
+    Draining,
+    /// A read waited too long for its height or its barrier.
+    #[error("this replica could not get recent enough in time: try another")]
+    Stalled,
+}
+
+/// Work on the log.
+#[derive(Debug)]
+pub enum LogJob {
+    /// Append and sync the records, then report [`Event::Synced`].
+    Write(WriteId, Vec<Record>),
+    /// Append a record with the next write. It is not worth a sync of its own.
+    WriteLazily(Record),
+    /// Mark the disk as current and keep a witness from now on, then report [`Event::Synced`].
+    Trust(WriteId),
+}
+
+/// Work on the ledger.
+#[derive(Debug)]
+pub enum ExecutionJob {
+    /// Execute the next block speculatively, then report [`Event::Executed`].
+    Execute(Block),
+    /// Undo every block above this height.
+    Rollback(Height),
+    /// Make these blocks final. The last one carries the certificate.
+    Finalize(Arc<[FinalBlock]>),
+    /// Replace the ledger by the snapshot that was fetched last, or drop that snapshot's state.
+    Install {
+        /// False if the replica has passed the snapshot meanwhile.
+        wanted: bool,
+    },
+}
+
+/// Work on the final history.
+#[derive(Debug)]
+pub enum ArchiveJob {
+    /// Append these blocks, then report [`Event::Archived`]. After a snapshot they leave a gap.
+    Append(Arc<[FinalBlock]>),
+    /// A snapshot at this header was installed: the history up to it is to be filled in from
+    /// peers. Report [`Event::Archived`] at once.
+    SkipTo(Header),
+    /// Answer a batch that holds a repeat, by looking up the first attempts.
+    Resolve(Unresolved),
+    /// Send a [`Message::FinalBlocks`](crate::Message::FinalBlocks) of what follows this height
+    /// along the route.
+    Serve(Route, Height),
+    /// A message from a peer's archive worker. Replies go along the route.
+    Message(Route, Bytes),
+    /// Sent about ten times a second.
+    Tick(Tick),
+}
+
+/// A final batch of which at least one effect is [`Effect::Duplicate`].
+#[derive(Debug)]
+pub struct Unresolved {
+    /// Whom to answer.
+    pub call: CallId,
+    /// The encoded [`Batch`].
+    pub batch: Bytes,
+    /// The place of its first request.
+    pub first: Place,
+    /// One for each request.
+    pub effects: Vec<Effect>,
+}
+
+/// Work on snapshots.
+#[derive(Debug)]
+pub enum SnapshotJob {
+    /// Fetch a snapshot above this height from peers, then report [`Event::SnapshotFetched`].
+    Fetch(Height),
+    /// A message from a peer's snapshot worker. Replies go along the route.
+    Message(Route, Bytes),
+    /// Sent about ten times a second.
+    Tick(Tick),
+}
+
+/// What a worker needs to run a protocol of its own with its peers.
+#[derive(Clone, Debug)]
+pub struct Tick {
+    /// The monotonic clock.
+    pub now: Duration,
+    /// The way to each peer that was heard from lately: nearest first, the leader last.
+    pub peers: Vec<Route>,
+}
+
+/// Something rare enough to log, count, or demand of a simulation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Notice {
+    /// A new leader is known.
+    Leader { leader: ReplicaId, term: Term },
+    /// This leader is handing over to a better placed or healthier replica.
+    HandingOver { to: ReplicaId },
+    /// This leader heard from no majority and stepped down.
+    SteppedDown,
+    /// Speculative blocks were undone.
+    RolledBack { blocks: u64 },
+    /// Blocks of an older term became final through a descendant.
+    InheritedFinal { blocks: u64 },
+    /// The replica left Raft to pull final blocks from its peers.
+    CatchingUp { behind: u64 },
+    /// The replica took part in Raft again, after pulling this many blocks.
+    CaughtUp { blocks_pulled: u64 },
+    /// A snapshot replaced the state.
+    SnapshotInstalled { at: BlockId },
+    /// The replica began a roll call.
+    RollCall,
+    /// The replica is no longer suspect.
+    Trusted(TrustedBy),
+    /// The operator vouched for a disk that is known to have gone back.
+    VouchRefused,
+    /// Parcels were sent to the leader again.
+    Resent { parcels: u64 },
+}
+
+/// The ways in which a suspect replica becomes trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrustedBy {
+    /// Its witness showed that only the process restarted.
+    Witness,
+    /// It saw its barrier certified by the others.
+    Barrier,
+    /// Every replica answered its roll call.
+    RollCall,
+    /// The operator vouched for its disk.
+    Operator,
+}
+
+/// The evidence that this replica computed another result than a majority did.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "diverged at height {}: this replica computed header {}, but a majority certified {}",
+    ours.height, ours.hash(), theirs.claim.header
+)]
+pub struct Divergence {
+    /// What this replica computed.
+    pub ours: Header,
+    /// What the majority signed.
+    pub theirs: Certificate,
+}

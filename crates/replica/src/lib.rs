@@ -1,0 +1,44 @@
+//! One replica as a pure state machine: [`Event`]s in, [`Command`]s out. It does no IO, reads no
+//! clock and draws no randomness, so the simulator runs exactly what production runs.
+//!
+//! A transfer passes through these modules, in this order:
+//!
+//! | Module | Where | What happens |
+//! |---|---|---|
+//! | `admit` | gateway | its batch is let in, queued or refused, fairly among members |
+//! | `forward` | gateway | it goes to the leader in a parcel, again and again until it is final |
+//! | `cut` | leader | parcels become a block |
+//! | `order` | all | Raft appends the block to every log |
+//! | `speculate` | all | the block is executed at once, and undone if Raft replaces it |
+//! | `certify` | all | votes on its header meet in a certificate |
+//! | `answer` | gateway | the client hears the outcome |
+//!
+//! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `throttle`
+//! (how much to admit), `elect` and `placement` (who leads), `catch_up` and `rejoin` (coming
+//! back). `replica` holds the parts and calls them in turn.
+
+mod admit;
+mod answer;
+mod catch_up;
+mod certify;
+mod config;
+mod cut;
+mod elect;
+mod forward;
+mod interface;
+mod message;
+mod order;
+mod peers;
+mod persist;
+mod placement;
+mod rejoin;
+mod replica;
+mod speculate;
+mod status;
+mod throttle;
+
+pub use config::*;
+pub use interface::*;
+pub use message::*;
+pub use replica::Replica;
+pub use status::{PeerStatus, Standing, Status};

@@ -1,0 +1,126 @@
+//! Where the leader belongs, by measured delay.
+//!
+//! A transfer goes from its gateway to the leader, from the leader to every voter, and from each
+//! voter back to the gateway, which needs a majority of them. The best leader is the one with the
+//! shortest such way for the site that is worst off.
+
+use std::time::Duration;
+
+use kestrel_types::{REPLICAS_MAX, ReplicaId, quorum};
+
+use crate::{Replica, Standing};
+
+/// The delays between sites, and the replicas that can vote.
+#[derive(Clone)]
+pub(crate) struct Map {
+    one_way: [[Option<Duration>; REPLICAS_MAX]; REPLICAS_MAX],
+    sites: usize,
+    voters: Vec<ReplicaId>,
+}
+
+impl Replica {
+    /// The map as the latest pulses draw it. Replicas share their measurements, so their maps agree.
+    pub(crate) fn map(&self) -> Map {
+        let mut map = Map::blank(self.peers.replicas());
+        map.measure(self.id(), &self.peers.round_trips());
+        map.voters.push(self.id());
+        for (id, pulse) in self.peers.live(self.now()) {
+            map.measure(id, &pulse.round_trips);
+            map.voters.extend((pulse.standing == Standing::Active).then_some(id));
+        }
+        map
+    }
+}
+
+impl Map {
+    fn blank(sites: usize) -> Self {
+        let mut one_way = [[None; REPLICAS_MAX]; REPLICAS_MAX];
+        (0..sites).for_each(|site| one_way[site][site] = Some(Duration::ZERO));
+        Self { one_way, sites, voters: Vec::new() }
+    }
+
+    fn measure(&mut self, from: ReplicaId, round_trips: &[Option<Duration>]) {
+        for (to, round_trip) in round_trips.iter().take(self.sites).enumerate() {
+            let known = self.one_way[from.index()][to];
+            let measured = round_trip.map(|round_trip| round_trip.min(Duration::from_secs(60)) / 2);
+            let least = known.into_iter().chain(measured).min();
+            (self.one_way[from.index()][to], self.one_way[to][from.index()]) = (least, least);
+        }
+    }
+
+    fn delay(&self, from: ReplicaId, to: ReplicaId) -> Option<Duration> {
+        self.one_way[from.index()][to.index()]
+    }
+
+    pub(crate) fn voters(&self) -> &[ReplicaId] {
+        &self.voters
+    }
+
+    /// The map as it would be if `gone` failed.
+    pub(crate) fn without(mut self, gone: ReplicaId) -> Self {
+        self.voters.retain(|voter| *voter != gone);
+        self
+    }
+
+    /// Whether the delay between every two voters is known.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.voters.iter().all(|a| self.voters.iter().all(|b| self.delay(*a, *b).is_some()))
+    }
+
+    /// The floor under a transfer's wait at one gateway.
+    pub(crate) fn wait_at(&self, gateway: ReplicaId, leader: ReplicaId) -> Option<Duration> {
+        let via =
+            |voter: &ReplicaId| Some(self.delay(leader, *voter)? + self.delay(*voter, gateway)?);
+        let mut votes: Vec<_> = self.voters.iter().filter_map(via).collect();
+        votes.sort_unstable();
+        Some(self.delay(gateway, leader)? + *votes.get(quorum(self.sites) - 1)?)
+    }
+
+    /// The floor at the worst site, or `Duration::MAX` if `leader` could not serve them all. The
+    /// members at a site without a voter use the nearest one.
+    pub(crate) fn worst_wait(&self, leader: ReplicaId) -> Duration {
+        let wait = |site| {
+            let reach = |voter: &ReplicaId| Some((self.delay(site, *voter)?, *voter));
+            let (detour, gateway) = self.voters.iter().filter_map(reach).min()?;
+            Some(self.wait_at(gateway, leader).map_or(Duration::MAX, |wait| 2 * detour + wait))
+        };
+        (0..self.sites as u8).map(ReplicaId).filter_map(wait).max().unwrap_or(Duration::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REFERENCE_MS: [[u64; 7]; 7] = [
+        [0, 20, 33, 46, 63, 42, 80],
+        [20, 0, 21, 29, 49, 27, 63],
+        [33, 21, 0, 24, 34, 37, 54],
+        [46, 29, 24, 0, 27, 26, 37],
+        [63, 49, 34, 27, 0, 50, 29],
+        [42, 27, 37, 26, 50, 0, 53],
+        [80, 63, 54, 37, 29, 53, 0],
+    ];
+
+    fn reference() -> Map {
+        let mut map = Map::blank(7);
+        for (id, row) in (0..).map(ReplicaId).zip(REFERENCE_MS) {
+            map.measure(id, &row.map(|ms| Some(Duration::from_millis(2 * ms))));
+            map.voters.push(id);
+        }
+        map
+    }
+
+    #[test]
+    fn the_reference_network_has_its_known_floors() {
+        let floor = |leader| reference().worst_wait(ReplicaId(leader)).as_millis();
+        assert_eq!([floor(3), floor(0), floor(6)], [115, 163, 163]);
+        assert_eq!((0..7).min_by_key(|leader| floor(*leader)), Some(3));
+    }
+
+    #[test]
+    fn a_minority_has_no_floor() {
+        let map = (0..4).map(ReplicaId).fold(reference(), Map::without);
+        assert_eq!(map.worst_wait(ReplicaId(4)), Duration::MAX);
+    }
+}
