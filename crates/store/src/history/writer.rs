@@ -14,11 +14,11 @@ use super::{
     reader::Shared,
     segment::{self, Appender, Segment, Serial, Summary, Unsealed, is_damage},
 };
-use crate::{Disk, File, frame};
+use crate::{Disk, File, frame, version::Format};
 
 const MANIFEST: &str = "history-manifest";
-const MANIFEST_SALT: u64 = u64::from_le_bytes(*b"manifest");
-const VERSION: u32 = 1;
+/// The manifest's version is that of all the history's files.
+const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
 /// One segment for new blocks and one for filling a gap.
 const GROWING_MAX: usize = 2;
 /// Leaves room below 4 GiB for the last block, since offsets have 32 bits.
@@ -179,23 +179,16 @@ impl<D: Disk> History<D> {
 
     fn read_manifest(&mut self) -> io::Result<()> {
         let bytes = self.shared.disk.read(MANIFEST)?.unwrap_or_default();
-        let payload = frame::split(&bytes, MANIFEST_SALT).map(|(payload, _)| payload);
-        match payload.map(kestrel_types::codec::decode_prefix) {
-            Some(Ok(((VERSION, floor), _))) => self.shared.catalog.write().floor = floor,
-            Some(_) => {
-                let text =
-                    format!("{MANIFEST} is not of version {VERSION}, which this build reads");
-                return Err(io::Error::new(io::ErrorKind::Unsupported, text));
-            }
+        let payload = frame::split(&bytes, 0).map_or(&[][..], |(payload, _)| payload);
+        match FORMAT.decode(MANIFEST, payload)? {
+            Some(floor) => self.shared.catalog.write().floor = floor,
             None => self.write_manifest(Height(0))?,
         }
         Ok(())
     }
 
     fn write_manifest(&self, floor: Height) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        frame::append(&mut bytes, MANIFEST_SALT, &(VERSION, floor));
-        self.shared.disk.replace(MANIFEST, &bytes)
+        self.shared.disk.replace(MANIFEST, &FORMAT.encode(&floor))
     }
 
     fn read_sealed(&self, serial: Serial) -> io::Result<Segment> {

@@ -1,0 +1,223 @@
+//! The history against a naive model, through crashes, damage, gaps and retention.
+
+mod check;
+mod model;
+
+use std::{io, ops::RangeInclusive, time::Duration};
+
+use check::unanswered;
+use kestrel_store::{
+    Disk, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
+};
+use kestrel_types::{Height, MemberId, Place};
+use model::Chain;
+
+/// Small segments, and a cache and pages that vary with the seed.
+fn options(seed: u64) -> HistoryOptions {
+    HistoryOptions {
+        segment_bytes_max: [2 << 10, 64 << 10][seed as usize % 2],
+        segment_blocks_max: 16,
+        cache_bytes_max: [0, 0, 16 << 10][seed as usize % 3],
+        page_scan_requests_max: [1, 1000][seed as usize / 2 % 2],
+        ..HistoryOptions::default()
+    }
+}
+
+fn append(
+    history: &mut History<SimDisk>,
+    chain: &Chain,
+    heights: impl IntoIterator<Item = u64>,
+) -> io::Result<()> {
+    heights.into_iter().try_for_each(|height| {
+        history.append(chain.block(height))?;
+        if height % 3 == 0 { history.seal_slice().map(drop) } else { Ok(()) }
+    })
+}
+
+fn filled(disk: &SimDisk, options: HistoryOptions, chain: &Chain) -> History<SimDisk> {
+    let mut history = History::open(disk.clone(), options).unwrap();
+    append(&mut history, chain, 1..=chain.newest()).unwrap();
+    history.sync().unwrap();
+    history
+}
+
+fn gaps(history: &History<SimDisk>) -> Vec<RangeInclusive<u64>> {
+    history.reader().gaps().iter().map(|gap| gap.start().0..=gap.end().0).collect()
+}
+
+fn fill_gaps(history: &mut History<SimDisk>, chain: &Chain) {
+    for gap in gaps(history) {
+        append(history, chain, gap.rev()).unwrap();
+    }
+}
+
+#[test]
+fn every_answer_is_the_models_before_and_after_a_restart() {
+    for seed in 0..24 {
+        let (disk, chain) = (SimDisk::new(), Chain::random(seed, 100));
+        assert_eq!(unanswered(&filled(&disk, options(seed), &chain).reader(), &chain), 0);
+        disk.lose_power(seed);
+        let history = History::open(disk, options(seed + 1)).unwrap();
+        assert_eq!(unanswered(&history.reader(), &chain), 0);
+    }
+}
+
+#[test]
+fn a_full_segment_tells_all_its_heights_apart() {
+    let chain = Chain::random(1, 17_000);
+    let mut history = History::open(SimDisk::new(), HistoryOptions::default()).unwrap();
+    append(&mut history, &chain, (9000..=17_000).chain((1..9000).rev())).unwrap();
+    for (&(client, seq), attempt) in &chain.attempts {
+        assert_eq!(history.reader().find(client, seq).unwrap().as_ref(), Some(attempt));
+    }
+}
+
+#[test]
+fn appending_again_writes_nothing() {
+    let (disk, chain) = (SimDisk::new(), Chain::random(2, 50));
+    let mut history = filled(&disk, options(0), &chain);
+    let before = disk.operations();
+    chain.blocks.iter().for_each(|block| history.append(block).unwrap());
+    assert_eq!(disk.operations(), before);
+}
+
+#[test]
+fn a_gap_is_admitted_until_it_is_filled_while_new_blocks_arrive() {
+    for seed in 0..12 {
+        let (disk, chain) = (SimDisk::new(), Chain::random(seed, 120));
+        let mut history = History::open(disk.clone(), options(seed)).unwrap();
+        append(&mut history, &chain, 1..=20).unwrap();
+        history.skip_to(chain.header(70));
+        assert_eq!(gaps(&history), [21..=70]);
+        assert_eq!(history.reader().header(Height(70)), Ok(chain.header(70)));
+        for (&(client, seq), attempt) in &chain.attempts {
+            let found = history.reader().find(client, seq);
+            match attempt.place.height.0 {
+                ..=20 => assert_eq!(found, Ok(Some(attempt.clone()))),
+                _ => assert_eq!(found, Err(Unavailable::Missing(Height(70)))),
+            }
+        }
+        append(&mut history, &chain, (1..=40).flat_map(|step| [70 + step, 71 - step])).unwrap();
+        append(&mut history, &chain, 111..=120).unwrap();
+        assert_eq!(history.reader().extent().missing_blocks, 10);
+        assert!(unanswered(&history.reader(), &chain) > 0);
+
+        let mut history = History::open(disk, options(seed)).unwrap();
+        assert_eq!(gaps(&history), [21..=30]);
+        fill_gaps(&mut history, &chain);
+        assert_eq!(unanswered(&history.reader(), &chain), 0);
+    }
+}
+
+#[test]
+fn a_crash_at_any_moment_keeps_what_was_synced() {
+    let chain = Chain::random(3, 60);
+    for seed in 0..400 {
+        let (disk, mut synced) = (SimDisk::new(), 0);
+        // The second life dies too, perhaps while it is still clearing up after the first.
+        for operations in [seed / 2, seed % 37] {
+            disk.fail_after(operations);
+            let _crash = History::open(disk.clone(), options(seed)).and_then(|mut history| {
+                (synced / 10..6).try_for_each(|round| {
+                    append(&mut history, &chain, 10 * round + 1..=10 * round + 10)?;
+                    history.sync().map(|()| synced = 10 * round + 10)
+                })
+            });
+            disk.lose_power(seed);
+            disk.heal();
+        }
+        let mut history = History::open(disk, options(seed)).unwrap();
+        append(&mut history, &chain, synced + 1..=60).unwrap();
+        assert_eq!(unanswered(&history.reader(), &chain), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_never_gives_a_wrong_answer_and_is_mended() {
+    let (chain, mut lost) = (Chain::random(4, 60), Vec::new());
+    for seed in 0..400 {
+        let disk = SimDisk::new();
+        let mut history = filled(&disk, options(seed), &chain);
+        let name = disk.flip_any_bit(seed).unwrap();
+        if seed % 5 < 2 {
+            history = History::open(disk.clone(), options(seed)).unwrap();
+            history.skip_to(chain.header(60));
+        }
+        unanswered(&history.reader(), &chain);
+        while history.repair().unwrap() {}
+        let missing = history.reader().extent().missing_blocks;
+        assert!(missing == 0 || name.ends_with(".blocks"), "an index is rebuilt: seed {seed}");
+        lost.push(missing);
+        fill_gaps(&mut history, &chain);
+        assert_eq!(unanswered(&history.reader(), &chain), 0, "seed {seed}, {name}");
+    }
+    let count = |wanted: RangeInclusive<u64>| lost.iter().filter(|n| wanted.contains(n)).count();
+    assert!(count(1..=1) > 100 && count(2..=60) < 10, "a bit costs one block: {lost:?}");
+}
+
+#[test]
+fn any_file_may_vanish() {
+    let (whole, chain) = (SimDisk::new(), Chain::random(5, 60));
+    filled(&whole, options(1), &chain);
+    for name in whole.list().unwrap() {
+        let disk = whole.copy();
+        disk.remove(&name).unwrap();
+        let mut history = History::open(disk, options(1)).unwrap();
+        history.skip_to(chain.header(60));
+        assert_eq!(unanswered(&history.reader(), &chain) > 0, name.ends_with(".blocks"), "{name}");
+        fill_gaps(&mut history, &chain);
+        assert_eq!(unanswered(&history.reader(), &chain), 0, "{name}");
+    }
+}
+
+#[test]
+fn retention_by_size_bounds_the_disk_and_is_remembered() {
+    let (disk, chain) = (SimDisk::new(), Chain::random(6, 400));
+    let retention = Retention { bytes_max: Some(20_000), age_max: None };
+    let mut history =
+        History::open(disk.clone(), HistoryOptions { retention, ..options(0) }).unwrap();
+    for height in 1..=400 {
+        append(&mut history, &chain, [height]).unwrap();
+        history.expire().unwrap();
+        assert!(disk.used_bytes() < 22_000);
+    }
+    assert!(disk.used_bytes() > 15_000);
+    history.sync().unwrap();
+    let oldest = history.reader().extent().oldest;
+    disk.lose_power(0);
+
+    let mut history = History::open(disk, options(0)).unwrap();
+    append(&mut history, &chain, 1..=400).unwrap();
+    let (reader, expired) = (history.reader(), Unavailable::Expired { oldest });
+    assert_eq!((reader.extent().oldest, gaps(&history)), (oldest, vec![]));
+    assert_eq!(reader.feed(MemberId(1), Place::default(), 10), Err(expired.clone()));
+    for (&(client, seq), attempt) in &chain.attempts {
+        let kept = (attempt.place.height >= oldest).then(|| Some(attempt.clone()));
+        assert_eq!(reader.find(client, seq), kept.ok_or(expired.clone()));
+    }
+    unanswered(&reader, &chain);
+}
+
+#[test]
+fn retention_by_age_keeps_the_period_and_gives_up_gaps_before_it() {
+    let chain = Chain::random(7, 300);
+    let age = Duration::from_micros(chain.header(300).time.0 - chain.header(200).time.0);
+    let retention = Retention { bytes_max: None, age_max: Some(age) };
+    for first in [1, 195] {
+        let options = HistoryOptions { retention, ..options(1) };
+        let mut history = History::open(SimDisk::new(), options).unwrap();
+        append(&mut history, &chain, first..=300).unwrap();
+        (0..30).for_each(|_| history.expire().unwrap());
+        assert!((180..=200).contains(&history.reader().extent().oldest.0));
+        assert_eq!(gaps(&history), []);
+    }
+}
+
+#[test]
+fn an_unknown_version_is_refused() {
+    let (disk, mut manifest) = (SimDisk::new(), Vec::new());
+    frame::append(&mut manifest, 0, &(*b"KSTRLHIS", 2u32.to_le_bytes()));
+    disk.replace("history-manifest", &manifest).unwrap();
+    let error = History::open(disk, options(0)).err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::Unsupported);
+}

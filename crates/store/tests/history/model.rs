@@ -1,0 +1,185 @@
+//! A random chain of final blocks, and the answers that a plain reading of it gives.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use kestrel_store::history::{Attempt, FeedEntry, Movement, Sent, StatementEntry};
+use kestrel_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub(crate) const ACCOUNTS: u64 = 40;
+pub(crate) const MEMBERS: u64 = 5;
+pub(crate) const START_BALANCE: Balance = Balance(1000);
+
+pub(crate) fn owner(account: AccountId) -> MemberId {
+    MemberId(account.0 % MEMBERS)
+}
+
+#[derive(Default)]
+pub(crate) struct Chain {
+    /// The block at height `h` is at `h - 1`.
+    pub(crate) blocks: Vec<FinalBlock>,
+    pub(crate) attempts: BTreeMap<(ClientId, Seq), Attempt>,
+    pub(crate) statements: BTreeMap<AccountId, Vec<StatementEntry>>,
+    pub(crate) feeds: BTreeMap<MemberId, Vec<FeedEntry>>,
+}
+
+impl Chain {
+    pub(crate) fn random(seed: u64, blocks: u64) -> Self {
+        let (mut chain, mut rng) = (Self::default(), ChaCha8Rng::seed_from_u64(seed));
+        for height in 1..=blocks {
+            chain.grow(&mut rng, height == blocks);
+        }
+        chain
+    }
+
+    pub(crate) fn block(&self, height: u64) -> &FinalBlock {
+        &self.blocks[height as usize - 1]
+    }
+
+    pub(crate) fn header(&self, height: u64) -> Header {
+        self.block(height).executed.header
+    }
+
+    pub(crate) fn newest(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    pub(crate) fn balance_before(&self, account: AccountId, place: Place) -> Balance {
+        let entries = self.statements.get(&account).into_iter().flatten();
+        entries.take_while(|entry| entry.place < place).last().map_or(START_BALANCE, |e| e.balance)
+    }
+
+    fn grow(&mut self, rng: &mut ChaCha8Rng, certified: bool) {
+        let parent = self.blocks.last().map(|last| last.executed.header).unwrap_or_default();
+        let (height, time) = (parent.height.next(), parent.time.0 + rng.random_range(0..3) * 1000);
+        let mut bytes = Vec::new();
+        (0..rng.random_range(0..4)).for_each(|_| codec::encode_into(&batch(rng), &mut bytes));
+        let ticket =
+            Ticket { replica: ReplicaId(0), incarnation: Incarnation(1), number: height.0 };
+        let bytes =
+            Block::pack(Timestamp(time), &[7; 32], &[Parcel { ticket, bytes: bytes.into() }]);
+        let block = Block { id: BlockId { term: Term(1), height }, bytes };
+        let (body, mut touched) = (block.open(), BTreeSet::new());
+        let mut effects = Vec::new();
+        for (index, (client, request)) in (0..).zip(body.requests()) {
+            let outcome = match rng.random_range(0..10) {
+                0 => Outcome::Refused(Refusal::InsufficientFunds),
+                _ => Outcome::Settled,
+            };
+            let (place, operation) = (Place { height, index }, request.operation.clone());
+            effects.push(if self.attempts.contains_key(&(client, request.seq)) {
+                Effect::Duplicate
+            } else if rng.random_ratio(1, 20) {
+                Effect::OverBound
+            } else {
+                let attempt = Attempt { place, time: Timestamp(time), outcome, operation };
+                touched.extend(self.record(client, request.seq, attempt));
+                Effect::Recorded(outcome)
+            });
+        }
+        let opening = |account| {
+            let balance = self.balance_before(account, Place { height, index: 0 });
+            Opening { account, owner: owner(account), balance }
+        };
+        let openings = touched.into_iter().map(opening).collect();
+        let header = Header {
+            term: Term(1),
+            height,
+            time: Timestamp(time),
+            parent: parent.hash(),
+            requests_root: requests_root(&body, &effects),
+            ..parent
+        };
+        let certificate = (certified || rng.random_ratio(2, 3))
+            .then(|| Certificate { claim: Claim::of(&header), signatures: Vec::new() });
+        let executed = Arc::new(Executed { block, body, header, effects, openings });
+        self.blocks.push(FinalBlock { executed, certificate });
+    }
+
+    /// Enters a request everywhere that it belongs, and returns the accounts that it moved.
+    fn record(&mut self, client: ClientId, seq: Seq, attempt: Attempt) -> Vec<AccountId> {
+        let Attempt { place, time, outcome, operation } = attempt.clone();
+        self.attempts.insert((client, seq), attempt);
+        let moved = if outcome == Outcome::Settled { movements(&operation) } else { Vec::new() };
+        let mut touched = Vec::new();
+        for movement in &moved {
+            let amount = movement.amount.0 as i64;
+            let debit = movement.from.map(|payer| (payer, -amount));
+            for (account, change) in debit.into_iter().chain([(movement.to, amount)]) {
+                let entries = self.statements.entry(account).or_default();
+                let balance =
+                    Balance(entries.last().map_or(START_BALANCE, |e| e.balance).0 + change);
+                entries.push(StatementEntry { place, time, movement: movement.clone(), balance });
+                touched.push(account);
+            }
+        }
+        for member in (0..MEMBERS).map(MemberId) {
+            let request = Request { seq, operation: operation.clone() };
+            let sent = (client.member == member).then_some(Sent { client, request, outcome });
+            let received: Vec<_> =
+                moved.iter().filter(|m| owner(m.to) == member).cloned().collect();
+            if sent.is_some() || !received.is_empty() {
+                self.feeds.entry(member).or_default().push(FeedEntry {
+                    place,
+                    time,
+                    sent,
+                    received,
+                });
+            }
+        }
+        touched
+    }
+}
+
+fn movements(operation: &Operation) -> Vec<Movement> {
+    if let Operation::Admin(admin) = operation
+        && let Admin::Issue { account, amount } = **admin
+    {
+        return vec![Movement { leg: 0, from: None, to: account, amount, reference: None }];
+    }
+    let legs = (0..).zip(operation.payments().iter().cloned());
+    legs.map(|(leg, Transfer { from, to, amount, reference })| Movement {
+        leg,
+        from: Some(from),
+        to,
+        amount,
+        reference,
+    })
+    .collect()
+}
+
+/// Numbers are dense and out of order, so that they repeat, or else far apart.
+fn batch(rng: &mut ChaCha8Rng) -> Batch {
+    let member = MemberId(rng.random_range(0..MEMBERS));
+    let client = ClientId { member, number: rng.random_range(0..2) };
+    let requests = (0..rng.random_range(1..4)).map(|_| {
+        let seq = Seq(if rng.random() { rng.random_range(0..64) } else { rng.random() });
+        Request { seq, operation: operation(rng) }
+    });
+    Batch { client, key: KeyId(0), requests: requests.collect() }
+}
+
+fn operation(rng: &mut ChaCha8Rng) -> Operation {
+    let first = transfer(rng);
+    match rng.random_range(0..10) {
+        0 => Operation::Linked([first, transfer(rng), transfer(rng)].into()),
+        1 => Operation::Hold(Box::new(Hold { id: HoldId(1), transfer: first, lifetime_ms: 9 })),
+        2 => Operation::Confirm(Box::new(Confirm { id: HoldId(1), transfer: first })),
+        3 => Operation::Admin(Box::new(Admin::Issue { account: first.to, amount: first.amount })),
+        _ => Operation::Transfer(first),
+    }
+}
+
+/// Low accounts are busy and high ones nearly idle. The last is never used.
+fn transfer(rng: &mut ChaCha8Rng) -> Transfer {
+    let mut account = || (0..3).map(|_| rng.random_range(1..ACCOUNTS - 1)).min().unwrap();
+    let (from, to) = (account(), account());
+    let to = if from == to { to + 1 } else { to };
+    let reference = rng.random_ratio(1, 4).then(|| "invoice".into());
+    let amount = Amount(rng.random_range(1..100));
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference }
+}
