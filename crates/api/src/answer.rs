@@ -8,14 +8,14 @@ use crate::{
 };
 
 /// The contract numbers refusals from 1, in the order of [`Refusal::ALL`].
-fn encode(outcome: Outcome) -> (Verdict, i32) {
+pub(crate) fn encode(outcome: Outcome) -> (Verdict, i32) {
     match outcome {
         Outcome::Settled => (Verdict::Settled, 0),
         Outcome::Refused(refusal) => (Verdict::Refused, refusal as i32 + 1),
     }
 }
 
-fn decode(verdict: Verdict, refusal: i32) -> Result<Outcome, Invalid> {
+pub(crate) fn decode(verdict: Verdict, refusal: i32) -> Result<Outcome, Invalid> {
     match verdict {
         Verdict::Settled => Ok(Outcome::Settled),
         Verdict::Refused => usize::try_from(refusal)

@@ -7,6 +7,7 @@ mod answer;
 mod operation;
 mod problem;
 mod proof;
+mod receipt;
 
 pub use operation::requests;
 pub use problem::{Invalid, Problem, ProblemCode};

@@ -29,7 +29,7 @@ fn text(text: String) -> Result<Box<str>, Invalid> {
     Ok(text.into())
 }
 
-fn currency(code: &str) -> Result<Currency, Invalid> {
+pub(crate) fn currency(code: &str) -> Result<Currency, Invalid> {
     code.parse().map_err(|_| Invalid("a currency is three capital letters, such as EUR"))
 }
 

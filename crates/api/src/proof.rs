@@ -1,4 +1,4 @@
-//! Headers and proofs, to and from the wire. Converting one does not verify it.
+//! Headers and the proofs that they are final, to and from the wire. Converting does not verify.
 
 use kestrel_types::{
     Certificate, Claim, ClusterId, Digest, Finality, Header, Height, ReplicaId, Signature, Term,

@@ -24,7 +24,7 @@ pub struct Account {
     /// What open holds reserve.
     pub held: Amount,
     /// What it can pay now: the balance and the overdraft limit, less what is held.
-    pub available: Balance,
+    pub available: Amount,
     /// How far it may go below zero.
     pub overdraft: Amount,
     /// Whether it can pay and be paid.
@@ -122,7 +122,7 @@ impl Client {
             currency: currency(&account.currency)?,
             balance: Balance(account.balance),
             held: Amount(account.held),
-            available: Balance(account.available),
+            available: Amount(response.available),
             overdraft: Amount(account.overdraft),
             state: match account.state() {
                 pb::AccountState::Open => AccountState::Open,
