@@ -1,0 +1,115 @@
+//! From the rows that a block changed to the `state` of its header.
+//!
+//! ```text
+//! state = H(accounts' root, rest)
+//! rest  = H(secret, limits, each table's length, each other table's root)
+//! ```
+//!
+//! A balance proof shows nodes of the accounts' tree, and `rest`. Each account's leaf is blinded
+//! by a hash of the row under the cluster's secret, and `rest` by the secret itself, so neither
+//! lets anyone test a guess. The other trees are never shown and need no blinds.
+
+use kestrel_types::{
+    Account, Digest, codec,
+    merkle::{Blind, Domain, HASHES_AT_ONCE, Node},
+    state_digest,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Limits,
+    lanes::Lanes,
+    state::TABLES,
+    storage::{Changes, Leaf, Tree},
+};
+
+const ROW: Domain = Domain::named("kestrel row v1");
+const REST: Domain = Domain::named("kestrel rest v1");
+
+/// The fewest leaves that are worth handing to another thread.
+const GRAIN: usize = 256;
+
+/// What genesis fixes for ever, besides rows.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub(crate) secret: [u8; 32],
+    pub(crate) limits: Limits,
+}
+
+impl Charter {
+    /// The blind of an account's leaf as it stands.
+    pub(crate) fn blind(&self, account: &Account) -> Blind {
+        let hash = Domain(self.secret).hash(&account.leaf(&Blind::default()));
+        std::array::from_fn(|byte| hash[byte])
+    }
+
+    /// The digest of all but the accounts, given each table's length and root.
+    pub(crate) fn rest(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
+        let mut bytes = Vec::with_capacity(512);
+        codec::encode_into(&(self, lens), &mut bytes);
+        roots[1..].iter().for_each(|root| bytes.extend_from_slice(&root.0));
+        Digest(REST.hash(&bytes))
+    }
+
+    pub(crate) fn state(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
+        state_digest(roots[0], self.rest(lens, roots))
+    }
+
+    fn hash_accounts(&self, leaves: &mut [Leaf], hashes: &mut [Node]) {
+        let rounds = leaves.chunks_mut(HASHES_AT_ONCE).zip(hashes.chunks_mut(HASHES_AT_ONCE));
+        for (leaves, hashes) in rounds {
+            Domain(self.secret).hash_each(leaves.iter(), hashes);
+            for (leaf, blind) in leaves.iter_mut().zip(&*hashes) {
+                leaf[..size_of::<Blind>()].copy_from_slice(&blind[..size_of::<Blind>()]);
+            }
+            Account::DOMAIN.hash_each(leaves.iter(), hashes);
+        }
+    }
+}
+
+/// A tree for each table. It shares nothing with the tables, so it can take in one block while
+/// they execute the next.
+pub(crate) struct Forest {
+    pub(crate) charter: Charter,
+    pub(crate) trees: [Tree; TABLES],
+}
+
+impl Forest {
+    pub(crate) fn blank(charter: Charter, lens: [usize; TABLES]) -> Self {
+        Self { charter, trees: lens.map(Tree::blank) }
+    }
+
+    /// Applies one block, and returns the state's digest after it.
+    pub(crate) fn update(&mut self, changes: [Changes; TABLES], lanes: Lanes) -> Digest {
+        let lens = changes.each_ref().map(|changes| changes.len);
+        let Self { charter, trees } = self;
+        lanes.each(trees.iter_mut().zip(changes).enumerate(), |(table, (tree, changes))| {
+            update(charter, table, tree, changes, lanes);
+        });
+        charter.state(lens, trees.each_ref().map(Tree::root))
+    }
+
+    /// Puts rows into a blank tree for good, or in place of others that proved wrong.
+    pub(crate) fn load(&mut self, table: usize, changes: Changes, lanes: Lanes) {
+        update(&self.charter, table, &mut self.trees[table], changes, lanes);
+        self.trees[table].finalize();
+    }
+
+    pub(crate) fn final_roots(&self) -> [Digest; TABLES] {
+        self.trees.each_ref().map(Tree::final_root)
+    }
+}
+
+fn update(charter: &Charter, table: usize, tree: &mut Tree, changes: Changes, lanes: Lanes) {
+    let Changes { len, slots, mut leaves } = changes;
+    let mut hashes = vec![Node::default(); slots.len()];
+    let piece = lanes.piece(leaves.len(), GRAIN);
+    let present = &mut hashes[..leaves.len()];
+    lanes.each(leaves.chunks_mut(piece).zip(present.chunks_mut(piece)), |(leaves, hashes)| {
+        match table {
+            0 => charter.hash_accounts(leaves, hashes),
+            _ => ROW.hash_each(leaves.iter(), hashes),
+        }
+    });
+    tree.update(len, slots, hashes, lanes);
+}

@@ -1,0 +1,188 @@
+//! Reading the ledger. Every row comes from beneath the speculative blocks.
+
+use std::ops::RangeInclusive;
+
+use kestrel_types::{
+    Account, AccountId, Amount, Balance, BalanceProof, ClientId, Currency, Finality, Header,
+    HoldId, Identity, KeyId, MemberId, MemberKey, Seq, Timestamp,
+};
+use parking_lot::RwLockReadGuard;
+
+use crate::{
+    digest::Forest,
+    rows::{KeyRow, PositionRow},
+    state::State,
+    storage::{AnyTable, Row, Slot, Table},
+};
+
+/// A member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its id.
+    pub id: MemberId,
+    /// Its name.
+    pub name: Box<str>,
+    /// Every key that it was ever given, oldest first.
+    pub keys: Vec<KeyState>,
+    /// One for each currency in which it has an account or has had a cap.
+    pub positions: Vec<Position>,
+}
+
+/// One of a member's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyState {
+    /// Its id.
+    pub id: KeyId,
+    /// Whether it was withdrawn.
+    pub revoked: bool,
+}
+
+/// Where a member stands against all other members in one currency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    /// The currency.
+    pub currency: Currency,
+    /// What it has paid them since genesis, less what they have paid it.
+    pub net_debit: Balance,
+    /// What it holds for them.
+    pub held: Amount,
+    /// The bound on the sum of those two.
+    pub cap: Option<Amount>,
+}
+
+/// A hold that has been neither confirmed nor released, and has not expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenHold {
+    /// The member's name for it.
+    pub id: HoldId,
+    /// The payer.
+    pub from: AccountId,
+    /// The payee.
+    pub to: AccountId,
+    /// What is reserved.
+    pub amount: Amount,
+    /// The first block whose time reaches this releases it.
+    pub expires: Timestamp,
+}
+
+/// The state after the last final block. It checks nobody's right to see what they ask for.
+pub struct FinalState<'a> {
+    header: &'a Header,
+    state: RwLockReadGuard<'a, State>,
+    forest: &'a Forest,
+}
+
+impl<'a> FinalState<'a> {
+    pub(crate) fn new(
+        header: &'a Header,
+        state: RwLockReadGuard<'a, State>,
+        forest: &'a Forest,
+    ) -> Self {
+        Self { header, state, forest }
+    }
+
+    /// The header of that block.
+    pub fn header(&self) -> &'a Header {
+        self.header
+    }
+
+    /// Who holds `key`, if it is genuine and in force.
+    pub fn authenticate(&self, key: &MemberKey) -> Option<Identity> {
+        // Unlike a digest, a `blake3::Hash` compares in constant time.
+        let hash = blake3::Hash::from(key.hash().0);
+        self.key_in_force(key.identity).filter(|row| hash == row.hash.0).map(|_| key.identity)
+    }
+
+    /// Whether a key that was once authenticated is still in force.
+    pub fn is_in_force(&self, identity: Identity) -> bool {
+        self.key_in_force(identity).is_some()
+    }
+
+    /// An account, even a closed one.
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        Some(self.state.accounts.final_row(self.state.account(id)?)?.view())
+    }
+
+    /// How many accounts were ever opened.
+    pub fn account_count(&self) -> usize {
+        self.state.accounts.final_len()
+    }
+
+    /// Every account but the first `skip`, in the order they were opened, which never changes.
+    pub fn accounts(&self, skip: usize) -> impl Iterator<Item = Account> {
+        let slots = skip..self.account_count();
+        slots.filter_map(|slot| Some(self.state.accounts.final_row(slot as Slot)?.view()))
+    }
+
+    /// The sum of all balances in a currency.
+    pub fn supply(&self, currency: Currency) -> Amount {
+        let supplies = &self.state.supplies;
+        let row = supplies.slots().get(&currency).and_then(|slot| supplies.final_row(*slot));
+        Amount(row.map_or(0, |supply| supply.money as u64))
+    }
+
+    /// Every member's id, in the order they were admitted.
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        final_rows_by_key(&self.state.members, |_| true).map(|member| member.id)
+    }
+
+    /// A member.
+    pub fn member(&self, id: MemberId) -> Option<Member> {
+        let name = self.state.members.final_row(self.state.member(id)?)?.name.as_ref().into();
+        let keys = final_rows_by_key(&self.state.keys, |(member, _)| member == id);
+        let keys = keys.map(|&KeyRow { id, revoked, .. }| KeyState { id, revoked });
+        let positions = final_rows_by_key(&self.state.positions, |(member, _)| member == id);
+        let positions = positions.map(|&PositionRow { currency, net_debit, held, cap, .. }| {
+            Position { currency, net_debit: Balance(net_debit), held: Amount(held as u64), cap }
+        });
+        Some(Member { id, name, keys: keys.collect(), positions: positions.collect() })
+    }
+
+    /// One of a member's open holds.
+    pub fn hold(&self, member: MemberId, id: HoldId) -> Option<OpenHold> {
+        let State { holds, accounts, .. } = &*self.state;
+        let newest = holds.slots().by_id.get(&(member, id)).copied();
+        let hold =
+            holds.final_rows(newest, |hold| (hold.member, hold.id) == (member, id)).next()?;
+        let (from, to) = (accounts[hold.from].id, accounts[hold.to].id);
+        Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires: hold.expires })
+    }
+
+    /// The sequence numbers that a client has used, rising.
+    pub fn used(&self, client: ClientId) -> Vec<RangeInclusive<Seq>> {
+        let newest = self.state.ranges.slots().of(client).map(|(_, slot)| slot);
+        let rows = self.state.ranges.final_rows(newest, |range| range.client == client);
+        let mut ranges: Vec<_> = rows.map(|range| Seq(range.first)..=Seq(range.last)).collect();
+        ranges.sort_unstable_by_key(|range| *range.start());
+        ranges
+    }
+
+    /// Proves an account. `None` if there is none, or if `finality` is not about this very state.
+    pub fn prove_balance(&self, id: AccountId, finality: &Finality) -> Option<BalanceProof> {
+        let slot = self.state.account(id).filter(|_| finality.header == *self.header)?;
+        let account = self.state.accounts.final_row(slot)?.view();
+        let Forest { charter, trees } = self.forest;
+        let lens = self.state.tables().map(AnyTable::final_len);
+        Some(BalanceProof {
+            account,
+            blind: charter.blind(&account),
+            path: trees[0].final_path(slot),
+            rest: charter.rest(lens, self.forest.final_roots()),
+            finality: finality.clone(),
+        })
+    }
+
+    fn key_in_force(&self, Identity { member, key }: Identity) -> Option<&KeyRow> {
+        let keys = &self.state.keys;
+        keys.final_row(*keys.slots().get(&(member, key))?).filter(|row| !row.revoked)
+    }
+}
+
+/// The final rows whose keys are `wanted`, in a table whose rows never move or go.
+fn final_rows_by_key<R: Row>(
+    table: &Table<R>,
+    wanted: impl Fn(R::Key) -> bool,
+) -> impl Iterator<Item = &R> {
+    let rows = table.rows().iter().zip(0..).filter(move |(row, _)| wanted(row.key()));
+    rows.filter_map(|(_, slot)| table.final_row(slot))
+}

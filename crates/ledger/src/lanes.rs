@@ -1,0 +1,68 @@
+//! Sharing work among threads, but only as many as it pays for.
+
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+
+/// A ledger's own threads. They sleep when there is nothing to share.
+pub(crate) struct Pool(Option<ThreadPool>);
+
+impl Pool {
+    /// One thread is the caller's own. So is any number that the system refuses: the results are
+    /// the same.
+    pub(crate) fn new(threads: usize) -> Self {
+        let builder = ThreadPoolBuilder::new().num_threads(threads);
+        let start = || builder.thread_name(|nth| format!("ledger-{nth}")).build().ok();
+        Self((threads > 1).then(start).flatten())
+    }
+
+    /// Does `work` on at most `threads_max` threads.
+    pub(crate) fn run<T: Send>(
+        &self,
+        threads_max: usize,
+        work: impl FnOnce(Lanes) -> T + Send,
+    ) -> T {
+        match &self.0 {
+            Some(pool) if threads_max > 1 => {
+                pool.install(|| work(Lanes(threads_max.min(pool.current_num_threads()))))
+            }
+            _ => work(Lanes(1)),
+        }
+    }
+}
+
+/// How many threads some work may use. With one, nothing leaves the calling thread.
+#[derive(Clone, Copy)]
+pub(crate) struct Lanes(usize);
+
+impl Lanes {
+    /// The length of the pieces to cut `items` into: one for each lane, but none under `grain`.
+    pub(crate) fn piece(self, items: usize, grain: usize) -> usize {
+        items.div_ceil(self.0.min(items / grain).max(1)).max(1)
+    }
+
+    /// Does `work` on each piece.
+    pub(crate) fn each<T: Send>(
+        self,
+        pieces: impl ExactSizeIterator<Item = T>,
+        work: impl Fn(T) + Send + Sync,
+    ) {
+        if self.0 == 1 || pieces.len() == 1 {
+            pieces.for_each(work);
+        } else {
+            pieces.collect::<Vec<_>>().into_par_iter().with_max_len(1).for_each(work);
+        }
+    }
+
+    /// Sorts `items`.
+    pub(crate) fn sort(self, items: &mut [u64]) {
+        if self.0 == 1 { items.sort_unstable() } else { items.par_sort_unstable() }
+    }
+
+    /// Does both: `here` on this thread, and `aside` on another if one is free.
+    pub(crate) fn join<A: Send, B: Send>(
+        self,
+        here: impl FnOnce() -> A + Send,
+        aside: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        if self.0 == 1 { (here(), aside()) } else { rayon::join(here, aside) }
+    }
+}

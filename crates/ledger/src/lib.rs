@@ -1,0 +1,34 @@
+//! The deterministic state machine. It does no IO and reads no clock.
+//!
+//! A [`Ledger`] holds a final state and a chain of speculative blocks on top of it.
+//! [`execute`](Ledger::execute) extends the chain, [`rollback`](Ledger::rollback) cuts its top off
+//! and [`finalize`](Ledger::finalize) its bottom. The only ways to look inside are [`FinalState`]
+//! and [`Checkpoint`], and neither can see a speculative block.
+//!
+//! | Module | |
+//! |---|---|
+//! | `ledger` | the chain of blocks, and how one block's stages overlap the next's |
+//! | `execute` | one block's requests, in order |
+//! | `rules` | what each operation does, and why it may be refused |
+//! | `rows`, `state` | everything that execution reads, as seven tables |
+//! | `storage` | a table that can undo blocks, and the Merkle tree over it |
+//! | `digest` | from changed rows to a header's `state` |
+//! | `final_state`, `checkpoint`, `genesis` | the ways out and in |
+
+mod checkpoint;
+mod digest;
+mod execute;
+mod final_state;
+mod genesis;
+mod lanes;
+mod ledger;
+mod rows;
+mod rules;
+mod state;
+mod storage;
+
+pub use checkpoint::{Checkpoint, Manifest, Restore, RestoreError};
+pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
+pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
+pub use ledger::{Ledger, Options};
+pub use state::{Limits, Quota};

@@ -1,0 +1,320 @@
+//! The rows of the seven tables. Their fields, in order, are the format of a checkpoint's chunks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use hashbrown::HashMap;
+use kestrel_types::{
+    Account, AccountId, AccountStatus, Amount, Balance, ClientId, Currency, Digest, HoldId, KeyId,
+    MemberId, Timestamp, merkle::Blind,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{AccountIndex, Hashed, Index, Leaf, Row, Slot};
+
+/// An account, in 48 bytes. Always `balance - held >= -overdraft`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct AccountRow {
+    pub(crate) id: AccountId,
+    pub(crate) owner: MemberId,
+    pub(crate) currency: Currency,
+    pub(crate) status: AccountStatus,
+    pub(crate) balance: i64,
+    /// Never negative.
+    pub(crate) held: i64,
+    /// Never negative.
+    pub(crate) overdraft: i64,
+    /// The slot of the owner's position in this currency. Derived, like an index.
+    #[serde(skip)]
+    pub(crate) position: Slot,
+}
+
+impl AccountRow {
+    pub(crate) fn empty(
+        id: AccountId,
+        owner: MemberId,
+        currency: Currency,
+        position: Slot,
+    ) -> Self {
+        let status = AccountStatus::Open;
+        Self { id, owner, currency, status, balance: 0, held: 0, overdraft: 0, position }
+    }
+
+    /// Never negative, and never more than the currency's supply and credit together.
+    pub(crate) fn available(&self) -> i64 {
+        self.balance - self.held + self.overdraft
+    }
+
+    pub(crate) fn view(&self) -> Account {
+        let Self { id, owner, currency, status, .. } = *self;
+        let (held, overdraft) = (Amount(self.held as u64), Amount(self.overdraft as u64));
+        Account { id, owner, currency, balance: Balance(self.balance), held, overdraft, status }
+    }
+}
+
+impl Row for AccountRow {
+    type Key = AccountId;
+    type Index = AccountIndex;
+
+    fn blank() -> Self {
+        Self::empty(AccountId(0), MemberId(0), Currency::EUR, 0)
+    }
+
+    fn key(&self) -> AccountId {
+        self.id
+    }
+
+    /// The blind is left for `digest` to fill in.
+    fn leaf(&self) -> Leaf {
+        self.view().leaf(&Blind::default())
+    }
+}
+
+/// A member, and how much of its quotas it uses.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MemberRow {
+    pub(crate) id: MemberId,
+    pub(crate) name: Arc<str>,
+    pub(crate) keys_in_force: u32,
+    pub(crate) holds: u32,
+    pub(crate) ranges: u32,
+}
+
+impl Row for MemberRow {
+    type Key = MemberId;
+    type Index = Hashed<MemberId>;
+
+    fn blank() -> Self {
+        Self::default()
+    }
+
+    fn key(&self) -> MemberId {
+        self.id
+    }
+
+    fn leaf(&self) -> Leaf {
+        let numbers = [self.id.0, self.keys_in_force.into(), self.holds.into(), self.ranges.into()];
+        leaf(numbers, blake3::hash(self.name.as_bytes()).as_bytes())
+    }
+}
+
+/// A member's key. A revoked one stays, so that its id is never used again.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct KeyRow {
+    pub(crate) member: MemberId,
+    pub(crate) id: KeyId,
+    pub(crate) hash: Digest,
+    pub(crate) revoked: bool,
+}
+
+impl Row for KeyRow {
+    type Key = (MemberId, KeyId);
+    type Index = Hashed<Self::Key>;
+
+    fn blank() -> Self {
+        Self::default()
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.member, self.id)
+    }
+
+    fn leaf(&self) -> Leaf {
+        leaf([self.member.0, self.id.0.into(), self.revoked.into()], &self.hash.0)
+    }
+}
+
+/// Where a member stands against all other members in one currency.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PositionRow {
+    pub(crate) member: MemberId,
+    pub(crate) currency: Currency,
+    /// What it has paid them, less what they have paid it.
+    pub(crate) net_debit: i64,
+    /// What it holds for them.
+    pub(crate) held: i64,
+    pub(crate) cap: Option<Amount>,
+}
+
+impl PositionRow {
+    pub(crate) fn even(member: MemberId, currency: Currency) -> Self {
+        Self { member, currency, net_debit: 0, held: 0, cap: None }
+    }
+}
+
+impl Row for PositionRow {
+    type Key = (MemberId, Currency);
+    type Index = Hashed<Self::Key>;
+
+    fn blank() -> Self {
+        Self::even(MemberId(0), Currency::EUR)
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.member, self.currency)
+    }
+
+    fn leaf(&self) -> Leaf {
+        let (has_cap, cap) = (self.cap.is_some().into(), self.cap.unwrap_or_default().0);
+        let numbers = [self.member.0, self.net_debit as u64, self.held as u64, has_cap, cap];
+        leaf(numbers, &self.currency.letters())
+    }
+}
+
+/// The totals of one currency. Their sum fits an `i64`, so no balance or position can overflow.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SupplyRow {
+    pub(crate) currency: Currency,
+    /// The sum of all balances.
+    pub(crate) money: i64,
+    /// The sum of all overdraft limits.
+    pub(crate) credit: i64,
+}
+
+impl SupplyRow {
+    pub(crate) fn none(currency: Currency) -> Self {
+        Self { currency, money: 0, credit: 0 }
+    }
+
+    /// `amount` as a balance, if money and credit together can grow by that much.
+    pub(crate) fn room_for(&self, amount: Amount) -> Option<i64> {
+        i64::try_from(amount.0).ok().filter(|amount| *amount <= i64::MAX - self.money - self.credit)
+    }
+}
+
+impl Row for SupplyRow {
+    type Key = Currency;
+    type Index = Hashed<Currency>;
+
+    fn blank() -> Self {
+        Self::none(Currency::EUR)
+    }
+
+    fn key(&self) -> Currency {
+        self.currency
+    }
+
+    fn leaf(&self) -> Leaf {
+        leaf([self.money as u64, self.credit as u64], &self.currency.letters())
+    }
+}
+
+/// An open hold.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct HoldRow {
+    pub(crate) member: MemberId,
+    pub(crate) id: HoldId,
+    /// The payer's slot. Accounts never move.
+    pub(crate) from: Slot,
+    /// The payee's slot.
+    pub(crate) to: Slot,
+    pub(crate) amount: i64,
+    /// The first block whose time reaches this releases it.
+    pub(crate) expires: Timestamp,
+}
+
+impl Row for HoldRow {
+    type Key = (Timestamp, MemberId, HoldId);
+    type Index = HoldIndex;
+
+    fn blank() -> Self {
+        Self::default()
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.expires, self.member, self.id)
+    }
+
+    fn leaf(&self) -> Leaf {
+        let Self { member, id, from, to, amount, expires } = *self;
+        leaf([member.0, id.0, from.into(), to.into(), amount as u64, expires.0], &[])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct HoldIndex {
+    pub(crate) by_id: Hashed<(MemberId, HoldId)>,
+    pub(crate) by_expiry: BTreeSet<(Timestamp, MemberId, HoldId)>,
+}
+
+impl Index<(Timestamp, MemberId, HoldId)> for HoldIndex {
+    fn insert(&mut self, key @ (_, member, id): (Timestamp, MemberId, HoldId), slot: Slot) {
+        self.by_id.insert((member, id), slot);
+        self.by_expiry.insert(key);
+    }
+
+    fn remove(&mut self, key @ (_, member, id): (Timestamp, MemberId, HoldId), _: Slot) {
+        self.by_id.remove(&(member, id));
+        self.by_expiry.remove(&key);
+    }
+}
+
+/// Sequence numbers that a client has used, `first` and `last` included. A client's ranges neither
+/// overlap nor touch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RangeRow {
+    pub(crate) client: ClientId,
+    pub(crate) first: u64,
+    pub(crate) last: u64,
+}
+
+impl Row for RangeRow {
+    type Key = (ClientId, u64);
+    type Index = RangeIndex;
+
+    fn blank() -> Self {
+        Self { client: ClientId { member: MemberId(0), number: 0 }, first: 0, last: 0 }
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.client, self.first)
+    }
+
+    fn leaf(&self) -> Leaf {
+        leaf([self.client.member.0, self.client.number, self.first, self.last], &[])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RangeIndex {
+    pub(crate) by_first: BTreeMap<(ClientId, u64), Slot>,
+    /// The start and slot of each client's highest range, which nearly every request extends.
+    pub(crate) highest: HashMap<ClientId, (u64, Slot)>,
+}
+
+impl RangeIndex {
+    /// The start and slot of each of a client's ranges, rising.
+    pub(crate) fn of(&self, client: ClientId) -> impl DoubleEndedIterator<Item = (u64, Slot)> {
+        let ranges = self.by_first.range((client, 0)..=(client, u64::MAX));
+        ranges.map(|((_, first), slot)| (*first, *slot))
+    }
+}
+
+impl Index<(ClientId, u64)> for RangeIndex {
+    fn insert(&mut self, key @ (client, first): (ClientId, u64), slot: Slot) {
+        self.by_first.insert(key, slot);
+        let highest = self.highest.entry(client).or_insert((first, slot));
+        *highest = (first, slot).max(*highest);
+    }
+
+    fn remove(&mut self, key @ (client, _): (ClientId, u64), _: Slot) {
+        self.by_first.remove(&key);
+        let highest = self.of(client).next_back();
+        match highest {
+            Some(highest) => self.highest.insert(client, highest),
+            None => self.highest.remove(&client),
+        };
+    }
+}
+
+/// `numbers` in little-endian order, then `bytes`, then zeros.
+#[inline]
+fn leaf<const N: usize>(numbers: [u64; N], bytes: &[u8]) -> Leaf {
+    let mut leaf = [0; 64];
+    let (head, tail) = leaf.split_at_mut(8 * N);
+    head.copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
+    tail[..bytes.len()].copy_from_slice(bytes);
+    leaf
+}

@@ -1,0 +1,133 @@
+//! What only the operator may do.
+
+use kestrel_types::{
+    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Identity, KeyId, MemberId, Refusal,
+    TEXT_BYTES_MAX,
+};
+
+use super::{Rules, Verdict, payments::require_open, require};
+use crate::{
+    rows::{AccountRow, KeyRow, MemberRow, SupplyRow},
+    state::{ROWS_MAX, State},
+    storage::{Row, Slot, Table},
+};
+
+impl Rules<'_> {
+    pub(super) fn administer(&mut self, sender: MemberId, admin: &Admin) -> Verdict {
+        require(sender == MemberId::OPERATOR, Refusal::NotOperator)?;
+        let state = &mut *self.state;
+        match *admin {
+            Admin::AddMember { member, ref name } => state.add_member(member, name),
+            Admin::AddKey { member, key, hash } => state.add_key(member, key, hash),
+            Admin::RevokeKey { member, key } => state.revoke_key(member, key),
+            Admin::OpenAccount { account, owner, currency } => state.open(account, owner, currency),
+            Admin::SetFrozen { account, frozen } => state.set_frozen(account, frozen),
+            Admin::CloseAccount { account } => state.close(account),
+            Admin::Issue { account, amount } => self.issue(account, amount),
+            Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
+            Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
+        }
+    }
+
+    /// New money is nobody's payment, so it moves no position.
+    fn issue(&mut self, account: AccountId, amount: Amount) -> Verdict {
+        require(amount.0 != 0, Refusal::ZeroAmount)?;
+        let slot = self.state.unclosed(account)?;
+        require_open([&self.state.accounts[slot]])?;
+        let supply = self.state.supply_of(slot);
+        let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
+        supply.money += amount;
+        self.credit(slot, amount);
+        Ok(())
+    }
+}
+
+impl State {
+    pub(crate) fn add_member(&mut self, id: MemberId, name: &str) -> Verdict {
+        require(self.member(id).is_none(), Refusal::MemberExists)?;
+        require(name.len() <= TEXT_BYTES_MAX, Refusal::InvalidName)?;
+        require_room(&self.members)?;
+        self.members.push(MemberRow { id, name: name.into(), ..MemberRow::default() });
+        Ok(())
+    }
+
+    pub(crate) fn add_key(&mut self, member: MemberId, id: KeyId, hash: Digest) -> Verdict {
+        self.member(member).ok_or(Refusal::UnknownMember)?;
+        require(!self.keys.slots().contains_key(&(member, id)), Refusal::KeyExists)?;
+        require_room(&self.keys)?;
+        self.keys.push(KeyRow { member, id, hash, revoked: false });
+        self.edit_member(member).keys_in_force += 1;
+        Ok(())
+    }
+
+    fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Verdict {
+        let owner = self.member(member).ok_or(Refusal::UnknownMember)?;
+        let slot = self.key_in_force(Identity { member, key }).ok_or(Refusal::UnknownKey)?;
+        let has_another = self.members[owner].keys_in_force > 1;
+        require(member != MemberId::OPERATOR || has_another, Refusal::LastOperatorKey)?;
+        self.keys.edit(slot).revoked = true;
+        self.members.edit(owner).keys_in_force -= 1;
+        Ok(())
+    }
+
+    fn open(&mut self, id: AccountId, owner: MemberId, currency: Currency) -> Verdict {
+        require(id.0 != 0 && self.account(id).is_none(), Refusal::AccountExists)?;
+        self.member(owner).ok_or(Refusal::UnknownMember)?;
+        require_room(&self.accounts).and(require_room(&self.positions))?;
+        self.supply(currency);
+        let position = self.position(owner, currency);
+        self.accounts.push(AccountRow::empty(id, owner, currency, position));
+        Ok(())
+    }
+
+    fn set_frozen(&mut self, account: AccountId, frozen: bool) -> Verdict {
+        let status = if frozen { AccountStatus::Frozen } else { AccountStatus::Open };
+        self.accounts.edit(self.unclosed(account)?).status = status;
+        Ok(())
+    }
+
+    fn close(&mut self, account: AccountId) -> Verdict {
+        let slot = self.unclosed(account)?;
+        let AccountRow { balance, held, .. } = self.accounts[slot];
+        require(balance == 0 && held == 0, Refusal::AccountNotEmpty)?;
+        self.set_overdraft(account, Amount(0))?;
+        self.accounts.edit(slot).status = AccountStatus::Closed;
+        Ok(())
+    }
+
+    fn set_overdraft(&mut self, account: AccountId, limit: Amount) -> Verdict {
+        let slot = self.unclosed(account)?;
+        let AccountRow { balance, held, overdraft, .. } = self.accounts[slot];
+        let supply = self.supply_of(slot);
+        let others = SupplyRow { credit: supply.credit - overdraft, ..*supply };
+        let limit = others.room_for(limit).ok_or(Refusal::SupplyExceeded)?;
+        require(balance - held >= -limit, Refusal::OverdraftInUse)?;
+        supply.credit = others.credit + limit;
+        self.accounts.edit(slot).overdraft = limit;
+        Ok(())
+    }
+
+    /// A cap below the member's present position stops its payments until others have paid it.
+    fn set_cap(&mut self, member: MemberId, currency: Currency, cap: Option<Amount>) -> Verdict {
+        self.member(member).ok_or(Refusal::UnknownMember)?;
+        require_room(&self.positions)?;
+        let slot = self.position(member, currency);
+        self.positions.edit(slot).cap = cap;
+        Ok(())
+    }
+
+    fn unclosed(&self, id: AccountId) -> Result<Slot, Refusal> {
+        let slot = self.account(id).ok_or(Refusal::UnknownAccount)?;
+        require(self.accounts[slot].status != AccountStatus::Closed, Refusal::AccountClosed)?;
+        Ok(slot)
+    }
+
+    fn supply_of(&mut self, account: Slot) -> &mut SupplyRow {
+        let slot = self.supply(self.accounts[account].currency);
+        self.supplies.edit(slot)
+    }
+}
+
+fn require_room<R: Row>(table: &Table<R>) -> Verdict {
+    require(table.rows().len() < ROWS_MAX, Refusal::LedgerFull)
+}

@@ -1,0 +1,90 @@
+//! What each operation does, and why it may be refused.
+//!
+//! Every rule checks first and changes afterwards, so a refusal leaves nothing to take back; only
+//! a link must reverse the transfers before the one that fails. Where several rules are broken,
+//! the refusal is the first in the order of the code, which is part of the contract.
+//!
+//! No arithmetic here can overflow. A currency's money and credit together fit an `i64`, no account
+//! goes below its overdraft, and so every balance, hold and position lies within that sum.
+
+mod admin;
+mod dedup;
+mod holds;
+mod payments;
+
+use kestrel_types::{MemberId, Opening, Operation, Refusal, Timestamp};
+
+use crate::{
+    Limits,
+    state::State,
+    storage::{Bits, Slot},
+};
+
+/// Whether an operation took effect.
+type Verdict = Result<(), Refusal>;
+
+/// Where the payer and the payee of a transfer probably are. A wrong guess costs only time.
+pub(crate) type Guess = [Slot; 2];
+
+/// The state, while one block is applied to it.
+pub(crate) struct Rules<'a> {
+    pub(crate) state: &'a mut State,
+    pub(crate) limits: Limits,
+    /// The block's time.
+    pub(crate) now: Timestamp,
+    pub(crate) openings: &'a mut Openings,
+}
+
+impl Rules<'_> {
+    /// Applies an operation of `sender`, given a guess for each of its transfers.
+    #[inline]
+    pub(crate) fn apply(
+        &mut self,
+        sender: MemberId,
+        operation: &Operation,
+        guesses: &[Guess],
+    ) -> Verdict {
+        match operation {
+            Operation::Transfer(transfer) => self.transfer(sender, transfer, guesses[0]),
+            Operation::Linked(transfers) => self.link(sender, transfers, guesses),
+            Operation::Hold(hold) => self.hold(sender, hold, guesses[0]),
+            Operation::Confirm(confirm) => self.confirm(sender, confirm),
+            Operation::Release(hold) => self.release(sender, *hold),
+            Operation::Admin(admin) => self.administer(sender, admin),
+        }
+    }
+}
+
+/// The accounts whose balances the block has changed so far, as it found them.
+#[derive(Default)]
+pub(crate) struct Openings {
+    list: Vec<Opening>,
+    /// The slot of each in `list`.
+    slots: Vec<Slot>,
+    listed: Bits,
+}
+
+impl Openings {
+    /// Ends a block.
+    pub(crate) fn take(&mut self) -> Vec<Opening> {
+        let list = self.list.clone();
+        self.truncate(0);
+        list
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        self.listed.prefetch(slot);
+    }
+
+    fn truncate(&mut self, len: usize) {
+        self.list.truncate(len);
+        self.slots.drain(len..).for_each(|slot| self.listed.remove(slot));
+    }
+}
+
+/// Refuses unless `condition` holds.
+#[inline]
+fn require(condition: bool, refusal: Refusal) -> Verdict {
+    if condition { Ok(()) } else { Err(refusal) }
+}

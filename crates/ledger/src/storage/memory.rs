@@ -1,0 +1,74 @@
+//! Execution mostly waits for memory. These hints shorten the wait and change no result.
+
+use super::Slot;
+
+/// Starts to bring `value` into the cache.
+#[inline]
+pub(super) fn prefetch<T>(value: &T) {
+    let first = std::ptr::from_ref(value).cast::<i8>();
+    for byte in [first, first.wrapping_add(size_of::<T>().saturating_sub(1))] {
+        #[cfg(target_arch = "x86_64")]
+        #[expect(unsafe_code, reason = "std has no stable, safe prefetch")]
+        // SAFETY: every x86-64 has SSE, and a prefetch cannot fault.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(byte);
+        }
+        let _ = byte;
+    }
+}
+
+/// Makes room for `len` items and as many again, on huge pages where the system has them.
+///
+/// Room that is never touched costs no memory, and it puts off the pause of moving a large table.
+pub(super) fn make_room<T>(items: &mut Vec<T>, len: usize) {
+    if len > items.capacity() {
+        items.reserve_exact(2 * len - items.len());
+        ask_for_huge_pages(items);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn ask_for_huge_pages<T>(items: &mut Vec<T>) {
+    const HUGE_PAGE: usize = 2 << 20;
+    let start = items.as_mut_ptr().cast::<u8>();
+    let skip = start.align_offset(HUGE_PAGE);
+    let bytes = (items.capacity() * size_of::<T>()).saturating_sub(skip) / HUGE_PAGE * HUGE_PAGE;
+    if bytes > 0 {
+        let advice = rustix::mm::Advice::LinuxHugepage;
+        #[expect(unsafe_code, reason = "std has no madvise")]
+        // SAFETY: the range lies within the vector, and this advice leaves its contents alone.
+        let _ = unsafe { rustix::mm::madvise(start.add(skip).cast(), bytes, advice) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn ask_for_huge_pages<T>(_: &mut Vec<T>) {}
+
+/// A set of slots, one bit each.
+#[derive(Default)]
+pub(crate) struct Bits(Vec<u64>);
+
+impl Bits {
+    /// Adds `slot`, and says whether it is new.
+    #[inline]
+    pub(crate) fn insert(&mut self, slot: Slot) -> bool {
+        let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
+        if word >= self.0.len() {
+            self.0.resize(word + 1, 0);
+        }
+        let is_new = self.0[word] & bit == 0;
+        self.0[word] |= bit;
+        is_new
+    }
+
+    /// Takes out a slot that was inserted.
+    #[inline]
+    pub(crate) fn remove(&mut self, slot: Slot) {
+        self.0[slot as usize / 64] &= !(1 << (slot % 64));
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        self.0.get(slot as usize / 64).inspect(|word| prefetch(*word));
+    }
+}

@@ -1,0 +1,361 @@
+//! A dense array of rows that can undo blocks and show its past.
+
+use std::{
+    collections::VecDeque,
+    ops::{Index as At, Range},
+    sync::{Arc, Weak},
+};
+
+use kestrel_types::codec::{self, Malformed};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{
+    Bits, CHUNK_ROWS, Index, Slot,
+    memory::{make_room, prefetch},
+};
+use crate::lanes::Lanes;
+
+/// A row as it is hashed: one BLAKE3 block.
+pub(crate) type Leaf = [u8; 64];
+
+/// What a [`Table`] holds.
+pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'static {
+    /// All of the row that its index depends on.
+    type Key: Copy + Eq;
+    /// Finds rows by key.
+    type Index: Index<Self::Key>;
+
+    /// Fills a slot until its chunk arrives.
+    fn blank() -> Self;
+
+    fn key(&self) -> Self::Key;
+
+    /// Two rows that serialize differently must have different leaves.
+    fn leaf(&self) -> Leaf;
+}
+
+/// Keeps a checkpoint's rows from being forgotten, for as long as it lives.
+pub(crate) type Pin = Arc<()>;
+
+/// What a block did to a table, for its tree.
+#[derive(Default)]
+pub(crate) struct Changes {
+    /// How many rows the table has now.
+    pub(crate) len: usize,
+    /// Rising. Those from `len` on have lost their rows.
+    pub(crate) slots: Vec<Slot>,
+    /// The leaf of each of `slots` below `len`.
+    pub(crate) leaves: Vec<Leaf>,
+}
+
+/// How to take one block back.
+struct Undo<R> {
+    /// How many rows the block found.
+    len: usize,
+    /// Each slot below `len` that it touched, rising, in the high half; in the low half, the
+    /// position of that slot's old row in `rows`. Sorting these is cheaper than sorting rows.
+    order: Vec<u64>,
+    rows: Vec<R>,
+}
+
+impl<R> Undo<R> {
+    fn new(len: usize, capacity: usize) -> Self {
+        Self { len, order: Vec::with_capacity(capacity), rows: Vec::with_capacity(capacity) }
+    }
+
+    fn entry(&self, packed: u64) -> (Slot, &R) {
+        ((packed >> 32) as Slot, &self.rows[packed as u32 as usize])
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (Slot, &R)> {
+        self.order.iter().map(|packed| self.entry(*packed))
+    }
+
+    fn get(&self, slot: Slot) -> Option<&R> {
+        let at = self.order.binary_search_by_key(&slot, |packed| (packed >> 32) as Slot).ok()?;
+        Some(self.entry(self.order[at]).1)
+    }
+}
+
+/// The rows of a checkpoint that have been overwritten since it was taken.
+struct Pinned<R> {
+    pin: Weak<()>,
+    len: usize,
+    saved: Bits,
+    by_chunk: Vec<Vec<(Slot, R)>>,
+}
+
+impl<R: Clone> Pinned<R> {
+    /// Must see every block above the checkpoint, oldest first.
+    fn save(&mut self, undo: &Undo<R>) {
+        for (slot, row) in undo.entries() {
+            if (slot as usize) < self.len && self.saved.insert(slot) {
+                self.by_chunk[slot as usize / CHUNK_ROWS].push((slot, row.clone()));
+            }
+        }
+    }
+}
+
+/// Rows with no gaps between them, in an order that the log alone decides.
+pub(crate) struct Table<R: Row> {
+    rows: Vec<R>,
+    index: R::Index,
+    /// For the block being executed. Its `order` is not sorted yet.
+    current: Undo<R>,
+    /// The slots in `current`.
+    touched: Bits,
+    /// One for each speculative block, oldest first.
+    undos: VecDeque<Undo<R>>,
+    pinned: Vec<Pinned<R>>,
+}
+
+impl<R: Row> Default for Table<R> {
+    fn default() -> Self {
+        Self {
+            rows: Vec::new(),
+            index: R::Index::default(),
+            current: Undo::new(0, 0),
+            touched: Bits::default(),
+            undos: VecDeque::new(),
+            pinned: Vec::new(),
+        }
+    }
+}
+
+impl<R: Row> At<Slot> for Table<R> {
+    type Output = R;
+
+    fn index(&self, slot: Slot) -> &R {
+        &self.rows[slot as usize]
+    }
+}
+
+impl<R: Row> Table<R> {
+    /// The newest rows, speculation included.
+    pub(crate) fn rows(&self) -> &[R] {
+        &self.rows
+    }
+
+    /// The index of the newest rows.
+    pub(crate) fn slots(&self) -> &R::Index {
+        &self.index
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        self.rows.get(slot as usize).inspect(|row| prefetch(*row));
+        self.touched.prefetch(slot);
+    }
+
+    /// Lets the caller change a row, though not its key.
+    #[inline]
+    pub(crate) fn edit(&mut self, slot: Slot) -> &mut R {
+        let row = &mut self.rows[slot as usize];
+        if (slot as usize) < self.current.len && self.touched.insert(slot) {
+            self.current.order.push(u64::from(slot) << 32 | self.current.rows.len() as u64);
+            self.current.rows.push(row.clone());
+        }
+        row
+    }
+
+    /// Adds a row whose key is new.
+    pub(crate) fn push(&mut self, row: R) -> Slot {
+        let len = self.rows.len();
+        let slot = Slot::try_from(len).expect("the limits keep tables small enough");
+        make_room(&mut self.rows, len + 1);
+        self.index.insert(row.key(), slot);
+        self.rows.push(row);
+        slot
+    }
+
+    /// Overwrites a row with one of another key.
+    pub(crate) fn replace(&mut self, slot: Slot, row: R) {
+        self.index.remove(self[slot].key(), slot);
+        self.index.insert(row.key(), slot);
+        *self.edit(slot) = row;
+    }
+
+    /// Removes a row. The last one moves into its slot.
+    pub(crate) fn swap_remove(&mut self, slot: Slot) {
+        let last = self.rows.len() as Slot - 1;
+        let moved = self.edit(last).clone();
+        self.index.remove(moved.key(), last);
+        self.rows.pop();
+        if slot != last {
+            self.replace(slot, moved);
+        }
+    }
+
+    /// The rows of a table that has not been [opened](AnyTable::open) yet, with room for `len`.
+    pub(crate) fn unopened(&mut self, len: usize) -> &mut Vec<R> {
+        make_room(&mut self.rows, len);
+        &mut self.rows
+    }
+
+    /// The row that was at `slot` after the last final block.
+    pub(crate) fn final_row(&self, slot: Slot) -> Option<&R> {
+        let overwritten = || self.undos.iter().find_map(|undo| undo.get(slot));
+        ((slot as usize) < self.final_len()).then(|| overwritten().unwrap_or_else(|| &self[slot]))
+    }
+
+    /// The final rows that are `wanted`, in a table whose rows move or go. `newest` are the slots
+    /// of the newest rows that are; the rest can only be among those overwritten.
+    pub(crate) fn final_rows(
+        &self,
+        newest: impl IntoIterator<Item = Slot>,
+        wanted: impl Fn(&R) -> bool,
+    ) -> impl Iterator<Item = &R> {
+        let overwritten = self.undos.iter().flat_map(Undo::entries).filter(|(_, row)| wanted(row));
+        let mut slots: Vec<_> = overwritten.map(|(slot, _)| slot).chain(newest).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        slots.into_iter().filter_map(|slot| self.final_row(slot)).filter(move |row| wanted(row))
+    }
+
+    fn changes(&self, slots: Vec<Slot>, lanes: Lanes) -> Changes {
+        let len = self.rows.len();
+        let present = &slots[..slots.partition_point(|slot| (*slot as usize) < len)];
+        let mut leaves = vec![[0; 64]; present.len()];
+        let piece = lanes.piece(present.len(), 4096);
+        lanes.each(present.chunks(piece).zip(leaves.chunks_mut(piece)), |(slots, leaves)| {
+            slots.iter().zip(leaves).for_each(|(slot, leaf)| *leaf = self[*slot].leaf());
+        });
+        Changes { len, slots, leaves }
+    }
+}
+
+/// The slots of one chunk of a table of `len` rows.
+fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
+    chunk * CHUNK_ROWS..len.min((chunk + 1) * CHUNK_ROWS)
+}
+
+/// What can be done to a table without knowing its rows.
+pub(crate) trait AnyTable: Send + Sync {
+    /// How many rows the table had after the last final block.
+    fn final_len(&self) -> usize;
+
+    /// Ends the block being executed.
+    fn commit(&mut self, lanes: Lanes) -> Changes;
+
+    /// Takes back the newest block.
+    fn undo(&mut self);
+
+    /// Makes the oldest speculative block final.
+    fn finalize(&mut self);
+
+    /// Keeps the present final rows for as long as `pin` lives.
+    fn pin(&mut self, pin: &Pin);
+
+    /// Copies a chunk of pinned rows. What it returns encodes them, and needs the table no longer.
+    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Box<dyn FnOnce() -> Vec<u8>>;
+
+    /// Fills an unopened table with `len` blank rows.
+    fn allocate(&mut self, len: usize);
+
+    /// Overwrites a chunk of an unopened table with what [`copy_chunk`](Self::copy_chunk) encoded.
+    fn decode_chunk(&mut self, chunk: usize, bytes: &[u8]) -> Result<(), Malformed>;
+
+    /// A chunk of an unopened table, as if a block had just written it.
+    fn chunk_changes(&self, chunk: usize, lanes: Lanes) -> Changes;
+
+    /// Indexes the rows and makes them the final state.
+    fn open(&mut self);
+}
+
+impl<R: Row> AnyTable for Table<R> {
+    fn final_len(&self) -> usize {
+        self.undos.front().unwrap_or(&self.current).len
+    }
+
+    fn commit(&mut self, lanes: Lanes) -> Changes {
+        let next = Undo::new(self.rows.len(), self.current.rows.len() * 9 / 8);
+        let mut undo = std::mem::replace(&mut self.current, next);
+        lanes.sort(&mut undo.order);
+        // The guess at this block's size may have been far too large, and must not outlive it.
+        undo.order.shrink_to(2 * undo.order.len());
+        undo.rows.shrink_to(2 * undo.rows.len());
+
+        let mut slots: Vec<_> = undo.order.iter().map(|packed| (packed >> 32) as Slot).collect();
+        slots.iter().for_each(|slot| self.touched.remove(*slot));
+        slots.extend(undo.len as Slot..self.rows.len() as Slot);
+
+        self.pinned.retain(|pinned| pinned.pin.strong_count() > 0);
+        self.pinned.iter_mut().for_each(|pinned| pinned.save(&undo));
+        self.undos.push_back(undo);
+        self.changes(slots, lanes)
+    }
+
+    fn undo(&mut self) {
+        let undo = self.undos.pop_back().expect("there is a speculative block");
+        for slot in (undo.len..self.rows.len()).rev() {
+            self.index.remove(self.rows[slot].key(), slot as Slot);
+        }
+        // A key may have moved between slots, so all that leave the index go before any returns.
+        let mut returning = Vec::new();
+        let survivors = self.rows.len();
+        self.rows.resize(undo.len, R::blank());
+        undo.entries().for_each(|(slot, _)| prefetch(&self[slot]));
+        for (slot, row) in undo.entries() {
+            let newer = std::mem::replace(&mut self.rows[slot as usize], row.clone());
+            let newer_key = ((slot as usize) < survivors).then(|| newer.key());
+            if newer_key != Some(row.key()) {
+                newer_key.inspect(|key| self.index.remove(*key, slot));
+                returning.push((row.key(), slot));
+            }
+        }
+        returning.into_iter().for_each(|(key, slot)| self.index.insert(key, slot));
+        self.current.len = undo.len;
+    }
+
+    fn finalize(&mut self) {
+        self.undos.pop_front();
+    }
+
+    fn pin(&mut self, pin: &Pin) {
+        let len = self.final_len();
+        let by_chunk = vec![Vec::new(); len.div_ceil(CHUNK_ROWS)];
+        let mut pinned = Pinned { pin: Arc::downgrade(pin), len, saved: Bits::default(), by_chunk };
+        self.undos.iter().for_each(|undo| pinned.save(undo));
+        self.pinned.push(pinned);
+    }
+
+    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Box<dyn FnOnce() -> Vec<u8>> {
+        let pinned = self.pinned.iter().find(|pinned| pinned.pin.as_ptr() == Arc::as_ptr(pin));
+        let pinned = pinned.expect("the pin is alive");
+        let slots = chunk_slots(chunk, pinned.len);
+        let present = self.rows.get(slots.start..slots.end.min(self.rows.len()));
+        let mut rows = present.unwrap_or_default().to_vec();
+        let overwritten = pinned.by_chunk[chunk].clone();
+        Box::new(move || {
+            rows.resize(slots.len(), R::blank());
+            for (slot, row) in overwritten {
+                rows[slot as usize - slots.start] = row;
+            }
+            let mut bytes = Vec::new();
+            rows.iter().for_each(|row| codec::encode_into(row, &mut bytes));
+            bytes
+        })
+    }
+
+    fn allocate(&mut self, len: usize) {
+        self.unopened(len).resize(len, R::blank());
+    }
+
+    fn decode_chunk(&mut self, chunk: usize, mut bytes: &[u8]) -> Result<(), Malformed> {
+        let slots = chunk_slots(chunk, self.rows.len());
+        for row in &mut self.rows[slots] {
+            (*row, bytes) = codec::decode_prefix(bytes)?;
+        }
+        if bytes.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+
+    fn chunk_changes(&self, chunk: usize, lanes: Lanes) -> Changes {
+        self.changes(chunk_slots(chunk, self.rows.len()).map(|slot| slot as Slot).collect(), lanes)
+    }
+
+    fn open(&mut self) {
+        self.index = R::Index::default();
+        self.index.fill(self.rows.iter().map(R::key));
+        self.current.len = self.rows.len();
+    }
+}
