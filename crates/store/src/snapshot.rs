@@ -173,3 +173,59 @@ impl<D: Disk> SnapshotFile<D> {
         offset.map_or(Ok(None), |&offset| frame::read(&self.file, offset, chunk_salt(index)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimDisk;
+
+    const CHUNKS: [&[u8]; 3] = [b"first", b"", b"the third and longest"];
+
+    fn summary() -> Summary {
+        Summary { anchor: Anchor::Genesis(Header::default()), manifest: "list".into(), chunks: 3 }
+    }
+
+    fn write(disk: &SimDisk) -> io::Result<()> {
+        let mut draft = Draft::create(disk, "draft", &summary())?;
+        [2, 0, 1].into_iter().try_for_each(|index| draft.add(index, CHUNKS[index as usize], 16))?;
+        draft.publish(&name(Height(5)))
+    }
+
+    fn read(disk: &SimDisk) -> Option<Vec<Vec<u8>>> {
+        let file = SnapshotFile::open(disk, &name(Height(5))).unwrap()?;
+        assert_eq!((file.summary(), file.chunk(3).unwrap()), (&summary(), None));
+        (0..3).map(|index| file.chunk(index).unwrap()).collect()
+    }
+
+    #[test]
+    fn a_snapshot_that_has_its_name_is_whole() {
+        for (operations, seed) in (0..40).flat_map(|at| (0..20).map(move |seed| (at, seed))) {
+            let disk = SimDisk::new();
+            disk.fail_after(operations);
+            let published = write(&disk).is_ok();
+            disk.lose_power(seed);
+            if published || heights(&disk).unwrap() == [Height(5)] {
+                assert_eq!(read(&disk).unwrap(), CHUNKS);
+            }
+        }
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        let sound = SimDisk::new();
+        write(&sound).unwrap();
+        for bit in 0..sound.used_bytes() * 8 {
+            let disk = sound.copy();
+            disk.flip_bit(&name(Height(5)), bit);
+            assert_eq!(read(&disk), None, "{bit}");
+        }
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let disk = SimDisk::new();
+        write(&disk).unwrap();
+        let bytes = disk.read("snapshot-00000000000000000005").unwrap().unwrap();
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "eeb9a1749f5db54c");
+    }
+}

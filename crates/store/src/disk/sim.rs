@@ -346,3 +346,32 @@ impl File for SimFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn power_loss_keeps_what_was_synced_and_any_sectors_of_the_rest() {
+        let outcome = |seed| {
+            let disk = SimDisk::new();
+            disk.replace("old", &[1; SECTOR_BYTES]).unwrap();
+            let file = disk.open("old").unwrap();
+            file.write_at(SECTOR_BYTES as u64, &[2; 2 * SECTOR_BYTES]).unwrap();
+            disk.create("new").unwrap().sync().unwrap();
+            disk.lose_power(seed);
+            assert!(file.size().is_err());
+            let bytes = disk.read("old").unwrap().unwrap();
+            (
+                bytes.into_iter().step_by(SECTOR_BYTES).collect::<Vec<_>>(),
+                disk.list().unwrap().len(),
+            )
+        };
+        let (sectors, files): (BTreeSet<_>, BTreeSet<_>) = (0..200).map(outcome).unzip();
+        assert_eq!(sectors, [vec![1], vec![1, 2], vec![1, 0, 2], vec![1, 2, 2]].into());
+        assert_eq!(files, [1, 2].into());
+        assert!((0..20).all(|seed| outcome(seed) == outcome(seed)));
+    }
+}

@@ -9,6 +9,8 @@
 mod contents;
 mod recovery;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod witness;
 
 use std::{collections::VecDeque, io};

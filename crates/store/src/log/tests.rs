@@ -1,0 +1,318 @@
+use kestrel_types::{
+    Block, BlockId, Certificate, Claim, Digest, Header, Promise,
+    Provenance::{Unknown, WentBack, Witnessed},
+    Term,
+};
+
+use super::*;
+use crate::{RealDisk, SimDisk, frame};
+
+/// A data disk, a place for the witness, and a count of the lives that have used them.
+#[derive(Clone, Default)]
+struct Machine {
+    disk: SimDisk,
+    witness: SimDisk,
+    boots: u64,
+    lives: u128,
+}
+
+impl Machine {
+    fn try_open(&mut self) -> io::Result<(Log<SimDisk>, LogContents)> {
+        self.lives += 1;
+        let (boot_id, nonce) = (self.boots.to_string(), Nonce(self.lives * 0x9e37_79b9_7f4a_7c15));
+        let life = Life { owner: Owner::default(), boot_id, nonce };
+        Log::open(self.disk.clone(), self.witness.clone(), life, LogOptions { segment_bytes: 300 })
+    }
+
+    fn open(&mut self) -> (Log<SimDisk>, LogContents) {
+        self.try_open().unwrap()
+    }
+
+    fn provenance(&mut self) -> Provenance {
+        self.open().0.provenance()
+    }
+
+    /// A trusted life that writes these blocks, one a sync.
+    fn write(&mut self, heights: impl IntoIterator<Item = u64>) -> Log<SimDisk> {
+        let (mut log, _) = self.open();
+        log.trust().unwrap();
+        for height in heights {
+            log.append(block(1, height));
+            log.sync().unwrap();
+        }
+        log
+    }
+
+    fn reboot(&mut self, seed: u64) {
+        self.disk.lose_power(seed);
+        self.disk.heal();
+        self.boots += 1;
+    }
+
+    fn fork(&self) -> Self {
+        Self { disk: self.disk.copy(), witness: self.witness.copy(), ..*self }
+    }
+
+    fn segments(&self) -> Vec<String> {
+        self.disk.list().unwrap().into_iter().filter(|name| Segment::is_name(name)).collect()
+    }
+}
+
+fn id(term: u64, height: u64) -> BlockId {
+    BlockId { term: Term(term), height: Height(height) }
+}
+
+fn block(term: u64, height: u64) -> Record {
+    Record::Block(Block { id: id(term, height), bytes: vec![height as u8; 40].into() })
+}
+
+fn promise(term: u64) -> Promise {
+    Promise { term: Term(term), voted_for: Some(ReplicaId(2)) }
+}
+
+fn header(term: u64, height: u64) -> Header {
+    Header { term: Term(term), height: Height(height), ..Header::default() }
+}
+
+fn certificate(term: u64, height: u64) -> Record {
+    Record::Certificate(Certificate { claim: Claim::of(&header(term, height)), signatures: vec![] })
+}
+
+fn contents(records: impl IntoIterator<Item = Record>) -> LogContents {
+    let mut contents = LogContents::default();
+    records.into_iter().for_each(|record| contents.apply(record));
+    contents
+}
+
+fn ids(contents: &LogContents) -> Vec<BlockId> {
+    contents.blocks.iter().map(|logged| logged.block.id).collect()
+}
+
+#[test]
+fn a_block_replaces_those_from_its_height_up_with_all_that_was_said_of_them() {
+    let mut log = contents([Record::Restart(id(0, 0)), block(1, 1), block(1, 2), block(1, 3)]);
+    for record in [Record::Header(header(1, 2)), certificate(1, 1), block(2, 2), certificate(1, 2)]
+    {
+        log.apply(record);
+    }
+    assert_eq!(ids(&log), [id(1, 1), id(2, 2)]);
+    assert!(log.blocks[0].certificate.is_some());
+    assert_eq!((log.blocks[1].header, &log.blocks[1].certificate), (None, &None));
+    let after = [id(0, 0), id(1, 1), id(2, 2), id(1, 2), id(2, 3)].map(|id| log.after(id));
+    assert_eq!(after, [Some(0), Some(1), Some(2), None, None]);
+}
+
+#[test]
+fn a_compacted_log_may_begin_with_blocks_that_were_replaced() {
+    let log = contents([block(1, 11), block(1, 12), block(2, 9), block(2, 10)]);
+    assert_eq!((ids(&log), log.start()), (vec![id(2, 9), id(2, 10)], Some(Height(9))));
+    assert_eq!(ids(&contents([block(1, 11), block(2, 11)])), [id(2, 11)]);
+}
+
+#[test]
+fn a_restart_of_the_process_is_witnessed_and_a_reboot_is_not() {
+    let mut machine = Machine::default();
+    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.provenance(), WentBack, "an empty disk is remembered");
+    machine.write(1..=10);
+    assert_eq!(machine.provenance(), Witnessed);
+    machine.write(11..=12);
+    assert_eq!(machine.provenance(), Witnessed);
+    machine.reboot(0);
+    let (mut log, contents) = machine.open();
+    assert_eq!((log.provenance(), contents.blocks.len()), (Unknown, 12));
+    log.append(block(1, 13));
+    log.sync().unwrap();
+    assert_eq!(machine.provenance(), Unknown, "only a trusted life keeps a witness");
+}
+
+#[test]
+fn a_disk_that_is_one_sync_behind_went_back_until_it_is_trusted() {
+    let mut machine = Machine::default();
+    let mut log = machine.write(1..=3);
+    let old = machine.disk.copy();
+    log.append(Record::Promise(promise(2)));
+    log.sync().unwrap();
+    let current = std::mem::replace(&mut machine.disk, old);
+    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(Machine { disk: current, ..machine.fork() }.provenance(), Unknown, "no witness");
+    machine.reboot(0);
+    assert_eq!(machine.provenance(), WentBack);
+    machine.write([]);
+    assert_eq!(machine.provenance(), Witnessed);
+}
+
+#[test]
+fn a_copy_cannot_pass_by_holding_writes_that_the_original_lost() {
+    let mut machine = Machine::default();
+    machine.write(1..=2);
+    let mut twin = machine.fork();
+    twin.lives += 100;
+    twin.write(3..=9);
+    machine.write([3]);
+    machine.disk = twin.disk;
+    assert_eq!(machine.provenance(), WentBack);
+}
+
+#[test]
+fn a_crash_anywhere_keeps_every_synced_write_and_is_never_taken_for_going_back() {
+    let write = |n: u64| [Record::Promise(promise(n)), block(n, n.div_ceil(2)), certificate(n, 1)];
+    for (operations, seed) in (0..80).flat_map(|at| (0..12).map(move |seed| (at, seed))) {
+        let mut machine = Machine::default();
+        machine.write([]);
+        machine.disk.fail_after(operations);
+        let mut synced = 0;
+        let _ = machine.try_open().and_then(|(mut log, _)| {
+            log.trust()?;
+            (1..=20).try_for_each(|n| {
+                write(n).into_iter().for_each(|record| log.append(record));
+                log.sync().map(|()| synced = n)
+            })
+        });
+        machine.disk.heal();
+        // Even seeds kill only the process, and its witness must still hold.
+        let expected = if seed % 2 == 0 { Witnessed } else { Unknown };
+        if expected == Unknown {
+            machine.reboot(seed);
+        }
+        let (log, found) = machine.open();
+        let after = |n| contents((1..=n).flat_map(write));
+        assert!(found == after(synced) || found == after(synced + 1), "{operations} {seed}");
+        assert_eq!(log.provenance(), expected, "{operations} {seed}");
+        machine.reboot(seed);
+        assert_eq!(machine.open().1, found, "what opening found is durable");
+    }
+}
+
+#[test]
+fn a_crash_between_the_stamp_and_the_witness_is_witnessed() {
+    let mut machine = Machine::default();
+    machine.write(1..=2);
+    for _ in 0..3 {
+        let (mut log, _) = machine.open();
+        assert_eq!(log.provenance(), Witnessed);
+        machine.witness.fail_after(0);
+        assert!(log.trust().is_err());
+        machine.witness.heal();
+    }
+}
+
+#[test]
+fn every_flipped_bit_is_noticed_and_leaves_a_prefix() {
+    let mut sound = Machine::default();
+    sound.write(1..=11);
+    let whole = sound.fork().open().1;
+    let mut unnoticed_without_witness = 0;
+    for name in sound.segments() {
+        for byte in 0..sound.disk.open(&name).unwrap().size().unwrap() {
+            let mut machine = sound.fork();
+            machine.disk.flip_bit(&name, byte * 8 + byte % 8);
+            let mut rebooted = Machine { boots: 1, ..machine.fork() };
+            let (log, found) = machine.open();
+            assert_eq!(log.provenance(), WentBack, "{name} {byte}");
+            assert!(whole.blocks.starts_with(&found.blocks));
+            assert!(machine.disk.used_bytes() >= sound.disk.used_bytes(), "the bytes are kept");
+            if rebooted.provenance() != WentBack {
+                assert_eq!(found.blocks.len(), 10, "only the last write can pass for torn");
+                unnoticed_without_witness += 1;
+            }
+        }
+    }
+    assert!(unnoticed_without_witness > 0);
+}
+
+#[test]
+fn a_crash_while_cutting_does_not_hide_the_loss() {
+    let mut damaged = Machine::default();
+    damaged.write(1..=20);
+    damaged.disk.flip_bit(&damaged.segments()[1], 1600);
+    damaged.boots += 1;
+    let expected = damaged.fork().open().1;
+    for (operations, seed) in (0..25).flat_map(|at| (0..12).map(move |seed| (at, seed))) {
+        let mut machine = damaged.fork();
+        machine.disk.fail_after(operations);
+        let _ = machine.try_open();
+        machine.reboot(seed);
+        let (log, found) = machine.open();
+        assert_eq!((log.provenance(), &found), (WentBack, &expected));
+    }
+}
+
+#[test]
+fn a_missing_segment_is_a_loss() {
+    let mut machine = Machine::default();
+    machine.write(1..=20);
+    machine.disk.remove(&machine.segments()[1]).unwrap();
+    machine.boots += 1;
+    assert_eq!(machine.provenance(), WentBack);
+}
+
+#[test]
+fn compaction_keeps_the_promise_the_witness_and_the_snapshots_own_block() {
+    for height in 1..=30 {
+        let mut machine = Machine::default();
+        let mut log = machine.write([]);
+        log.append(Record::Promise(promise(7)));
+        for height in 1..=30 {
+            log.append(block(1, height));
+            log.sync().unwrap();
+        }
+        log.compact(Height(height)).iter().for_each(|name| machine.disk.remove(name).unwrap());
+        let (log, found) = machine.open();
+        assert_eq!((log.provenance(), found.promise), (Witnessed, promise(7)));
+        assert!(found.position(id(1, height)).is_some_and(|index| index < 5));
+    }
+}
+
+#[test]
+fn a_failed_sync_or_a_full_disk_is_an_error_and_leaves_the_witness_behind() {
+    let faults: [fn(&SimDisk); 2] =
+        [SimDisk::fail_syncs, |disk| disk.limit_capacity(disk.used_bytes() + 20)];
+    for fault in faults {
+        let mut machine = Machine::default();
+        let mut log = machine.write(1..=2);
+        fault(&machine.disk);
+        log.append(block(1, 3));
+        assert!(log.sync().is_err());
+        machine.disk = machine.disk.durable();
+        let (log, found) = machine.open();
+        assert_eq!((log.provenance(), found.blocks.len()), (Witnessed, 2));
+    }
+}
+
+#[test]
+fn another_replicas_log_and_an_unknown_version_are_refused_untouched() {
+    let mut machine = Machine::default();
+    machine.write(1..=2);
+    let owner = Owner { cluster: ClusterId(Digest::default()), replica: ReplicaId(4) };
+    let stranger = Life { owner, ..Life::default() };
+    let error = Log::open(machine.disk.clone(), SimDisk::new(), stranger, LogOptions::default());
+    assert!(error.err().unwrap().to_string().contains("belongs to replica 0"));
+
+    let mut head = Vec::new();
+    frame::append(&mut head, 0, b"KSTL-LOG\x02\0\0\0");
+    machine.disk.replace(&machine.segments()[0], &head).unwrap();
+    let operations = machine.disk.operations();
+    assert!(machine.try_open().err().unwrap().to_string().contains("format version 2"));
+    assert_eq!(machine.disk.operations(), operations);
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let directory = tempfile::tempdir().unwrap();
+    let [disk, witness] =
+        ["data", "witness"].map(|it| RealDisk::new(directory.path().join(it)).unwrap());
+    let life = Life { nonce: Nonce(7), ..Life::default() };
+    let (mut log, _) =
+        Log::open(disk.clone(), witness.clone(), life, LogOptions::default()).unwrap();
+    let header = Record::Header(header(2, 4));
+    let (restart, promise) = (Record::Restart(id(1, 3)), Record::Promise(promise(2)));
+    [restart, promise, block(2, 4), header, certificate(2, 4)]
+        .into_iter()
+        .for_each(|it| log.append(it));
+    log.trust().unwrap();
+    let digest = |disk: &RealDisk, name| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
+    assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
+    let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, "witness")];
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["464ef86e9b2200f6", "2c2dfc48d94be0be"]);
+}
