@@ -1,0 +1,162 @@
+//! Fills the gaps in the history from peers.
+//!
+//! A gap is filled from its top downwards. That way each block is checked against the parent hash
+//! of one that is already believed, the blocks that retries need arrive first, and retention can
+//! call a halt before anything is fetched only to be dropped.
+//!
+//! One question is out at a time and at most one is asked each tick, which is all the pacing there
+//! is. Peers keep no state, and an answer is good whenever it comes, if it fits a gap.
+
+use std::{collections::BTreeMap, io, ops::RangeInclusive, time::Duration};
+
+use kestrel_replica::{Message, Route, Tick};
+use kestrel_store::{
+    Disk, History, HistoryReader,
+    history::{StoredBlock, Unavailable},
+};
+use kestrel_types::{Digest, Height, ReplicaId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Work;
+
+/// How long a peer has to answer before the next is asked.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Nobody waits for these blocks, so they come in messages this many times smaller than usual.
+const MODESTY: usize = 4;
+
+/// What archive workers say to each other.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// Send the blocks from `last` down towards `first`.
+    Ask { first: Height, last: Height },
+    /// Some of them, highest first. None, if the sender lacks the highest.
+    Blocks(Vec<StoredBlock>),
+    /// The sender has given up everything before this height.
+    Expired { oldest: Height },
+}
+
+impl Note {
+    fn send(&self, route: Route) -> Work {
+        Work::Send(route.carry(Message::Archive(codec::encode(self).into())))
+    }
+}
+
+pub(super) struct Backfill {
+    replicas: usize,
+    /// Counts the questions that came to nothing. It picks the peer, and after a round of the
+    /// peers, the gap.
+    failures: usize,
+    /// Who was asked, and until when an answer is awaited.
+    asked: Option<(ReplicaId, Duration)>,
+    /// The oldest height that each peer said it keeps.
+    peers_oldest: BTreeMap<ReplicaId, Height>,
+}
+
+impl Backfill {
+    pub(super) fn new(replicas: usize) -> Self {
+        Self { replicas, failures: 0, asked: None, peers_oldest: BTreeMap::new() }
+    }
+
+    pub(super) fn tick<D: Disk>(
+        &mut self,
+        history: &HistoryReader<D>,
+        tick: &Tick,
+        out: &mut dyn FnMut(Work),
+    ) {
+        match self.asked.take_if(|(_, deadline)| *deadline <= tick.now) {
+            Some(_) => self.failures += 1,
+            None if self.asked.is_some() => return,
+            None => {}
+        }
+        let gaps = history.gaps();
+        if gaps.is_empty() || tick.peers.is_empty() {
+            self.failures = 0;
+            return;
+        }
+        let route = tick.peers[self.failures % tick.peers.len()];
+        let gap = &gaps[gaps.len() - 1 - self.failures / tick.peers.len() % gaps.len()];
+        out(Note::Ask { first: *gap.start(), last: *gap.end() }.send(route));
+        self.asked = Some((route.to.replica, tick.now + PATIENCE));
+    }
+
+    /// Handles a peer's message. `route` leads back to that peer.
+    pub(super) fn receive<D: Disk>(
+        &mut self,
+        history: &mut History<D>,
+        route: Route,
+        bytes: &[u8],
+        out: &mut dyn FnMut(Work),
+    ) -> io::Result<()> {
+        let peer = route.to.replica;
+        let helped = match codec::decode(bytes) {
+            Ok(Note::Ask { first, last }) => {
+                out(answer(history, first..=last).send(route));
+                return Ok(());
+            }
+            Ok(Note::Blocks(blocks)) => fill(history, &blocks)?,
+            Ok(Note::Expired { oldest }) => {
+                self.peers_oldest.insert(peer, oldest);
+                self.concede(history)?;
+                false
+            }
+            Err(codec::Malformed) => false,
+        };
+        if self.asked.take_if(|(asked, _)| *asked == peer).is_some() && !helped {
+            self.failures += 1;
+        }
+        Ok(())
+    }
+
+    /// Gives up a gap at the very start of the history once every peer has. While one is silent,
+    /// the blocks may still come.
+    fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
+        let reader = history.reader();
+        let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
+        let lacking = self.peers_oldest.values().filter(|oldest| *oldest > gap.end()).count();
+        if lacking + 1 >= self.replicas && *gap.start() == reader.extent().oldest {
+            history.give_up_through(*gap.end())?;
+        }
+        Ok(())
+    }
+}
+
+fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note {
+    let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
+    for stored in reader.stored((wanted.start().0..=wanted.end().0).rev()) {
+        match stored {
+            Ok(stored) => {
+                bytes += stored.size();
+                blocks.push(stored);
+            }
+            Err(Unavailable::Expired { oldest }) if blocks.is_empty() => {
+                return Note::Expired { oldest };
+            }
+            Err(_) => break,
+        }
+        if bytes >= history.options().message_bytes_max / MODESTY {
+            break;
+        }
+    }
+    Note::Blocks(blocks)
+}
+
+/// Appends the blocks for as long as each is the parent of the last. Says whether any was.
+fn fill<D: Disk>(history: &mut History<D>, blocks: &[StoredBlock]) -> io::Result<bool> {
+    let top = blocks.first().map(|block| block.header.height);
+    let Some(mut hash) = top.and_then(|top| hash_at(&history.reader(), top)) else {
+        return Ok(false);
+    };
+    let mut helped = false;
+    for stored in blocks {
+        let Some(block) = stored.check(hash) else { break };
+        history.append(&block)?;
+        (hash, helped) = (stored.header.parent, true);
+    }
+    Ok(helped)
+}
+
+/// The hash that the header at the top of a gap must have.
+fn hash_at<D: Disk>(history: &HistoryReader<D>, height: Height) -> Option<Digest> {
+    let child = || history.header(Height(height.0.saturating_add(1))).map(|child| child.parent);
+    history.header(height).map(|header| header.hash()).or_else(|_| child()).ok()
+}

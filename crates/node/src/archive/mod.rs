@@ -1,0 +1,128 @@
+//! The archive worker: the one writer of the final history.
+//!
+//! Reads wait for [`Event::Archived`], so appending comes first, and all else that could take long
+//! (searching, sealing, filling gaps) is done in slices between appends.
+
+mod backfill;
+mod resolve;
+
+use std::{io, time::Duration};
+
+use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
+use kestrel_store::{Disk, History, HistoryReader};
+use kestrel_types::{Certificate, Height};
+
+use self::{backfill::Backfill, resolve::Resolver};
+use crate::{Fatal, LogWork, Work, Worker};
+
+/// A peer that is catching up gets one certificate in this many blocks. Each costs it four
+/// signature checks; each that it goes without lengthens its receipts by a header.
+const CERTIFICATE_STRIDE: u64 = 32;
+/// A message grows up to this many times its usual size in order to reach a certificate.
+const STRETCH_MAX: usize = 6;
+
+/// What the archive worker's queue holds.
+#[derive(Debug)]
+pub enum ArchiveWork {
+    /// A job from the replica.
+    Job(ArchiveJob),
+    /// A snapshot at this height is durable. Once the history is too, the log can be compacted.
+    SnapshotSaved(Height),
+}
+
+/// Keeps the final history, answers retries from it, and shares it with peers.
+pub struct ArchiveWorker<D: Disk> {
+    history: History<D>,
+    reader: HistoryReader<D>,
+    resolver: Resolver,
+    backfill: Backfill,
+    /// A saved snapshot that the history has not reached yet.
+    snapshot: Option<Height>,
+}
+
+impl<D: Disk> ArchiveWorker<D> {
+    /// The worker of one replica in a cluster of this many.
+    pub fn new(history: History<D>, replicas: usize) -> Self {
+        let (reader, backfill) = (history.reader(), Backfill::new(replicas));
+        Self { history, reader, resolver: Resolver::default(), backfill, snapshot: None }
+    }
+
+    fn handle(&mut self, job: ArchiveJob, out: &mut dyn FnMut(Work)) -> io::Result<()> {
+        match job {
+            ArchiveJob::Append(blocks) => {
+                blocks.iter().try_for_each(|block| self.history.append(block))?;
+                if let Some(last) = blocks.last() {
+                    out(Work::Replica(Event::Archived(last.executed.header.height)));
+                }
+            }
+            ArchiveJob::SkipTo(header) => {
+                self.history.skip_to(header);
+                out(Work::Replica(Event::Archived(header.height)));
+            }
+            ArchiveJob::Resolve(unresolved) => self.resolver.push(unresolved, out),
+            ArchiveJob::Serve(route, after) => {
+                out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
+            }
+            ArchiveJob::Message(route, bytes) => {
+                self.backfill.receive(&mut self.history, route, &bytes, out)?;
+            }
+            ArchiveJob::Tick(tick) => {
+                self.history.repair()?;
+                self.history.expire()?;
+                self.backfill.tick(&self.reader, &tick, out);
+            }
+        }
+        Ok(())
+    }
+
+    fn blocks_after(&self, after: Height) -> FinalBlocks {
+        let bytes_max = self.history.options().message_bytes_max;
+        let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
+        let (mut bytes, mut highest) = (0, None);
+        for stored in self.reader.stored(after.0.saturating_add(1)..u64::MAX).map_while(Result::ok)
+        {
+            bytes += stored.size();
+            blocks.push(stored.block());
+            if let Some(certificate) = stored.certificate {
+                let previous = certificates.last().map_or(after, |last| last.claim.block.height);
+                highest = Some(certificate);
+                if stored.header.height.above(previous) >= CERTIFICATE_STRIDE {
+                    certificates.extend(highest.take());
+                }
+            }
+            let is_certified = highest.is_some() || !certificates.is_empty();
+            if bytes >= if is_certified { bytes_max } else { bytes_max * STRETCH_MAX } {
+                break;
+            }
+        }
+        certificates.extend(highest);
+        FinalBlocks { after, blocks, certificates }
+    }
+}
+
+impl<D: Disk> Worker for ArchiveWorker<D> {
+    type Job = ArchiveWork;
+
+    fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<ArchiveWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        for job in jobs {
+            match job {
+                ArchiveWork::Job(job) => self.handle(job, out)?,
+                ArchiveWork::SnapshotSaved(height) => {
+                    self.snapshot = self.snapshot.max(Some(height))
+                }
+            }
+        }
+        let is_searching = self.resolver.work(&self.reader, out);
+        let is_sealing = self.history.seal_slice()?;
+        if let Some(height) = self.snapshot.take_if(|height| *height <= self.reader.newest()) {
+            self.history.sync()?;
+            out(Work::Log(LogWork::Compact(height)));
+        }
+        Ok((is_searching || is_sealing).then_some(now))
+    }
+}

@@ -1,0 +1,187 @@
+//! From a directory to a running node.
+//!
+//! A crash can fall between any two writes, and the log, the snapshots and the history are written
+//! by three workers that do not wait for each other. So booting assumes only this of them:
+//!
+//! - a snapshot is final, so it wins over a log that does not pass through it;
+//! - the log gives up no block until a snapshot above it is durable, so a log that begins above
+//!   every sound snapshot shows that the disk has lost something;
+//! - the history may end anywhere.
+
+use std::sync::Arc;
+
+use kestrel_ledger::Ledger;
+use kestrel_replica::{Clock, Config, Divergence, Recovered, Replica};
+use kestrel_store::{
+    Disk, History, Life, Log, LogContents, Logged, Nonce, Owner, snapshot::SnapshotFile,
+};
+use kestrel_types::{
+    Block, Claim, Executed, FinalBlock, Finality, Height, Promise, Provenance, Record,
+};
+
+use crate::{
+    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, SnapshotWork, SnapshotWorker,
+    quarantine,
+    snapshots::{Shelf, restore},
+};
+
+/// How much of the log is executed at once.
+const REPLAY_BYTES: usize = 1 << 20;
+
+/// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
+/// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
+pub fn boot<D: Disk>(
+    config: Config,
+    options: Options,
+    disk: D,
+    witness: D,
+    genesis: impl Fn() -> Result<Ledger, Fatal>,
+    clock: Clock,
+) -> Result<Node<D>, Fatal> {
+    quarantine::check(&disk)?;
+    let (mut log, mut contents) =
+        Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
+    let mut history = History::open(disk.clone(), options.history)?;
+    let mut shelf = Shelf::open(disk.clone())?;
+
+    let archived = history.reader().newest();
+    let (ledger, finality) = load(&mut shelf, &mut contents, archived, &options, genesis)?;
+    let start = *ledger.final_header();
+    if start.cluster != options.cluster {
+        let (found, expected) = (start.cluster.0, options.cluster.0);
+        let message = format!("the ledger belongs to cluster {found}, and not to {expected}");
+        return Err(Fatal::Unusable(message));
+    }
+    let blocks = if let Some(first) = contents.after(start.id()) {
+        contents.blocks.split_off(first)
+    } else {
+        if contents.start().is_some_and(|needed| needed > start.height) {
+            log.went_back("the snapshot that its log follows is damaged or missing")?;
+        }
+        log.append(Record::Restart(start.id()));
+        Vec::new()
+    };
+
+    history.skip_to(start);
+    let mut execution = ExecutionWorker::new(ledger, finality, &options);
+    let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
+    let final_header = *execution.final_state().header();
+    let certificate = execution.finality().map(|finality| finality.certificate.clone());
+
+    // The replica may have taken these from its peers without ever having been in their terms.
+    let terms = blocks.iter().map(|block| block.id.term);
+    let certified = certificate.as_ref().map_or(start.term, |it| it.claim.block.term);
+    let (term, mut promise) = (terms.fold(certified, Ord::max), contents.promise);
+    if term > promise.term {
+        promise = Promise { term, voted_for: Some(config.id) };
+        log.append(Record::Promise(promise));
+    }
+    let provenance = log.provenance();
+    if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
+    tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
+
+    let verifier = config.verifier.clone();
+    let recovered = Recovered { provenance, promise, final_header, certificate, blocks };
+    Ok(Node {
+        replica: Replica::new(config, recovered, clock),
+        log: LogWorker::new(disk, log, start.height),
+        execution,
+        history: history.reader(),
+        archive: ArchiveWorker::new(history, verifier.replicas()),
+        snapshots: SnapshotWorker::new(shelf, verifier, &options, save)?,
+    })
+}
+
+fn life(config: &Config, options: &Options) -> Life {
+    let key = blake3::derive_key("kestrel log nonce v1", &config.entropy);
+    let nonce = blake3::keyed_hash(&key, &config.incarnation.0.to_le_bytes());
+    Life {
+        owner: Owner { cluster: options.cluster, replica: config.id },
+        boot_id: options.boot_id.clone(),
+        nonce: Nonce(u128::from_le_bytes(nonce.as_bytes().as_chunks().0[0])),
+    }
+}
+
+/// The state from which to replay the log.
+///
+/// That is the newest snapshot, unless the history stops short of it and the log can fill the gap
+/// from an older state. Peers could fill it too, but not after a blackout left all with the same.
+fn load<D: Disk>(
+    shelf: &mut Shelf<D>,
+    log: &mut LogContents,
+    archived: Height,
+    options: &Options,
+    genesis: impl Fn() -> Result<Ledger, Fatal>,
+) -> Result<(Ledger, Option<Finality>), Fatal> {
+    let restore = |file: &SnapshotFile<D>| {
+        let finality = file.summary().anchor.finality().cloned();
+        Ok::<_, Fatal>(restore(file, options.ledger)?.map(|ledger| (ledger, finality)))
+    };
+    let newest = shelf.files().next_back().and_then(|file| file.summary().anchor.finality());
+    if let Some(Finality { header, certificate, .. }) = newest
+        && archived < header.height
+        && log.position(certificate.claim.block).is_some()
+    {
+        // The replay must get as far as the snapshot, even if the log lost its own copy of this.
+        log.apply(Record::Certificate(certificate.clone()));
+        let older =
+            shelf.files().nth_back(1).map_or_else(|| Ok(Some((genesis()?, None))), restore)?;
+        if let Some(older) = older
+            && log.after(older.0.final_header().id()).is_some()
+        {
+            return Ok(older);
+        }
+    }
+    loop {
+        let Some(newest) = shelf.files().next_back() else { return Ok((genesis()?, None)) };
+        match restore(newest)? {
+            Some(state) => return Ok(state),
+            None => shelf.condemn(newest.summary().anchor.header().height)?,
+        }
+    }
+}
+
+/// Executes the log's blocks, checks them against all that it says of them, and finalises those
+/// that it certifies. Returns the others, and the last snapshot that fell due on the way.
+fn replay<D: Disk>(
+    disk: &D,
+    blocks: Vec<Logged>,
+    execution: &mut ExecutionWorker,
+    history: &mut History<D>,
+) -> Result<(Vec<Block>, Option<SnapshotWork>), Fatal> {
+    let (mut rest, mut uncertified, mut save) = (blocks.into_iter().peekable(), Vec::new(), None);
+    while rest.peek().is_some() {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some(logged) = rest.next_if(|_| bytes < REPLAY_BYTES) {
+            bytes += size_of::<Executed>() + logged.block.bytes.len();
+            batch.push(logged);
+        }
+        let blocks: Vec<_> = batch.iter().map(|logged| logged.block.clone()).collect();
+        for (logged, executed) in batch.into_iter().zip(execution.ledger().execute(&blocks)) {
+            let block = check(disk, logged, executed)?;
+            let is_certified = block.certificate.is_some();
+            uncertified.push(block);
+            if is_certified {
+                save = execution.finalize(&uncertified).or(save);
+                uncertified.drain(..).try_for_each(|block| history.append(&block))?;
+            }
+        }
+    }
+    let height = execution.final_state().header().height;
+    execution.ledger().rollback(height);
+    Ok((uncertified.iter().map(|block| block.executed.block.clone()).collect(), save))
+}
+
+/// A header that the replica once computed may have been signed, so it must never compute another.
+fn check(disk: &impl Disk, logged: Logged, executed: Arc<Executed>) -> Result<FinalBlock, Fatal> {
+    let ours = executed.header;
+    match logged {
+        Logged { certificate: Some(theirs), .. } if theirs.claim != Claim::of(&ours) => {
+            Err(quarantine::diverged(disk, Divergence { ours, theirs }))
+        }
+        Logged { header: Some(header), .. } if header != ours => {
+            Err(quarantine::inconsistent(disk, &header, &ours))
+        }
+        Logged { certificate, .. } => Ok(FinalBlock { executed, certificate }),
+    }
+}

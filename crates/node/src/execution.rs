@@ -1,0 +1,168 @@
+//! The execution worker: the one owner of the ledger.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kestrel_ledger::{FinalState, Ledger};
+use kestrel_replica::{Event, ExecutionJob};
+use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, Height};
+
+use crate::{Fatal, Options, Schedule, SnapshotWork, Work, Worker};
+
+/// Blocks that queued up are executed together, which keeps more threads busy, but only this much
+/// of them, because none is reported until all are done.
+const BATCH_BYTES_MAX: usize = 128 << 10;
+
+/// A look at the final state and the proof of its header, which is `None` at genesis.
+pub type Inspection = Box<dyn FnOnce(&FinalState<'_>, Option<&Finality>) + Send>;
+
+/// A job for the [`ExecutionWorker`].
+pub enum ExecutionWork {
+    /// From the replica.
+    Job(ExecutionJob),
+    /// A read. It holds up execution, so it must take microseconds.
+    Inspect(Inspection),
+    /// The state of a fetched snapshot, to hold until [`ExecutionJob::Install`].
+    Stage(Box<(Ledger, Finality)>),
+}
+
+/// Executes, undoes and finalises blocks, and picks the moments for snapshots.
+pub struct ExecutionWorker {
+    ledger: Ledger,
+    /// Proves the ledger's final header.
+    finality: Option<Finality>,
+    staged: Option<Box<(Ledger, Finality)>>,
+    schedule: Schedule,
+    last_snapshot: Header,
+    slowdown: Duration,
+    /// Jobs outlast a call of `run` only while the slowdown holds them up.
+    queue: VecDeque<ExecutionWork>,
+    /// Blocks that count as still executing until `busy_until`.
+    unreported: Vec<Arc<Executed>>,
+    busy_until: Duration,
+}
+
+impl ExecutionWorker {
+    /// `ledger` is fresh from a snapshot.
+    pub(crate) fn new(ledger: Ledger, finality: Option<Finality>, options: &Options) -> Self {
+        Self {
+            last_snapshot: *ledger.final_header(),
+            ledger,
+            finality,
+            staged: None,
+            schedule: options.schedule,
+            slowdown: options.slowdown,
+            queue: VecDeque::new(),
+            unreported: Vec::new(),
+            busy_until: Duration::ZERO,
+        }
+    }
+
+    /// The final state.
+    pub fn final_state(&self) -> FinalState<'_> {
+        self.ledger.final_state()
+    }
+
+    /// The proof of its header, which is `None` at genesis.
+    pub fn finality(&self) -> Option<&Finality> {
+        self.finality.as_ref()
+    }
+
+    pub(crate) fn ledger(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    /// Makes executed blocks final. Returns a job for the snapshot worker if one of them is due.
+    pub(crate) fn finalize(&mut self, blocks: &[FinalBlock]) -> Option<SnapshotWork> {
+        let mut save = None;
+        for (index, block) in blocks.iter().enumerate() {
+            let (parent, header) = (*self.ledger.final_header(), &block.executed.header);
+            self.ledger.finalize(header.height);
+            let accounts = self.final_state().account_count() as u64;
+            if self.schedule.is_due(accounts, [&self.last_snapshot, &parent, header]) {
+                self.last_snapshot = *header;
+                let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
+                save = Some(SnapshotWork::Save(Box::new(snapshot)));
+            }
+        }
+        if let Some(last) = blocks.len().checked_sub(1) {
+            self.finality = Some(prove_first(&blocks[last..]));
+        }
+        save
+    }
+
+    /// Executes `first` and the blocks that are queued right behind it.
+    fn execute(&mut self, first: Block, now: Duration) {
+        let mut bytes = first.bytes.len();
+        let mut blocks = vec![first];
+        while let Some(ExecutionWork::Job(ExecutionJob::Execute(next))) = self.queue.front()
+            && bytes + next.bytes.len() <= BATCH_BYTES_MAX
+        {
+            bytes += next.bytes.len();
+            blocks.push(next.clone());
+            self.queue.pop_front();
+        }
+        self.unreported = self.ledger.execute(&blocks);
+        let requests: usize = self.unreported.iter().map(|block| block.effects.len()).sum();
+        self.busy_until = now + self.slowdown * requests as u32;
+    }
+
+    fn install(&mut self, wanted: bool) {
+        let staged = self.staged.take();
+        if wanted {
+            let (ledger, finality) = *staged.expect("a snapshot is staged before it is reported");
+            self.last_snapshot = finality.header;
+            (self.ledger, self.finality) = (ledger, Some(finality));
+        }
+    }
+
+    /// Forgets the queued blocks that a rollback to this height would only undo.
+    fn skip_above(&mut self, height: Height) {
+        self.queue.retain(|work| match work {
+            ExecutionWork::Job(ExecutionJob::Execute(block)) => block.id.height <= height,
+            _ => true,
+        });
+    }
+}
+
+/// The chain from the first of these blocks to the nearest certificate.
+fn prove_first(blocks: &[FinalBlock]) -> Finality {
+    let mut certificates = blocks.iter().map(|block| &block.certificate).enumerate();
+    let (last, certificate) = certificates
+        .find_map(|(index, certificate)| Some((index, certificate.clone()?)))
+        .expect("the last block carries a certificate");
+    let descendants = blocks[1..=last].iter().map(|block| block.executed.header).collect();
+    Finality { header: blocks[0].executed.header, descendants, certificate }
+}
+
+impl Worker for ExecutionWorker {
+    type Job = ExecutionWork;
+
+    fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<ExecutionWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        for job in jobs {
+            if let ExecutionWork::Job(ExecutionJob::Rollback(height)) = job {
+                self.skip_above(height);
+            }
+            self.queue.push_back(job);
+        }
+        while now >= self.busy_until {
+            self.unreported.drain(..).for_each(|block| out(Work::Replica(Event::Executed(block))));
+            let Some(work) = self.queue.pop_front() else { return Ok(None) };
+            match work {
+                ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now),
+                ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
+                ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
+                    self.finalize(&blocks).into_iter().for_each(|save| out(Work::Snapshot(save)));
+                }
+                ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
+                ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
+                ExecutionWork::Stage(staged) => self.staged = Some(staged),
+            }
+        }
+        Ok(Some(self.busy_until))
+    }
+}

@@ -1,0 +1,123 @@
+//! One whole replica, less its threads, sockets and clock: the [`Replica`] and its four workers,
+//! joined by [`Work`]. The server gives each a thread and a queue; the simulator runs them in turn.
+//!
+//! ```text
+//!                ┌──────────────── Replica ────────────────┐
+//!                ▼              ▼             ▼            ▼
+//!            execution ───► snapshots ───► archive ─────► log
+//!                      Save        SnapshotSaved   Compact
+//! ```
+//!
+//! Along the bottom runs the one chain that does not pass through the replica: the log gives up
+//! blocks only once both a snapshot and the history hold them durably.
+
+mod archive;
+mod boot;
+mod execution;
+mod fatal;
+mod log;
+mod quarantine;
+mod snapshots;
+
+use std::time::Duration;
+
+pub use archive::{ArchiveWork, ArchiveWorker};
+pub use boot::boot;
+pub use execution::{ExecutionWork, ExecutionWorker, Inspection};
+pub use fatal::Fatal;
+use kestrel_replica::{Command, Envelope, Event, Notice, Replica, Reply};
+use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
+use kestrel_types::ClusterId;
+pub use log::{LogWork, LogWorker};
+pub use snapshots::{
+    Schedule, SnapshotOptions, SnapshotWork, SnapshotWorker, load_snapshot, save_snapshot,
+};
+
+/// What a replica or a worker hands on. Each kind has its own first-in, first-out queue.
+pub enum Work {
+    /// For the replica.
+    Replica(Event),
+    /// For the [`LogWorker`].
+    Log(LogWork),
+    /// For the [`ExecutionWorker`].
+    Execution(ExecutionWork),
+    /// For the [`ArchiveWorker`].
+    Archive(ArchiveWork),
+    /// For the [`SnapshotWorker`].
+    Snapshot(SnapshotWork),
+    /// For a peer.
+    Send(Envelope),
+    /// For a client.
+    Reply(Reply),
+    /// For the operator.
+    Notice(Notice),
+}
+
+impl From<Command> for Work {
+    fn from(command: Command) -> Self {
+        match command {
+            Command::Send(envelope) => Self::Send(envelope),
+            Command::Reply(reply) => Self::Reply(reply),
+            Command::Log(job) => Self::Log(LogWork::Job(job)),
+            Command::Execute(job) => Self::Execution(ExecutionWork::Job(job)),
+            Command::Archive(job) => Self::Archive(ArchiveWork::Job(job)),
+            Command::Snapshot(job) => Self::Snapshot(SnapshotWork::Job(job)),
+            Command::Notice(notice) => Self::Notice(notice),
+            Command::Halt(divergence) => Self::Log(LogWork::Halt(divergence)),
+        }
+    }
+}
+
+/// Does one kind of slow work.
+pub trait Worker: Send {
+    /// What its queue holds.
+    type Job;
+
+    /// Does these jobs in order, perhaps none, and a slice of any long task. Returns the time, on
+    /// the clock of `now`, at which it wants to run again even without a job.
+    ///
+    /// After an error the whole node must stop.
+    fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<Self::Job>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal>;
+}
+
+/// What [`boot`] puts together.
+pub struct Node<D: Disk> {
+    /// The protocol.
+    pub replica: Replica,
+    /// Makes its promises durable.
+    pub log: LogWorker<D>,
+    /// Owns the ledger.
+    pub execution: ExecutionWorker,
+    /// Keeps the final history.
+    pub archive: ArchiveWorker<D>,
+    /// Saves, serves and fetches snapshots.
+    pub snapshots: SnapshotWorker<D>,
+    /// Reads the final history, from any thread.
+    pub history: HistoryReader<D>,
+}
+
+/// Where a node runs, and the sizes of its parts. The simulator shrinks them to reach rare paths.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// A disk that belongs to another cluster is refused.
+    pub cluster: ClusterId,
+    /// Names this boot of the machine. A witness from another counts for nothing.
+    pub boot_id: String,
+    /// The ledger's threads.
+    pub ledger: kestrel_ledger::Options,
+    /// Makes each request take this much longer to execute, to see how overload is borne.
+    pub slowdown: Duration,
+    /// The log's segments.
+    pub log: LogOptions,
+    /// When snapshots are taken.
+    pub schedule: Schedule,
+    /// How they are written and fetched.
+    pub snapshots: SnapshotOptions,
+    /// The history's segments and retention.
+    pub history: HistoryOptions,
+}

@@ -1,0 +1,78 @@
+//! The log worker: one sync for all the writes that queued up during the last.
+
+use std::{mem, time::Duration};
+
+use kestrel_replica::{Divergence, Event, LogJob};
+use kestrel_store::{Disk, Log};
+use kestrel_types::Height;
+
+use crate::{Fatal, SnapshotWork, Work, Worker, quarantine};
+
+/// Lazy records get a sync of their own once they come to this much.
+const LAZY_BYTES_MAX: usize = 1 << 20;
+
+/// A job for the [`LogWorker`].
+#[derive(Debug)]
+pub enum LogWork {
+    /// From the replica.
+    Job(LogJob),
+    /// A snapshot at this height is durable, and so is the history up to it.
+    Compact(Height),
+    /// Keep this evidence, and stop.
+    Halt(Box<Divergence>),
+}
+
+/// Makes a replica's promises durable.
+pub struct LogWorker<D: Disk> {
+    disk: D,
+    log: Log<D>,
+    /// The newest snapshot that the log is known to pass through. Compaction lags by one, so that
+    /// the log still follows the older snapshot if the newer is found damaged.
+    snapshot: Height,
+}
+
+impl<D: Disk> LogWorker<D> {
+    pub(crate) fn new(disk: D, log: Log<D>, snapshot: Height) -> Self {
+        Self { disk, log, snapshot }
+    }
+}
+
+impl<D: Disk> Worker for LogWorker<D> {
+    type Job = LogWork;
+
+    fn run(
+        &mut self,
+        _now: Duration,
+        jobs: Vec<LogWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        let mut awaited = None;
+        for job in jobs {
+            match job {
+                LogWork::Job(LogJob::Write(id, records)) => {
+                    records.into_iter().for_each(|record| self.log.append(record));
+                    awaited = Some(id);
+                }
+                LogWork::Job(LogJob::WriteLazily(record)) => self.log.append(record),
+                LogWork::Job(LogJob::Trust(id)) => {
+                    self.log.trust()?;
+                    awaited = Some(id);
+                }
+                LogWork::Compact(height) => {
+                    let older = mem::replace(&mut self.snapshot, height).min(height);
+                    out(Work::Snapshot(SnapshotWork::Discard(self.log.compact(older))));
+                }
+                LogWork::Halt(divergence) => {
+                    return Err(quarantine::diverged(&self.disk, *divergence));
+                }
+            }
+        }
+        if awaited.is_some() || self.log.pending_bytes() >= LAZY_BYTES_MAX {
+            self.log.sync()?;
+        }
+        if let Some(id) = awaited {
+            out(Work::Replica(Event::Synced(id)));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,218 @@
+//! Fetching a snapshot from several peers at once.
+//!
+//! No peer is believed: the certificate proves the header, the header the manifest, and the
+//! manifest each chunk. Nothing is remembered either. A crash leaves only a draft, which the next
+//! life removes.
+
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+
+use kestrel_ledger::{Ledger, Restore};
+use kestrel_replica::Route;
+use kestrel_store::{
+    Disk,
+    snapshot::{Draft, Summary},
+};
+use kestrel_types::{Finality, Height, ReplicaId, Verifier};
+
+use super::{
+    SnapshotOptions,
+    file::begin_restore,
+    message::{Message, Reply, Request},
+    shelf::FETCHING,
+    sources::Sources,
+};
+use crate::Work;
+
+/// A download is given up once no chunk has come for this many times the patience.
+pub(super) const STALLS_MAX: u32 = 4;
+/// Peers are asked this often within the patience what they hold.
+const SURVEYS: u32 = 4;
+
+/// One attempt, from the replica's request to its answer.
+pub(super) struct Fetch<D: Disk> {
+    above: Height,
+    options: SnapshotOptions,
+    verifier: Arc<dyn Verifier>,
+    ledger: kestrel_ledger::Options,
+    next_survey: Duration,
+    give_up: Duration,
+    /// The peers that had nothing above `above`.
+    empty_handed: BTreeSet<ReplicaId>,
+    /// The peers that sent something false.
+    shunned: BTreeSet<ReplicaId>,
+    /// The first offer may be stale, so one better may replace it. Chasing each might never end.
+    may_trade_up: bool,
+    download: Option<Download<D>>,
+}
+
+struct Download<D: Disk> {
+    finality: Finality,
+    sources: Sources,
+    restore: Restore,
+    draft: Draft<D>,
+}
+
+/// A snapshot that is verified and wholly written, but not yet durable.
+pub(super) struct Fetched<D: Disk> {
+    pub(super) ledger: Ledger,
+    pub(super) finality: Finality,
+    pub(super) draft: Draft<D>,
+}
+
+impl<D: Disk> Fetch<D> {
+    pub(super) fn new(
+        now: Duration,
+        above: Height,
+        options: SnapshotOptions,
+        verifier: Arc<dyn Verifier>,
+        ledger: kestrel_ledger::Options,
+    ) -> Self {
+        Self {
+            above,
+            options,
+            verifier,
+            ledger,
+            next_survey: now,
+            give_up: now + options.patience,
+            empty_handed: BTreeSet::new(),
+            shunned: BTreeSet::new(),
+            may_trade_up: true,
+            download: None,
+        }
+    }
+
+    /// Takes in a peer's reply.
+    pub(super) fn hear(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        reply: Reply,
+        disk: &D,
+    ) -> io::Result<()> {
+        match reply {
+            _ if self.shunned.contains(&peer) => {}
+            Reply::Offer { heights, newest } => {
+                if let Some(download) = self.download_at(&heights) {
+                    download.sources.add(peer);
+                }
+                match newest.filter(|newest| newest.anchor.header().height > self.above) {
+                    Some(summary) => self.consider(now, peer, &summary, disk)?,
+                    None => _ = self.empty_handed.insert(peer),
+                }
+            }
+            Reply::Chunk { height, index, bytes } => {
+                let slice_bytes = self.options.slice_bytes;
+                let download = self.download_at(&[height]).filter(|it| it.sources.lacks(index));
+                let Some(Download { sources, restore, draft, .. }) = download else {
+                    return Ok(());
+                };
+                if restore.add(index as usize, &bytes).is_ok() {
+                    draft.add(index, &bytes, slice_bytes)?;
+                    sources.received(index, bytes.len());
+                    self.give_up = now + self.options.patience * STALLS_MAX;
+                } else {
+                    self.shun(peer);
+                }
+            }
+            Reply::Gone { height } => {
+                if let Some(download) = self.download_at(&[height]) {
+                    download.sources.remove(peer);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the snapshot is whole, or there is no hope of one.
+    pub(super) fn is_over(&self, now: Duration, peers: &[Route]) -> bool {
+        let has_none = |route: &Route| self.empty_handed.contains(&route.to.replica);
+        now >= self.give_up
+            || match &self.download {
+                Some(download) => download.sources.is_done(),
+                None => !peers.is_empty() && peers.iter().all(has_none),
+            }
+    }
+
+    /// Fills the sources' windows.
+    pub(super) fn ask_for_chunks(
+        &mut self,
+        now: Duration,
+        peers: &[Route],
+        out: &mut dyn FnMut(Work),
+    ) {
+        let Some(Download { finality, sources, .. }) = &mut self.download else { return };
+        let height = finality.header.height;
+        for (route, index) in sources.assign(now, peers, self.options.window_bytes) {
+            out(Message::Request(Request::Chunk { height, index }).send(route));
+        }
+    }
+
+    /// Does what the passing of time calls for: drops silent sources, and looks for more.
+    pub(super) fn follow_up(&mut self, now: Duration, peers: &[Route], out: &mut dyn FnMut(Work)) {
+        let mut above = self.above;
+        if let Some(Download { finality, sources, .. }) = &mut self.download {
+            sources.remove_late(now.saturating_sub(self.options.patience));
+            above = if sources.is_empty() { above } else { finality.header.height };
+        }
+        self.ask_for_chunks(now, peers, out);
+        if now >= self.next_survey && !peers.is_empty() {
+            self.next_survey = now + self.options.patience / SURVEYS;
+            let survey = Message::Request(Request::Survey { above });
+            peers.iter().for_each(|&route| out(survey.send(route)));
+        }
+    }
+
+    /// The snapshot, if it is whole.
+    pub(super) fn finish(self) -> io::Result<Option<Fetched<D>>> {
+        let Some(Download { finality, restore, draft, .. }) = self.download else {
+            return Ok(None);
+        };
+        match restore.finish() {
+            Ok(ledger) => Ok(Some(Fetched { ledger, finality, draft })),
+            Err(_) => draft.abandon().map(|()| None),
+        }
+    }
+
+    fn download_at(&mut self, heights: &[Height]) -> Option<&mut Download<D>> {
+        self.download.as_mut().filter(|it| heights.contains(&it.finality.header.height))
+    }
+
+    /// Begins to download what a peer offers, if that is better than carrying on.
+    fn consider(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        summary: &Summary,
+        disk: &D,
+    ) -> io::Result<()> {
+        let offered = summary.anchor.header().height;
+        if let Some(Download { finality, sources, .. }) = &self.download {
+            let is_better = offered > finality.header.height && self.may_trade_up;
+            if offered == finality.header.height || !(is_better || sources.is_empty()) {
+                return Ok(());
+            }
+        }
+        let proven = summary.anchor.finality().filter(|it| it.verify(&*self.verifier).is_ok());
+        let restore = proven.and_then(|_| begin_restore(summary, self.ledger));
+        let Some((finality, restore)) = proven.cloned().zip(restore) else {
+            self.shun(peer);
+            return Ok(());
+        };
+        match self.download {
+            Some(_) => self.may_trade_up = false,
+            None => self.give_up = now + self.options.patience * STALLS_MAX,
+        }
+        let draft = Draft::create(disk, FETCHING, summary)?;
+        let sources = Sources::new(summary.chunks, peer);
+        self.download = Some(Download { finality, sources, restore, draft });
+        Ok(())
+    }
+
+    fn shun(&mut self, peer: ReplicaId) {
+        tracing::warn!(%peer, "a peer sent a part of a snapshot that does not verify");
+        self.shunned.insert(peer);
+        if let Some(download) = &mut self.download {
+            download.sources.remove(peer);
+        }
+    }
+}

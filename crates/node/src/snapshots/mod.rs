@@ -1,0 +1,203 @@
+//! The snapshot worker: saves this replica's snapshots, lends them to peers, and fetches theirs.
+//!
+//! None of it is urgent, and all of it shares a disk with the log, whose syncs are. So it goes a
+//! slice at a time, at a set pace.
+
+mod fetch;
+mod file;
+mod message;
+mod schedule;
+mod shelf;
+mod sources;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use fetch::{Fetch, Fetched};
+use file::Saving;
+pub(crate) use file::restore;
+pub use file::{load_snapshot, save_snapshot};
+use kestrel_ledger::Checkpoint;
+use kestrel_replica::{Event, Route, SnapshotJob};
+use kestrel_store::{Disk, snapshot::Anchor};
+use kestrel_types::{Finality, Verifier, codec};
+use message::Message;
+pub use schedule::Schedule;
+pub(crate) use shelf::Shelf;
+
+use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Work, Worker};
+
+/// The pace of the [`SnapshotWorker`].
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotOptions {
+    /// How fast a replica writes its own snapshots.
+    pub bytes_per_second: u64,
+    /// How much is written between two syncs. A sync of the log may have to wait behind this much.
+    pub slice_bytes: usize,
+    /// The time between freeing one segment of the log and the next.
+    pub discard_pause: Duration,
+    /// How much a fetch asks of one peer at once.
+    pub window_bytes: usize,
+    /// How long a fetch waits for an offer or a chunk before it looks elsewhere.
+    pub patience: Duration,
+}
+
+impl Default for SnapshotOptions {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: 16 << 20,
+            slice_bytes: 256 << 10,
+            discard_pause: Duration::from_millis(50),
+            window_bytes: 4 << 20,
+            patience: Duration::from_secs(1),
+        }
+    }
+}
+
+/// A job for the [`SnapshotWorker`].
+pub enum SnapshotWork {
+    /// From the replica.
+    Job(SnapshotJob),
+    /// Save this state, unless the last is still being written.
+    Save(Box<(Checkpoint, Finality)>),
+    /// Durably remove these segments of the log, in order.
+    Discard(Vec<String>),
+}
+
+/// Saves, serves and fetches snapshots.
+pub struct SnapshotWorker<D: Disk> {
+    options: SnapshotOptions,
+    ledger: kestrel_ledger::Options,
+    verifier: Arc<dyn Verifier>,
+    shelf: Shelf<D>,
+    peers: Vec<Route>,
+    saving: Option<Saving<D>>,
+    discards: VecDeque<String>,
+    /// Neither of those two goes on before this time.
+    rest_until: Duration,
+    fetch: Option<Fetch<D>>,
+}
+
+impl<D: Disk> SnapshotWorker<D> {
+    pub(crate) fn new(
+        shelf: Shelf<D>,
+        verifier: Arc<dyn Verifier>,
+        options: &Options,
+        save: Option<SnapshotWork>,
+    ) -> Result<Self, Fatal> {
+        let mut worker = Self {
+            options: options.snapshots,
+            ledger: options.ledger,
+            verifier,
+            shelf,
+            peers: Vec::new(),
+            saving: None,
+            discards: VecDeque::new(),
+            rest_until: Duration::ZERO,
+            fetch: None,
+        };
+        if let Some(SnapshotWork::Save(snapshot)) = save {
+            worker.save(*snapshot)?;
+        }
+        Ok(worker)
+    }
+
+    fn save(&mut self, (checkpoint, finality): (Checkpoint, Finality)) -> Result<(), Fatal> {
+        if self.saving.is_none() {
+            let anchor = Anchor::Certified(finality);
+            self.saving =
+                Some(Saving::begin(self.shelf.disk(), shelf::SAVING, checkpoint, anchor)?);
+        }
+        Ok(())
+    }
+
+    /// Does one slice of the work on disk, and returns how long to rest after it.
+    fn toil(&mut self, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
+        if let Some(name) = self.discards.pop_front() {
+            self.shelf.disk().remove(&name)?;
+            self.shelf.disk().sync()?;
+            return Ok(self.options.discard_pause);
+        }
+        let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
+        let bytes = saving.write_slice(self.options.slice_bytes)? as u64;
+        if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
+            let (height, draft) = saving.finish();
+            self.shelf.add(height, draft)?;
+            tracing::info!(%height, "saved a snapshot");
+            out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
+        }
+        Ok(Duration::from_micros(bytes * 1_000_000 / self.options.bytes_per_second))
+    }
+
+    fn receive(
+        &mut self,
+        now: Duration,
+        route: Route,
+        bytes: &[u8],
+        out: &mut dyn FnMut(Work),
+    ) -> Result<(), Fatal> {
+        match (codec::decode(bytes), &mut self.fetch) {
+            (Ok(Message::Request(request)), _) => {
+                let lease = now + self.options.patience * fetch::STALLS_MAX;
+                out(Message::Reply(self.shelf.answer(request, lease)?).send(route));
+            }
+            (Ok(Message::Reply(reply)), Some(fetch)) => {
+                fetch.hear(now, route.to.replica, reply, self.shelf.disk())?;
+                // Peers can be sending more while the chunks that queued up are verified.
+                fetch.ask_for_chunks(now, &self.peers, out);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn drive_fetch(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
+        let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        if !fetch.is_over(now, &self.peers) {
+            fetch.follow_up(now, &self.peers, out);
+            return Ok(());
+        }
+        let mut report = None;
+        if let Some(Fetched { ledger, finality, draft }) =
+            self.fetch.take().map(Fetch::finish).transpose()?.flatten()
+        {
+            self.shelf.add(finality.header.height, draft)?;
+            report = Some(Box::new(finality.clone()));
+            out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
+        }
+        out(Work::Replica(Event::SnapshotFetched(report)));
+        Ok(())
+    }
+}
+
+impl<D: Disk> Worker for SnapshotWorker<D> {
+    type Job = SnapshotWork;
+
+    fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<SnapshotWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        for job in jobs {
+            match job {
+                SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
+                SnapshotWork::Job(SnapshotJob::Fetch(above)) => {
+                    let (verifier, ledger) = (self.verifier.clone(), self.ledger);
+                    self.fetch = Some(Fetch::new(now, above, self.options, verifier, ledger));
+                }
+                SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {
+                    self.receive(now, route, &bytes, out)?;
+                }
+                SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
+                SnapshotWork::Discard(names) => self.discards.extend(names),
+            }
+        }
+        self.drive_fetch(now, out)?;
+        self.shelf.release(now);
+        if now >= self.rest_until {
+            self.rest_until = now + self.toil(out)?;
+        }
+        // A fetch needs no timer of its own: the replica's ticks drive it.
+        Ok((self.saving.is_some() || !self.discards.is_empty()).then_some(self.rest_until))
+    }
+}
