@@ -56,9 +56,8 @@ impl Replica {
             self.reads.pass_barrier(ticket.number, height);
             self.on_barrier_final();
             let Some(parcel) = self.forwarder.finish(ticket.number) else { continue };
-            if !parcel.resent {
-                let in_flight = self.admission.in_flight_requests();
-                self.throttle.observe(now, now - parcel.sent_at, in_flight);
+            if let Some(trip) = parcel.trip(now) {
+                self.throttle.observe(now, trip);
             }
             let mut index = *first;
             for batch in parcel.batches {

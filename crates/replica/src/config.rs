@@ -108,7 +108,7 @@ impl Default for Tuning {
             retained_bytes_max: 24 * MIB,
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
-            burst_requests: 48 * 1024,
+            burst_requests: 16 * 1024,
             queueing_allowance: Duration::from_millis(50),
         }
     }

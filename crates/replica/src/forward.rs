@@ -10,9 +10,10 @@ use std::{
 use bytes::BytesMut;
 use kestrel_types::{Parcel, ReplicaId, Term, Ticket};
 
-use crate::{Endpoint, Message, Notice, Replica, Submission};
+use crate::{Endpoint, Message, Notice, Replica, Submission, throttle::Trip};
 
-/// A parcel that is not final this long after it was last sent is sent again.
+/// A parcel that is not final this long after it was last sent, plus twice what blocks have lately
+/// taken, is sent again.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 
 pub(crate) struct Forwarder {
@@ -33,9 +34,16 @@ pub(crate) struct InFlight {
     parcel: Parcel,
     /// The parcel's batches, in its order.
     pub(crate) batches: Vec<Submission>,
-    pub(crate) sent_at: Duration,
-    /// If so, its wait says nothing about queues.
-    pub(crate) resent: bool,
+    sent_at: Duration,
+    /// What the gateway had in flight when the parcel left. `None` once it has been sent again.
+    load_requests: Option<u64>,
+}
+
+impl InFlight {
+    /// The trip of a parcel that is final now, unless it was sent twice and so says nothing.
+    pub(crate) fn trip(&self, now: Duration) -> Option<Trip> {
+        Some(Trip { wait: now - self.sent_at, load_requests: self.load_requests? })
+    }
 }
 
 impl Replica {
@@ -49,7 +57,8 @@ impl Replica {
         if self.parcel_due().is_some_and(|due| due <= self.now()) {
             let (now, bytes_max) = (self.now(), self.tuning.block_bytes_max / 4);
             while self.forwarder.has_unsealed() {
-                let parcel = self.forwarder.seal(now, bytes_max);
+                let parcel =
+                    self.forwarder.seal(now, bytes_max, self.admission.in_flight_requests());
                 self.dispatch(parcel);
             }
         }
@@ -68,7 +77,7 @@ impl Replica {
     }
 
     pub(crate) fn resend_overdue(&mut self) {
-        self.resend(RESEND_AFTER);
+        self.resend(RESEND_AFTER + 2 * self.chain.final_wait.get());
     }
 
     /// The leader or, during an election, the candidate that this replica voted for: parcels that
@@ -86,7 +95,7 @@ impl Replica {
         self.forwarder.drop_superseded_barriers(now);
         let mut parcels = Vec::new();
         for held in self.forwarder.in_flight.values_mut().filter(|held| held.sent_at + age <= now) {
-            (held.sent_at, held.resent) = (now, true);
+            (held.sent_at, held.load_requests) = (now, None);
             parcels.push(held.parcel.clone());
         }
         if !parcels.is_empty() {
@@ -146,7 +155,7 @@ impl Forwarder {
         self.barrier_wanted || !self.unsealed.is_empty()
     }
 
-    fn seal(&mut self, now: Duration, bytes_max: usize) -> Parcel {
+    fn seal(&mut self, now: Duration, bytes_max: usize, load_requests: u64) -> Parcel {
         let (mut bytes, mut batches) = (BytesMut::new(), Vec::new());
         while let Some(batch) = self.unsealed.pop_front() {
             bytes.extend_from_slice(&batch.bytes);
@@ -158,7 +167,8 @@ impl Forwarder {
         let Endpoint { replica, incarnation } = self.me;
         let ticket = Ticket { replica, incarnation, number: self.next_number };
         let parcel = Parcel { ticket, bytes: bytes.freeze() };
-        let held = InFlight { parcel: parcel.clone(), batches, sent_at: now, resent: false };
+        let load_requests = Some(load_requests);
+        let held = InFlight { parcel: parcel.clone(), batches, sent_at: now, load_requests };
         self.in_flight.insert(ticket.number, held);
         self.next_number += 1;
         (self.barrier_wanted, self.sealed_at) = (false, now);

@@ -1,10 +1,14 @@
 //! How much a gateway lets into the pipeline: congestion control by delay.
 //!
 //! The network sets a floor under a parcel's wait. Whatever it waits beyond that, it spends in some
-//! queue: at the leader, before execution, at a disk. The gateway need not know which. Once in each
-//! round trip it scales its window by the wait that it aims for over the wait that it saw.
+//! queue: at the leader, before execution, at a disk. The gateway need not know which. Twice in each
+//! round trip it takes what was in flight when a parcel left, scales that by the wait it aims for
+//! over the wait that the parcel saw, and makes it the window (Little's law). Scaling the window
+//! itself would overshoot, since every parcel of a long queue brings the same old news.
 
 use std::time::Duration;
+
+use kestrel_types::BATCH_REQUESTS_MAX;
 
 use crate::{Tuning, admit::Limits};
 
@@ -14,8 +18,8 @@ const WINDOW_REQUESTS_MIN: u64 = 256;
 const WINDOW_REQUESTS_STEP: u64 = 32;
 /// A member with so little in flight is light whatever the others do.
 const LIGHT_REQUESTS_MIN: u64 = 4;
-/// After this many rounds at the smallest window, the delay is no queue of ours.
-const ROUNDS_BEFORE_REBASE: u32 = 8;
+/// After this many congested rounds with next to nothing in flight, the delay is no queue of ours.
+const ROUNDS_BEFORE_REBASE: u32 = 16;
 
 pub(crate) struct Throttle {
     allowance: Duration,
@@ -26,11 +30,20 @@ pub(crate) struct Throttle {
     floor: Duration,
     /// Delay above the floor that remains when nothing queues, as with slow disks.
     base: Duration,
-    /// The least wait in this round. Taking the least ignores hiccups: only a standing queue counts.
-    least_wait: Duration,
+    /// The trips of this round.
+    trips: Vec<Trip>,
     round_ends: Duration,
     congested_rounds: u32,
     closed_rounds: u32,
+}
+
+/// How a parcel that was sent only once fared.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Trip {
+    /// From sending to finality.
+    pub(crate) wait: Duration,
+    /// What its gateway had in flight when it left.
+    pub(crate) load_requests: u64,
 }
 
 impl Throttle {
@@ -42,7 +55,7 @@ impl Throttle {
             heaviest_requests: 0,
             floor: Duration::ZERO,
             base: Duration::ZERO,
-            least_wait: Duration::MAX,
+            trips: Vec::new(),
             round_ends: Duration::ZERO,
             congested_rounds: 0,
             closed_rounds: 0,
@@ -60,13 +73,15 @@ impl Throttle {
         self.heaviest_requests = heaviest_requests;
     }
 
-    /// Takes note that a parcel, sent only once, became final after `wait`.
-    pub(crate) fn observe(&mut self, now: Duration, wait: Duration, in_flight_requests: u64) {
-        self.least_wait = self.least_wait.min(wait);
+    pub(crate) fn observe(&mut self, now: Duration, trip: Trip) {
+        self.trips.push(trip);
         if now >= self.round_ends {
-            let wait = std::mem::replace(&mut self.least_wait, Duration::MAX);
-            self.round_ends = now + wait.min(2 * self.aim());
-            self.adjust(wait, in_flight_requests);
+            // The first parcel of a clump always finds the queue empty, so the least wait misleads.
+            let middle = self.trips.len() / 2;
+            let median = *self.trips.select_nth_unstable(middle).1;
+            self.trips.clear();
+            self.round_ends = now + median.wait.min(self.aim()) / 2;
+            self.adjust(median);
         }
     }
 
@@ -74,23 +89,27 @@ impl Throttle {
         self.floor + self.base + self.allowance
     }
 
-    fn adjust(&mut self, wait: Duration, in_flight_requests: u64) {
+    fn adjust(&mut self, Trip { wait, load_requests }: Trip) {
         let excess = wait.saturating_sub(self.floor);
         self.base = self.base.min(excess);
-        let percent = 100 * self.aim().as_micros() / wait.as_micros().max(1);
-        let scale = |requests: u64| requests * percent.clamp(50, 200) as u64 / 100;
+        let percent = (100 * self.aim().as_micros() / wait.as_micros().max(1)).min(200) as u64;
+        let fitting = load_requests * percent / 100 + WINDOW_REQUESTS_STEP;
         if wait <= self.aim() {
             (self.congested_rounds, self.closed_rounds) = (0, 0);
-            let useful = self.burst_requests.max(2 * in_flight_requests);
-            self.window_requests = useful.min(scale(self.window_requests) + WINDOW_REQUESTS_STEP);
+            // With no queue in sight the window opens fast, and an unused one returns to the burst.
+            let clear = excess - self.base < self.allowance / 3;
+            let opened =
+                (2 * load_requests).max(self.burst_requests.min(self.window_requests * 9 / 8));
+            self.window_requests = if clear { opened } else { fitting.max(self.window_requests) };
             return;
         }
         self.congested_rounds += 1;
+        // One late round may be a hiccup, which holding back would only prolong.
         if self.congested_rounds > 1 {
-            let scaled = scale(self.window_requests.min(in_flight_requests));
-            self.window_requests = WINDOW_REQUESTS_MIN.max(scaled + WINDOW_REQUESTS_STEP);
+            self.window_requests = WINDOW_REQUESTS_MIN.max(fitting);
         }
-        self.closed_rounds += u32::from(self.window_requests == WINDOW_REQUESTS_MIN);
+        let closed = load_requests <= WINDOW_REQUESTS_MIN + BATCH_REQUESTS_MAX as u64;
+        self.closed_rounds = if closed { self.closed_rounds + 1 } else { 0 };
         if self.closed_rounds >= ROUNDS_BEFORE_REBASE {
             self.base = excess;
         }

@@ -1,0 +1,234 @@
+//! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
+//! same on any machine. Safety under random faults is the simulator's business.
+
+mod stage;
+
+use std::time::Duration;
+
+use kestrel_replica::{Event, Freshness, Notice, Pipeline, Reply, Retry, Standing, Tuning};
+
+use crate::stage::{MS, Stage};
+
+/// One transfer a millisecond at each site that is not cut off, from a member of its own.
+fn trickle(stage: &mut Stage) {
+    for site in 0..7 {
+        if !stage.sites[site].cut_off {
+            stage.submit(site, site as u64, 1);
+        }
+    }
+}
+
+/// Lets everything finish, and returns the longest wait of the chosen calls.
+fn worst_wait(stage: &mut Stage, chosen: impl Fn(&stage::Call) -> bool) -> Duration {
+    stage.run(2000 * MS, |_| {});
+    let calls = stage.calls.iter().filter(|call| chosen(call));
+    calls.map(|call| call.wait().expect("every call is answered")).max().expect("there are calls")
+}
+
+/// The longest time in which any site that is not cut off got no answer.
+fn longest_stall(stage: &Stage) -> Duration {
+    let stall_at = |site| {
+        let calls = stage.calls.iter().filter(|call| call.site == site);
+        let mut times: Vec<_> =
+            calls.filter_map(|call| Some(call.made_at + call.wait()?)).collect();
+        times.sort_unstable();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max()
+    };
+    (0..7).filter(|site| !stage.sites[*site].cut_off).filter_map(stall_at).max().unwrap()
+}
+
+#[track_caller]
+fn assert_within(time: Duration, range_ms: std::ops::RangeInclusive<u128>) {
+    println!("{time:?}");
+    assert!(range_ms.contains(&time.as_millis()), "{time:?} is outside {range_ms:?} ms");
+}
+
+#[test]
+fn a_new_cluster_trusts_itself_and_places_its_leader() {
+    let stage = Stage::new(&Tuning::default());
+    assert!((0..7).all(|site| stage.status(site).serving && stage.leader(site) == Some(3)));
+    assert!(stage.status(3).leader_placed);
+}
+
+#[test]
+fn speculation_waits_three_hops_and_the_other_pipelines_longer() {
+    let cases = [
+        (Pipeline::Speculative, 115..=119),
+        (Pipeline::Ordered, 160..=175),
+        (Pipeline::Serial, 260..=320),
+    ];
+    for (pipeline, range_ms) in cases {
+        let mut stage = Stage::new(&Tuning { pipeline, ..Tuning::default() });
+        stage.run(1000 * MS, trickle);
+        assert_within(worst_wait(&mut stage, |_| true), range_ms);
+    }
+}
+
+#[test]
+fn the_next_best_replica_succeeds_a_lost_leader_in_one_round() {
+    let mut stage = Stage::new(&Tuning::default());
+    let term = stage.status(0).term;
+    stage.run(500 * MS, trickle);
+    stage.sites[3].cut_off = true;
+    stage.run(2000 * MS, trickle);
+    worst_wait(&mut stage, |call| call.site != 3);
+    assert_eq!(stage.status(0).term.0, term.0 + 1);
+    assert_within(longest_stall(&stage), 0..=400);
+}
+
+#[test]
+fn a_deposed_leader_rolls_back_and_its_clients_are_answered() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites[3].cut_off = true;
+    stage.run(200 * MS, |stage| _ = stage.submit(3, 3, 1));
+    stage.run(1000 * MS, trickle);
+    assert!(!stage.status(3).serving);
+    assert!(stage.calls.iter().all(|call| call.site != 3 || call.reply.is_none()));
+    stage.sites[3].cut_off = false;
+    worst_wait(&mut stage, |_| true);
+    assert!(stage.notices.contains(&(3, Notice::RolledBack { blocks: 101 })));
+    assert_eq!(stage.status(3).final_header, stage.status(0).final_header);
+}
+
+#[test]
+fn a_draining_leader_hands_over_and_turns_clients_away() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.run(500 * MS, trickle);
+    stage.tell(3, Event::Drain);
+    stage.run(1000 * MS, trickle);
+    assert!(stage.status(3).drained);
+    assert_ne!(stage.leader(0), Some(3));
+    let late = stage.calls.iter().rfind(|call| call.site == 3).unwrap();
+    assert!(matches!(late.reply, Some((Reply::Retry(_, Retry::Draining), _))));
+    assert_within(longest_stall(&stage), 0..=200);
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_is_replaced_and_stays_replaced() {
+    let mut stage = Stage::new(&Tuning::default());
+    let term = stage.status(0).term;
+    stage.sites[3].sync_time = 100 * MS;
+    stage.run(1500 * MS, trickle);
+    assert_ne!(stage.leader(0), Some(3));
+    stage.run(5000 * MS, trickle);
+    assert_eq!(stage.status(0).term.0, term.0 + 1);
+}
+
+#[test]
+fn slow_disks_everywhere_cause_no_election() {
+    let mut stage = Stage::new(&Tuning::default());
+    let term = stage.status(0).term;
+    stage.sites.iter_mut().for_each(|site| site.sync_time = 400 * MS);
+    stage.run(3000 * MS, trickle);
+    assert_eq!(stage.status(0).term, term);
+}
+
+#[test]
+fn a_follower_that_the_leader_has_left_behind_pulls_what_it_missed() {
+    let mut stage = Stage::new(&Tuning { retained_blocks_max: 512, ..Tuning::default() });
+    stage.sites[6].cut_off = true;
+    stage.run(3000 * MS, trickle);
+    stage.sites[6].cut_off = false;
+    stage.run(1500 * MS, |stage| _ = stage.submit(0, 0, 1));
+    assert!(stage.notices.iter().any(|it| matches!(it, (6, Notice::CatchingUp { .. }))));
+    assert_eq!(stage.status(6).standing, Standing::Active);
+    assert!(stage.status(6).serving);
+}
+
+#[test]
+fn a_replica_that_computes_another_digest_stops_and_answers_nobody() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites[5].corrupt = true;
+    stage.run(300 * MS, trickle);
+    worst_wait(&mut stage, |call| call.site != 5);
+    assert!(stage.sites[5].halted);
+    assert!(stage.calls.iter().all(|call| call.site != 5 || call.reply.is_none()));
+}
+
+#[test]
+fn a_linearizable_read_sees_what_another_gateway_has_just_acknowledged() {
+    let mut stage = Stage::new(&Tuning::default());
+    let write = stage.submit(3, 1, 1);
+    while stage.calls[write].reply.is_none() {
+        stage.run(MS, |_| {});
+    }
+    let acknowledged = stage.status(3).final_header.height;
+    assert!(stage.status(6).final_header.height < acknowledged);
+    let read = stage.read(6, Freshness::Linearizable);
+    stage.run(200 * MS, |_| {});
+    assert!(
+        matches!(stage.calls[read].reply, Some((Reply::Readable(_, at), _)) if at >= acknowledged)
+    );
+}
+
+#[test]
+fn under_overload_the_refusals_fall_on_the_member_that_floods() {
+    const FLOODER: u64 = 99;
+    let mut stage = Stage::new(&Tuning::default());
+    // The cluster can take 50,000 a second, and is offered four times that.
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    let start = stage.now;
+    stage.run(10_000 * MS, |stage| {
+        trickle(stage);
+        stage.submit(0, FLOODER, 200);
+    });
+    let steady = |call: &stage::Call| call.made_at >= start + 5000 * MS;
+    assert_within(worst_wait(&mut stage, |call| steady(call) && call.member != FLOODER), 0..=220);
+    let answered = stage.calls.iter().filter(|call| steady(call) && call.wait().is_some());
+    let goodput = answered.map(|call| call.requests).sum::<u64>() / 5;
+    assert!(goodput >= 47_000, "only {goodput} a second");
+}
+
+#[test]
+fn under_overload_by_everybody_the_pipeline_stays_short_and_full() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    let mut member = 0;
+    stage.run(8000 * MS, |stage| {
+        for _ in 0..4 {
+            member = (member + 1) % 70;
+            stage.submit(member as usize % 7, member, 50);
+        }
+    });
+    assert_within(stage.status(3).final_wait, 0..=200);
+    let since = stage.now - 3000 * MS;
+    let lately = |call: &&stage::Call| call.wait().is_some_and(|wait| call.made_at + wait >= since);
+    let goodput = stage.calls.iter().filter(lately).map(|call| call.requests).sum::<u64>() / 3;
+    assert!(goodput >= 47_000, "only {goodput} a second");
+}
+
+#[test]
+fn a_delay_that_is_no_queue_does_not_choke_the_cluster() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.sync_time = 100 * MS);
+    let start = stage.now;
+    stage.run(12_000 * MS, |stage| _ = stage.submit(0, 1, 20));
+    assert_within(worst_wait(&mut stage, |call| call.made_at >= start + 10_000 * MS), 0..=230);
+}
+
+#[test]
+fn a_burst_gets_through_within_a_second() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 2000);
+    stage.run(500 * MS, trickle);
+    let (start, mut unsent, mut sent) = (stage.now, 200, Vec::new());
+    let mut quiet_until = start;
+    stage.run(1500 * MS, |stage| {
+        // A client that honours retry times.
+        sent.retain(|call: &usize| match &stage.calls[*call].reply {
+            Some((Reply::Retry(_, Retry::Overloaded(after)), at)) => {
+                (unsent, quiet_until) = (unsent + 1, *at + *after);
+                false
+            }
+            _ => true,
+        });
+        while unsent > 0 && stage.now >= quiet_until {
+            sent.push(stage.submit(6, 99, 1000));
+            unsent -= 1;
+        }
+    });
+    let done =
+        sent.iter().map(|call| stage.calls[*call].made_at + stage.calls[*call].wait().unwrap());
+    assert_eq!(sent.len(), 200);
+    assert_within(done.max().unwrap() - start, 0..=850);
+}
