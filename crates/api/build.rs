@@ -13,10 +13,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
 
     // Rare operations are boxed, so that a plain transfer does not pay for their size.
+    let mut config = tonic_prost_build::Config::new();
+    config.enable_type_names();
     tonic_prost_build::configure()
         .boxed(".kestrel.v1.Request.operation.hold")
         .boxed(".kestrel.v1.Request.operation.confirm")
         .boxed(".kestrel.v1.Request.operation.admin")
-        .compile_fds(descriptors)?;
+        .compile_fds_with_config(descriptors, config)?;
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! and fail with [`Invalid`]: nothing unchecked gets past this crate, in either direction.
 
 mod answer;
+pub mod json;
 mod operation;
 mod problem;
 mod proof;
