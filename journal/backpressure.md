@@ -1,0 +1,34 @@
+# Backpressure: where the queue should stand
+
+**The problem.** Bounding every queue in bytes keeps memory flat, but not waits. The leader's window must hold 120,000
+transfers to reach a million a second; if execution slows to 50,000 a second, that same window is 2.4 s of queue in front
+of every member. The target is that members who do not flood keep a p99 under 250 ms. So the excess has to wait at the
+gateway, member by member, and the gateway has to find out how much the cluster can take.
+
+**Options for the signal.**
+
+- *The replicas' execution lag.* Direct, but blind to a queue anywhere else: links, the leader's thread, a starved CPU.
+- *Wait above the least wait seen.* Sees every queue, but the least wait jumps from 115 to 227 ms when three replicas die,
+  and a base that is re-learnt under overload creeps upwards.
+- *Wait above the computed floor.* Placement already knows the floor for the present leader and voters. **Chosen.** A
+  delay that stays with next to nothing in flight (slow disks everywhere) is learnt as a base on top.
+
+**Fairness.** A window for each gateway punishes the wrong member: a gateway without the flooder sees the same delay and
+squeezes its own members. Pulses therefore carry each gateway's heaviest member, and a member with under half as much in
+flight as the cluster's heaviest is never held back. When everybody is heavy, that threshold falls round by round.
+
+**The controller took three tries.** One member offers 200,000 a second to a cluster that can execute 50,000; the figure is
+the others' worst wait from 5 s on, in virtual time (`under_overload_the_refusals_fall_on_the_member_that_floods`).
+
+| | Others' worst wait |
+|---|---|
+| Scale the window by aim / least wait of the round | 528 ms |
+| Scale what was in flight when the parcel left (Little's law) | 375 ms |
+| The same on the median wait, and open the window fast only with no queue in sight | **172 ms** |
+
+We had guessed that the least wait of a round would be the robust one, as in CoDel. It is not, with a window: when the
+window opens, parcels leave in a clump, and the first of a clump always finds the queue empty.
+
+**The opening window is a trade-off.** With 49,152 requests, a flood put 930 ms of queue into the slow cluster before the
+first news came back. With 16,384 it is a third of that, and a burst of 200,000 from the worst site still settles in
+744 ms of virtual time, because the window doubles each round trip while nothing queues.

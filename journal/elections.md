@@ -1,0 +1,38 @@
+# Elections and the leader's place
+
+**The problem.** When the leader fails, every site goes without answers for an election timeout, two round trips of
+voting, and then the time it takes to get transfers to the new leader and through it. The target for that stall is
+550 ms, and the bare trial of raft-rs took 510 ms without executing anything.
+
+Figures are the longest time that any site goes without an answer, in virtual time on the reference network
+(`cargo test --release -p kestrel-replica --test scenarios -- --nocapture`), with each measure taken out in turn. Real
+processes are in [performance](../docs/performance.md).
+
+| | Leader cut off | Planned handover |
+|---|---|---|
+| Gateways wait for the new leader's first message; the leader probes each follower | 426 ms | 183 ms |
+| Parcels travel with the vote | 408 | 173 |
+| The new leader assumes that its followers' logs match | 426 | 183 |
+| **Both** | **358** | **117** |
+
+Neither is worth much alone, because each hides behind the other's round trip.
+
+**raft-rs is never ticked.** Its timeouts are fixed when it starts, and the design wants them ranked by placement, which
+changes whenever a replica dies. Its quorum check also runs at the election timeout, 150 ms, which is shorter than the
+longest round trip (160 ms): with three replicas down, a sound leader could step down. So `elect.rs` keeps the timers and
+calls `campaign` and `ping` itself. That also takes its random number generator out of play. Ranking by id instead of by
+placement costs a second change of leader in the same scenario.
+
+**Handover does not wait.** raft-rs's own transfer stops proposals, waits a round trip for the successor to acknowledge
+the last entry, and only then tells it to stand. Links keep order, so we send the order to stand right behind the last
+block. If it overtakes the block, the successor loses an ordinary election, which is safe.
+
+**Placement.** Every pulse carries the sender's least recent round trip to each peer, so each replica can compute the
+three-hop floor of every site under every leader. Members at a dead site count, through their nearest live replica. A
+leader hands over when another's worst site has been better for 600 ms by more than 0.8 ms plus twice the distance from
+a link's least round trip to its lower quartile. On a quiet network that margin is below the 2 ms between sites 2 and 3;
+under jitter it grows with the jitter. A fixed margin cannot do both.
+
+**A slow leader** is one whose lag (the oldest block not executed, the oldest write not synced, or the lateness of its own
+timer) is over 30 ms and four times the median replica's. Comparing with the median matters: under overload everybody
+lags, and moving the leader would only add stalls. It stays out for 15 s, since it may be slow only while it leads.
