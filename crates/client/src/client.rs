@@ -8,12 +8,12 @@ use std::{
     time::Instant,
 };
 
-use kestrel_types::{Height, Identity, MemberKey, ReplicaId};
+use kestrel_types::{ClusterKeys, Height, Identity, MemberKey, ReplicaId};
 use tokio::sync::{mpsc, watch};
 use tonic::transport::Endpoint;
 
 use crate::{
-    Error, Obstacle, Options, Profile,
+    Error, Obstacle, Options, Profile, Troubles,
     driver::{Driver, Shared, View},
     link::{self, Bearer},
     submit::Waiters,
@@ -34,6 +34,7 @@ pub(crate) struct Inner {
     pub(crate) nudges: mpsc::Sender<()>,
     pub(crate) view: watch::Receiver<View>,
     pub(crate) waiters: Waiters,
+    pub(crate) keys: ClusterKeys,
     identity: Identity,
     endpoints: Vec<Endpoint>,
 }
@@ -58,19 +59,20 @@ impl Client {
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
         let endpoints = link::endpoints(profile)?;
         let shared = Shared::new(options, Bearer::new(&key), Arc::new(AtomicU64::new(0)));
-        Ok(Self::start(shared, key.identity, endpoints, None))
+        Ok(Self::start(shared, profile.keys(), key.identity, endpoints, None))
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
     /// shares this one's read token.
     pub fn pinned(&self, replica: ReplicaId) -> Self {
-        let Inner { shared, identity, endpoints, .. } = &*self.0;
+        let Inner { shared, keys, identity, endpoints, .. } = &*self.0;
         let shared = Shared::new(shared.options, shared.bearer.clone(), shared.token.clone());
-        Self::start(shared, *identity, endpoints.clone(), Some(replica))
+        Self::start(shared, keys.clone(), *identity, endpoints.clone(), Some(replica))
     }
 
     fn start(
         shared: Shared,
+        keys: ClusterKeys,
         identity: Identity,
         endpoints: Vec<Endpoint>,
         only: Option<ReplicaId>,
@@ -82,7 +84,15 @@ impl Client {
         let (nudges, nudged) = mpsc::channel(1);
         let (publisher, view) = watch::channel(View::default());
         tokio::spawn(Driver::new(shared.clone(), allowed.collect(), publisher).run(nudged));
-        Self(Arc::new(Inner { shared, nudges, view, waiters: Waiters::new(), identity, endpoints }))
+        Self(Arc::new(Inner {
+            shared,
+            nudges,
+            view,
+            waiters: Waiters::new(),
+            keys,
+            identity,
+            endpoints,
+        }))
     }
 
     /// Waits until every replica that is up has been measured and the nearest chosen, which takes
@@ -119,6 +129,11 @@ impl Client {
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers.load(Ordering::Relaxed),
         }
+    }
+
+    /// What is wrong with each replica that the client cannot use just now.
+    pub fn troubles(&self) -> Troubles {
+        self.0.view.borrow().troubles.clone()
     }
 
     pub(crate) fn nudge(&self) {

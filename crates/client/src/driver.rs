@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::{
-    Delay, Error, Obstacle, Options, Trouble,
+    Delay, Error, Obstacle, Options, Trouble, Troubles,
     inbox::{Draft, Inbox},
     link::{Bearer, Heard, Link},
     outbox::Outbox,
@@ -69,7 +69,7 @@ impl Shared {
 pub(crate) struct View {
     /// The replicas that may be asked, the best first.
     pub(crate) usable: Vec<(ReplicaId, Channel)>,
-    pub(crate) troubles: Vec<(ReplicaId, Trouble)>,
+    pub(crate) troubles: Troubles,
     /// See [`Route::is_settled`].
     pub(crate) settled: bool,
 }
@@ -78,7 +78,7 @@ impl View {
     /// The error for every call, if no replica is usable and one has said that the key is bad. A
     /// replica says so only after a linearizable read, so the others would agree.
     pub(crate) fn denial(&self) -> Option<Error> {
-        let mut troubles = self.troubles.iter().filter(|_| self.usable.is_empty());
+        let mut troubles = self.troubles.0.iter().filter(|_| self.usable.is_empty());
         troubles.find_map(|(_, trouble)| match trouble {
             Trouble::Denied(why) => Some(Error::Unauthenticated(why.clone())),
             _ => None,
@@ -276,7 +276,7 @@ impl Driver {
         let channel = |id: ReplicaId| Some((id, self.links[id.index()].as_ref()?.channel()?));
         self.view.send_replace(View {
             usable: self.route.usable().into_iter().filter_map(channel).collect(),
-            troubles: self.route.troubles(),
+            troubles: Troubles(self.route.troubles()),
             settled: self.route.is_settled(),
         });
     }

@@ -32,6 +32,9 @@ pub enum Error {
     /// A replica's response breaks the contract, as one of a much newer version might.
     #[error("a replica's response is malformed: {0}")]
     Malformed(&'static str),
+    /// A replica gave a receipt or a proof that does not hold against the profile's keys.
+    #[error("a replica gave a false proof: {0}")]
+    FalseProof(#[from] kestrel_types::Invalid),
     /// The client already holds [`Options::queued_max`](crate::Options::queued_max) unsent
     /// requests. This one was not sent.
     #[error("the client's queue is full: wait for answers before submitting more")]
@@ -61,8 +64,12 @@ pub struct Delay {
     /// What stood in its way last.
     pub obstacle: Obstacle,
     /// What is wrong with each replica that the client cannot use.
-    pub troubles: Vec<(ReplicaId, Trouble)>,
+    pub troubles: Troubles,
 }
+
+/// The replicas that are not fit to be asked, by ascending id, each with the reason.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Troubles(pub Vec<(ReplicaId, Trouble)>);
 
 /// What kept a call from its answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -110,12 +117,17 @@ pub enum Trouble {
 impl fmt::Display for Delay {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "after {:.1} s, {}", self.waited.as_secs_f64(), self.obstacle)?;
-        let alike = self.troubles.chunk_by(|(_, one), (_, other)| one == other);
-        for group in alike {
-            let ids: Vec<_> = group.iter().map(|(id, _)| id.to_string()).collect();
+        if self.troubles.0.is_empty() { Ok(()) } else { write!(f, "; {}", self.troubles) }
+    }
+}
+
+impl fmt::Display for Troubles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let groups = self.0.chunk_by(|(_, one), (_, other)| one == other).map(|alike| {
+            let ids: Vec<_> = alike.iter().map(|(id, _)| id.to_string()).collect();
             let plural = if ids.len() > 1 { "s" } else { "" };
-            write!(f, "; replica{plural} {}: {}", ids.join(", "), group[0].1)?;
-        }
-        Ok(())
+            format!("replica{plural} {}: {}", ids.join(", "), alike[0].1)
+        });
+        f.write_str(&groups.collect::<Vec<_>>().join("; "))
     }
 }

@@ -9,7 +9,8 @@
 //! let client = Client::new(&profile, key, Options::default())?;
 //!
 //! let transfer = Transfer::new(AccountId(101), AccountId(201), Amount(2_500));
-//! let decision = client.submit(1, Seq(1), Operation::Transfer(transfer)).await?;
+//! let payment = client.sender(1).await?.number(Operation::Transfer(transfer));
+//! let decision = payment.send().await?;
 //! let account = client.balance(AccountId(101), Freshness::Session).await?;
 //! println!("{}: {} left", decision.outcome, account.balance);
 //! # Ok(()) }
@@ -20,6 +21,9 @@
 //! other [`Error`] the outcome is not known, and the only safe thing to do is to send the same
 //! operation under the same number again.
 //!
+//! Numbers come from a [`Sender`], from a [`Logbook`] if they must survive a crash, or from the
+//! application itself, through [`Client::submit`] or a [`Submitter`].
+//!
 //! A submission goes from `submit` into the `inbox`, where it joins a batch. One `driver` task
 //! moves batches into the `outbox`, which keeps them until they are answered, and sends them over
 //! the `link` that the `route` has chosen. Reads share the links, through `call`.
@@ -28,22 +32,31 @@ mod call;
 mod client;
 mod driver;
 mod error;
+mod feed;
 mod inbox;
 mod link;
+mod logbook;
 mod operator;
 mod options;
 mod outbox;
 mod profile;
+mod proof;
 mod read;
 mod route;
+mod sender;
+mod statement;
 mod submit;
 
 pub use call::Freshness;
 pub use client::{Client, Stats};
-pub use error::{Delay, Error, Obstacle, Trouble};
+pub use error::{Delay, Error, Obstacle, Trouble, Troubles};
+pub use feed::{Credit, Feed, FeedEntry, Sent};
 pub use kestrel_types as types;
+pub use logbook::{Logbook, LogbookError};
 pub use operator::{BalancePage, LogBlock, LogPage};
 pub use options::Options;
 pub use profile::{Profile, ProfileError, ReplicaProfile};
-pub use read::{Account, AccountState, Member, OpenHold, Position, Recorded};
+pub use read::{Member, OpenHold, Position, Read, Recorded};
+pub use sender::{Numbered, Sender};
+pub use statement::{Entry, Period, Statement};
 pub use submit::{Completion, Decision, Submitter};

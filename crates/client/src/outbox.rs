@@ -287,3 +287,6 @@ fn conclude(answer: Answer) -> Result<Result<Decision, Error>, Obstacle> {
         Answer::OverBound => Err(Obstacle::OverBound),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,51 +1,35 @@
 //! What a member can read of the final state.
 
+use std::ops::Deref;
+
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
+    Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
     MemberId, Operation, Request, Seq, Timestamp,
 };
 use serde::{Serialize, Serializer};
 
 use crate::{Client, Decision, Error, Freshness, call::ledger};
 
-/// An account at one final height.
+/// What a read found, and the final height that it is true of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Account {
-    /// The account.
-    pub id: AccountId,
-    /// The member that may debit and read it.
-    pub owner: MemberId,
-    /// What its sums are in.
-    #[serde(serialize_with = "as_text")]
-    pub currency: Currency,
-    /// What it holds, reserved money included.
-    pub balance: Balance,
-    /// What open holds reserve.
-    pub held: Amount,
-    /// What it can pay now: the balance and the overdraft limit, less what is held.
-    pub available: Amount,
-    /// How far it may go below zero.
-    pub overdraft: Amount,
-    /// Whether it can pay and be paid.
-    pub state: AccountState,
-    /// The height that all this is true of.
+pub struct Read<T> {
+    /// What was found. A `Read` dereferences to it.
+    #[serde(flatten)]
+    pub value: T,
+    /// The height, which is also a token for later reads.
     pub height: Height,
 }
 
-/// Whether an account can pay and be paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum AccountState {
-    /// It can.
-    Open,
-    /// Not until the operator unfreezes it.
-    Frozen,
-    /// Never again.
-    Closed,
+impl<T> Deref for Read<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
 }
 
-/// A member at one final height.
+/// A member bank, or the operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Member {
     /// The member.
@@ -58,8 +42,6 @@ pub struct Member {
     pub revoked_keys: Vec<KeyId>,
     /// Where it stands with the other members.
     pub positions: Vec<Position>,
-    /// The height that all this is true of.
-    pub height: Height,
 }
 
 /// Where a member stands with the other members in one currency.
@@ -74,7 +56,7 @@ pub struct Position {
     pub cap: Option<Amount>,
 }
 
-/// A hold that is open at one final height.
+/// A reservation that has been neither confirmed nor released, and has not expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct OpenHold {
     /// The member's name for it.
@@ -88,8 +70,6 @@ pub struct OpenHold {
     /// The block time at which it expires.
     #[serde(rename = "expires_us")]
     pub expires: Timestamp,
-    /// The height that all this is true of.
-    pub height: Height,
 }
 
 /// What a used number was used for.
@@ -111,31 +91,20 @@ pub(crate) fn currency(code: &str) -> Result<Currency, Invalid> {
 
 impl Client {
     /// An account with its balance. Another member's is [`Error::NotFound`].
-    pub async fn balance(&self, id: AccountId, freshness: Freshness) -> Result<Account, Error> {
+    pub async fn balance(
+        &self,
+        id: AccountId,
+        freshness: Freshness,
+    ) -> Result<Read<Account>, Error> {
         let request = pb::GetAccountRequest { account: id.0, token: self.token_for(freshness) };
         let response =
             self.call(request, |to, it| async { ledger(to).get_account(it).await }).await?;
-        let account = response.account.ok_or(Invalid("the account is missing"))?;
-        Ok(Account {
-            id: AccountId(account.id),
-            owner: MemberId(account.owner),
-            currency: currency(&account.currency)?,
-            balance: Balance(account.balance),
-            held: Amount(account.held),
-            available: Amount(response.available),
-            overdraft: Amount(account.overdraft),
-            state: match account.state() {
-                pb::AccountState::Open => AccountState::Open,
-                pb::AccountState::Frozen => AccountState::Frozen,
-                pb::AccountState::Closed => AccountState::Closed,
-                pb::AccountState::Unspecified => Err(Invalid("the account's state is unknown"))?,
-            },
-            height: self.observe(response.height),
-        })
+        let value = response.account.ok_or(Invalid("the account is missing"))?.try_into()?;
+        Ok(Read { value, height: self.observe(response.height) })
     }
 
     /// A member with its keys and caps. Only the operator may name another than itself.
-    pub async fn member(&self, id: MemberId, freshness: Freshness) -> Result<Member, Error> {
+    pub async fn member(&self, id: MemberId, freshness: Freshness) -> Result<Read<Member>, Error> {
         let request = pb::GetMemberRequest { member: Some(id.0), token: self.token_for(freshness) };
         let response =
             self.call(request, |to, it| async { ledger(to).get_member(it).await }).await?;
@@ -144,29 +113,29 @@ impl Client {
             let (net_debit, cap) = (Balance(position.net_debit), position.cap.map(Amount));
             currency(&position.currency).map(|currency| Position { currency, net_debit, cap })
         };
-        Ok(Member {
+        let value = Member {
             id: MemberId(member.id),
             name: member.name,
             keys: member.keys.into_iter().map(KeyId).collect(),
             revoked_keys: member.revoked_keys.into_iter().map(KeyId).collect(),
             positions: member.positions.into_iter().map(position).collect::<Result<_, _>>()?,
-            height: self.observe(response.height),
-        })
+        };
+        Ok(Read { value, height: self.observe(response.height) })
     }
 
     /// One of the member's open holds.
-    pub async fn hold(&self, id: HoldId, freshness: Freshness) -> Result<OpenHold, Error> {
+    pub async fn hold(&self, id: HoldId, freshness: Freshness) -> Result<Read<OpenHold>, Error> {
         let request =
             pb::GetHoldRequest { id: id.0, member: None, token: self.token_for(freshness) };
         let hold = self.call(request, |to, it| async { ledger(to).get_hold(it).await }).await?;
-        Ok(OpenHold {
+        let value = OpenHold {
             id: HoldId(hold.id),
             from: AccountId(hold.from),
             to: AccountId(hold.to),
             amount: Amount(hold.amount),
             expires: Timestamp(hold.expires_us),
-            height: self.observe(hold.height),
-        })
+        };
+        Ok(Read { value, height: self.observe(hold.height) })
     }
 
     /// What became of number `seq` of the member's client `number`.

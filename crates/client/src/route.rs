@@ -409,3 +409,6 @@ impl Route {
         self.current = best.map(|(_, id)| id);
     }
 }
+
+#[cfg(test)]
+mod tests;

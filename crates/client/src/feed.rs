@@ -1,0 +1,148 @@
+//! A member's requests and incoming payments as they become final, with no gap and no repeat.
+
+use std::time::Duration;
+
+use kestrel_api::{Invalid, pb};
+use kestrel_types::{
+    AccountId, Amount, ClientId, Effect, Height, Outcome, Place, Request, Timestamp,
+};
+use serde::Serialize;
+use tonic::{Response, Status, Streaming};
+
+use crate::{
+    Client, Error,
+    call::ledger,
+    statement::{cursor, place},
+};
+
+/// A replica sends a page at least once a second, so one that is silent this long is left.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// A final request that the member sent, or that paid it, or both.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedEntry {
+    /// Where it stands in the log. Its [receipt](Client::receipt) is fetched by this.
+    pub place: Place,
+    /// The block's time.
+    pub time: Timestamp,
+    /// The request, if the member sent it.
+    pub sent: Option<Sent>,
+    /// What it paid into the member's accounts.
+    pub received: Vec<Credit>,
+}
+
+/// A request of the member's own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sent {
+    /// The client number that sent it.
+    pub client: u64,
+    /// The operation and its number.
+    pub request: Request,
+    /// The ledger's decision.
+    pub outcome: Outcome,
+}
+
+/// Money that reached an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Credit {
+    /// Which of a linked request's transfers it is, from 0.
+    pub leg: u32,
+    /// The payer, or `None` for money that the operator issued.
+    pub from: Option<AccountId>,
+    /// The payee.
+    pub to: AccountId,
+    /// How much.
+    pub amount: Amount,
+    /// The payer's reference.
+    pub reference: Option<String>,
+}
+
+/// A reader of the member's entries. It reads only as fast as it is asked to.
+pub struct Feed {
+    client: Client,
+    cursor: Place,
+    pages: Option<Streaming<pb::FeedPage>>,
+}
+
+impl Client {
+    /// The member's entries from `cursor` on: a saved [`Feed::cursor`], or the start of a block.
+    pub fn feed(&self, cursor: Place) -> Feed {
+        Feed { client: self.clone(), cursor, pages: None }
+    }
+
+    /// The member's entries that become final from now on.
+    pub async fn feed_from_now(&self) -> Result<Feed, Error> {
+        let (newest, _) = self.header(None).await?;
+        Ok(self.feed(Place { height: newest.height.next(), index: 0 }))
+    }
+}
+
+impl Feed {
+    /// Where a later feed resumes to get just what this one has not returned. Save it together
+    /// with the effects of the entries before it.
+    pub fn cursor(&self) -> Place {
+        self.cursor
+    }
+
+    /// The next entries, in the order of the log. It returns at least once a second while the
+    /// cluster is well, with none if there are none.
+    ///
+    /// Cancelling it loses nothing, and neither does an error: call it again.
+    pub async fn next(&mut self) -> Result<Vec<FeedEntry>, Error> {
+        let page = match &mut self.pages {
+            Some(pages) => read(pages).await.ok(),
+            None => None,
+        };
+        let page = match page {
+            Some(page) => page,
+            None => self.open().await?,
+        };
+        let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
+        let entries: Vec<_> = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
+        self.cursor = place(next);
+        if let Some(last) = entries.last() {
+            self.client.observe(last.place.height.0);
+        }
+        Ok(entries)
+    }
+
+    /// Opens the feed at the cursor, on the first replica that gives a page.
+    async fn open(&mut self) -> Result<pb::FeedPage, Error> {
+        self.pages = None;
+        let request = pb::FeedRequest { cursor: Some(cursor(self.cursor)), member: None };
+        let opened = self.client.call(request, |to, it| async {
+            let mut pages = ledger(to).feed(it).await?.into_inner();
+            Ok(Response::new((read(&mut pages).await?, pages)))
+        });
+        let (page, pages) = opened.await?;
+        self.pages = Some(pages);
+        Ok(page)
+    }
+}
+
+async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Status> {
+    let page = tokio::time::timeout(SILENCE_MAX, pages.message()).await;
+    page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
+}
+
+fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
+    let sent = |sent: pb::LogEntry| match <(ClientId, Request, Effect)>::try_from(sent)? {
+        (client, request, Effect::Recorded(outcome)) => {
+            Ok(Sent { client: client.number, request, outcome })
+        }
+        _ => Err(Invalid("a feed holds only requests that were settled or refused")),
+    };
+    let credit = |credit: pb::Credit| Credit {
+        leg: credit.leg,
+        from: credit.from.map(AccountId),
+        to: AccountId(credit.to),
+        amount: Amount(credit.amount),
+        reference: Some(credit.reference).filter(|reference| !reference.is_empty()),
+    };
+    Ok(FeedEntry {
+        place: Place { height: Height(entry.height), index: entry.index },
+        time: Timestamp(entry.time_us),
+        sent: entry.sent.map(sent).transpose()?,
+        received: entry.received.into_iter().map(credit).collect(),
+    })
+}

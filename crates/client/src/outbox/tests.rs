@@ -1,0 +1,132 @@
+use std::sync::Arc;
+
+use kestrel_types::{HoldId, Operation, Outcome, Place, Request, Seq};
+use parking_lot::Mutex;
+
+use super::*;
+use crate::inbox::Sink;
+
+const HERE: ReplicaId = ReplicaId(0);
+const THERE: ReplicaId = ReplicaId(1);
+const PLACE: Place = Place { height: Height(9), index: 0 };
+const SETTLED: Answer = Answer::Final(Outcome::Settled, PLACE);
+
+struct Bench {
+    now: Instant,
+    inbox: Inbox,
+    outbox: Outbox,
+    sink: Sink,
+    done: Arc<Mutex<Vec<Completion>>>,
+    tags: u64,
+}
+
+impl Bench {
+    fn new(in_flight_max: usize) -> Self {
+        let done = Arc::new(Mutex::new(Vec::new()));
+        let log = done.clone();
+        Self {
+            now: Instant::now(),
+            inbox: Inbox::default(),
+            outbox: Outbox::new(Options { in_flight_max, ..Options::default() }),
+            sink: Arc::new(move |completions| log.lock().extend_from_slice(completions)),
+            done,
+            tags: 0,
+        }
+    }
+
+    /// Tags count from 0.
+    fn submit(&mut self, client: u64, seqs: &[u64]) {
+        for &seq in seqs {
+            let request = Request { seq: Seq(seq), operation: Operation::Release(HoldId(1)) };
+            self.inbox.push(self.now, &self.sink, client, (request, self.tags));
+            self.tags += 1;
+        }
+    }
+
+    /// The id and the numbers of each batch that leaves after `ms` more.
+    fn flush(&mut self, ms: u64, replica: ReplicaId) -> Vec<(u64, Vec<u64>)> {
+        self.now += Duration::from_millis(ms);
+        self.outbox.resume(self.now);
+        let next = || {
+            self.outbox.admit(&mut self.inbox);
+            let batch = self.outbox.send(replica, BATCH_REQUESTS_MAX)?;
+            Some((batch.id, batch.requests.iter().map(|request| request.seq).collect()))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// The tags that the answers complete, each with whether it got a decision.
+    fn answer(&mut self, id: u64, answers: &[Answer]) -> Vec<(u64, bool)> {
+        self.outbox.answer(self.now, id, answers, |_| assert!(self.done.lock().is_empty()));
+        self.done.lock().drain(..).map(|done| (done.tag, done.result.is_ok())).collect()
+    }
+}
+
+#[test]
+fn a_number_that_is_in_flight_twice_gets_two_answers() {
+    let mut bench = Bench::new(100);
+    bench.submit(1, &[5]);
+    bench.submit(2, &[1]);
+    bench.submit(1, &[5]);
+    assert_eq!(bench.flush(0, HERE), [(0, vec![5, 5]), (1, vec![1])]);
+    assert_eq!(bench.answer(0, &[SETTLED, Answer::Conflict]), [(0, true), (2, false)]);
+}
+
+#[test]
+fn a_failover_sends_again_in_order_and_the_first_answer_counts_once() {
+    let mut bench = Bench::new(100);
+    for seq in [1, 2] {
+        bench.submit(1, &[seq]);
+        bench.flush(0, HERE);
+    }
+    bench.submit(1, &[3]);
+    bench.outbox.recall(HERE);
+    assert_eq!(bench.flush(0, THERE), [(0, vec![1]), (1, vec![2]), (2, vec![3])]);
+    bench.outbox.overloaded(HERE, 1, bench.now);
+    assert_eq!(bench.flush(0, THERE), []);
+    assert_eq!(bench.answer(0, &[SETTLED]), [(0, true)]);
+    assert_eq!(bench.answer(0, &[SETTLED]), []);
+}
+
+#[test]
+fn an_overload_holds_back_every_send_and_shrinks_the_window() {
+    let mut bench = Bench::new(100);
+    bench.submit(1, &[1, 2]);
+    bench.submit(2, &[1, 2]);
+    bench.flush(0, HERE);
+    bench.outbox.overloaded(HERE, 1, bench.now + Duration::from_millis(40));
+    bench.answer(0, &[SETTLED; 2]);
+    bench.submit(3, &[1, 2]);
+    assert_eq!(bench.flush(39, HERE), []);
+    assert_eq!(bench.flush(1, HERE), [(1, vec![1, 2])]);
+    bench.answer(1, &[SETTLED; 2]);
+    assert_eq!(bench.flush(0, HERE), [(2, vec![1, 2])]);
+}
+
+#[test]
+fn only_requests_without_a_final_answer_are_sent_again_and_they_block_nothing() {
+    let mut bench = Bench::new(100);
+    bench.submit(1, &[1, 7, 2, 9]);
+    bench.flush(0, HERE);
+    let answers = [SETTLED, Answer::OverBound, SETTLED, Answer::HistoryMissing];
+    assert_eq!(bench.answer(0, &answers), [(0, true), (2, true)]);
+    assert_eq!(bench.answer(0, &[SETTLED; 4]), []);
+    bench.submit(1, &[3]);
+    assert_eq!(bench.flush(0, HERE), [(2, vec![3])]);
+    assert_eq!(bench.flush(50, HERE), [(1, vec![7, 9])]);
+    assert_eq!(bench.answer(1, &[SETTLED; 2]), [(1, true), (3, true)]);
+}
+
+#[test]
+fn a_deadline_ends_a_batch_with_its_reason_and_frees_the_window() {
+    let mut bench = Bench::new(1);
+    bench.submit(1, &[1]);
+    assert_eq!(bench.flush(0, HERE).len(), 1);
+    let deadline = bench.now + Options::default().deadline;
+    bench.submit(1, &[2]);
+    assert_eq!((bench.flush(1, HERE), bench.outbox.wake_at()), (vec![], Some(deadline)));
+    assert!(bench.outbox.expire(deadline - Duration::from_millis(1)).is_empty());
+    let expired = bench.outbox.expire(deadline);
+    assert!(matches!(&expired[..], [(draft, Obstacle::Unanswered(HERE))] if draft.tags == [0]));
+    assert_eq!(bench.flush(0, HERE), [(1, vec![2])]);
+}

@@ -1,0 +1,185 @@
+//! The route against scripted replicas, a millisecond at a time.
+
+use super::*;
+
+const ROUND_TRIPS_MS: [u64; 4] = [60, 2, 40, 120];
+const NEAREST: ReplicaId = ReplicaId(1);
+const SPARE: ReplicaId = ReplicaId(2);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Well,
+    Paused,
+    Dead,
+    CutOff,
+}
+
+struct World {
+    route: Route,
+    now: Instant,
+    health: [Health; 4],
+    /// When each open link's ping will be answered.
+    links: [Option<Option<Instant>>; 4],
+    /// Whether replicas answer their batches, or only send keep-alives.
+    answering: bool,
+    owed: [usize; 4],
+    elapsed_ms: u64,
+    wake_at: Option<Instant>,
+    pings: usize,
+}
+
+impl World {
+    fn settled() -> Self {
+        let now = Instant::now();
+        let mut world = Self {
+            route: Route::new(now, [true; 4].into_iter(), 0.5),
+            now,
+            health: [Health::Well; 4],
+            links: [None; 4],
+            answering: true,
+            owed: [0; 4],
+            elapsed_ms: 0,
+            wake_at: Some(now),
+            pings: 0,
+        };
+        world.run(3_000);
+        world
+    }
+
+    fn send(&mut self) {
+        let id = self.route.current().unwrap();
+        self.route.sent(self.now, id);
+        self.owed[id.index()] += 1;
+        self.wake_at = Some(self.now);
+    }
+
+    fn connected(&self) -> Vec<usize> {
+        (0..4).filter(|&index| self.links[index].is_some()).collect()
+    }
+
+    /// Polls the route only when something was heard or it asked to be, as the driver does.
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.elapsed_ms += 1;
+            self.now += Duration::from_millis(1);
+            let heard = (0..4).filter(|&index| self.speak(ReplicaId(index))).count();
+            if heard > 0 || self.wake_at.is_some_and(|at| at <= self.now) {
+                let mut actions = Vec::new();
+                self.wake_at = self.route.poll(self.now, &mut actions);
+                actions.into_iter().for_each(|(id, action)| self.act(id, action));
+            }
+        }
+    }
+
+    fn speak(&mut self, id: ReplicaId) -> bool {
+        let (now, health) = (self.now, self.health[id.index()]);
+        let Some(pong_at) = &mut self.links[id.index()] else { return false };
+        if health == Health::Dead {
+            (self.links[id.index()], self.owed[id.index()]) = (None, 0);
+            self.route.closed(now, id, Trouble::Unreachable("reset".into()));
+            return true;
+        }
+        let pong = health != Health::Paused && pong_at.take_if(|at| *at <= now).is_some();
+        let tick = self.owed[id.index()] > 0 && self.elapsed_ms.is_multiple_of(50);
+        if health == Health::Paused || !(pong || tick) {
+            return false;
+        }
+        self.route.heard(now, id, health == Health::Well);
+        if pong {
+            self.route.ponged(now, id);
+        }
+        if self.answering && health == Health::Well {
+            (0..std::mem::take(&mut self.owed[id.index()]))
+                .for_each(|_| self.route.answered(now, id));
+        }
+        true
+    }
+
+    fn act(&mut self, id: ReplicaId, action: Action) {
+        let pong_at = self.now + Duration::from_millis(ROUND_TRIPS_MS[id.index()]);
+        self.links[id.index()] = (action != Action::HangUp).then_some(Some(pong_at));
+        match action {
+            Action::Dial => self.route.opened(self.now, id),
+            Action::Ping => self.pings += 1,
+            Action::HangUp => self.owed[id.index()] = 0,
+        }
+    }
+}
+
+#[test]
+fn it_keeps_the_nearest_and_a_spare_and_is_quiet_when_idle() {
+    let mut world = World::settled();
+    assert!(world.route.is_settled());
+    assert_eq!((world.route.usable(), world.connected()), (vec![NEAREST, SPARE], vec![1, 2]));
+    world.pings = 0;
+    world.run(60_000);
+    assert_eq!(world.pings, 6);
+}
+
+#[test]
+fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
+    let mut world = World::settled();
+    world.health[1] = Health::Paused;
+    world.send();
+    world.run(170);
+    assert_eq!(world.route.current(), Some(NEAREST));
+    world.run(30);
+    assert_eq!(world.route.current(), Some(SPARE));
+    assert!(!world.route.is_relied_on(NEAREST));
+    assert_eq!(
+        world.route.troubles()[0..],
+        [(ReplicaId(0), Trouble::Connecting), (NEAREST, Trouble::Silent)]
+    );
+    world.run(100);
+    assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
+}
+
+#[test]
+fn it_leaves_a_failed_replica_and_returns_only_after_its_probation() {
+    for failure in [Health::Dead, Health::CutOff, Health::Paused] {
+        let mut world = World::settled();
+        world.health[1] = failure;
+        world.send();
+        world.run(10_000);
+        assert_eq!(world.route.current(), Some(SPARE));
+        world.health[1] = Health::Well;
+        world.run(900);
+        assert_eq!(world.route.current(), Some(SPARE));
+        world.run(2_500);
+        assert_eq!((world.route.current(), world.connected()), (Some(NEAREST), vec![1, 2]));
+    }
+}
+
+#[test]
+fn it_waits_out_an_election_but_not_a_replica_that_never_answers() {
+    let mut world = World::settled();
+    world.answering = false;
+    world.send();
+    world.run(1_500);
+    assert_eq!(world.route.current(), Some(NEAREST));
+    world.run(600);
+    assert_eq!(world.route.current(), Some(SPARE));
+    assert!(!world.route.is_relied_on(NEAREST));
+}
+
+#[test]
+fn it_does_not_blame_the_replica_when_its_own_process_stalls() {
+    let mut world = World::settled();
+    world.send();
+    world.now += Duration::from_millis(700);
+    world.route.poll(world.now, &mut Vec::new());
+    assert_eq!(world.route.current(), Some(NEAREST));
+}
+
+#[test]
+fn it_grows_patient_with_a_replica_that_is_heard_unevenly() {
+    let mut world = World::settled();
+    for gap_ms in [100, 220, 400] {
+        world.send();
+        world.health[1] = Health::Paused;
+        world.run(gap_ms);
+        world.health[1] = Health::Well;
+        world.run(50);
+        assert_eq!(world.route.current(), Some(NEAREST), "{gap_ms}");
+    }
+}

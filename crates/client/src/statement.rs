@@ -1,0 +1,113 @@
+//! An account's entries, page by page.
+
+use kestrel_api::pb;
+use kestrel_types::{AccountId, Balance, Currency, Height, Place, Timestamp};
+use serde::Serialize;
+
+use crate::{
+    Client, Error, Freshness, Read,
+    call::ledger,
+    read::{as_text, currency},
+};
+
+/// Which entries a statement covers. The default is all that are retained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Period {
+    /// The first block.
+    pub from_height: Option<Height>,
+    /// The last block, included.
+    pub to_height: Option<Height>,
+    /// The earliest block time, included.
+    pub from_time: Option<Timestamp>,
+    /// The end in block time, excluded.
+    pub to_time: Option<Timestamp>,
+    /// The [`next`](Statement::next) of the previous page.
+    pub cursor: Option<Place>,
+    /// About how many entries a page holds: 100 by default, 1,000 at most.
+    pub limit: Option<u32>,
+}
+
+/// One page. The opening balance and the changes add up to the closing balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Statement {
+    /// What its sums are in.
+    #[serde(serialize_with = "as_text")]
+    pub currency: Currency,
+    /// The balance before the first entry.
+    pub opening_balance: Balance,
+    /// In the order of the log.
+    pub entries: Vec<Entry>,
+    /// The balance after the last entry, and the next page's opening balance.
+    pub closing_balance: Balance,
+    /// Where the next page starts, or `None` on the last.
+    pub next: Option<Place>,
+}
+
+/// One change to an account's balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Entry {
+    /// The place of its request.
+    #[serde(flatten)]
+    pub place: Place,
+    /// Which of a linked request's transfers it is, from 0.
+    pub leg: u32,
+    /// The block's time.
+    #[serde(rename = "time_us")]
+    pub time: Timestamp,
+    /// The other account, or `None` for money that the operator issued.
+    pub counterparty: Option<AccountId>,
+    /// Negative for a debit.
+    pub change: Balance,
+    /// The balance after it.
+    pub balance: Balance,
+    /// The payer's reference.
+    pub reference: Option<String>,
+}
+
+pub(crate) fn cursor(place: Place) -> pb::Cursor {
+    pb::Cursor { height: place.height.0, index: place.index }
+}
+
+pub(crate) fn place(cursor: pb::Cursor) -> Place {
+    Place { height: Height(cursor.height), index: cursor.index }
+}
+
+impl Client {
+    /// One page of the statement of `account`. Any replica can serve any page.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        period: Period,
+        freshness: Freshness,
+    ) -> Result<Read<Statement>, Error> {
+        let request = pb::GetStatementRequest {
+            account: account.0,
+            from_height: period.from_height.map(|height| height.0),
+            to_height: period.to_height.map(|height| height.0),
+            from_time_us: period.from_time.map(|time| time.0),
+            to_time_us: period.to_time.map(|time| time.0),
+            cursor: period.cursor.map(cursor),
+            limit: period.limit.unwrap_or_default(),
+            token: self.token_for(freshness),
+        };
+        let page =
+            self.call(request, |to, it| async { ledger(to).get_statement(it).await }).await?;
+        let entry = |entry: pb::StatementEntry| Entry {
+            place: Place { height: Height(entry.height), index: entry.index },
+            leg: entry.leg,
+            time: Timestamp(entry.time_us),
+            counterparty: entry.counterparty.map(AccountId),
+            change: Balance(entry.change),
+            balance: Balance(entry.balance),
+            reference: Some(entry.reference).filter(|reference| !reference.is_empty()),
+        };
+        let value = Statement {
+            currency: currency(&page.currency)?,
+            opening_balance: Balance(page.opening_balance),
+            entries: page.entries.into_iter().map(entry).collect(),
+            closing_balance: Balance(page.closing_balance),
+            next: page.next.map(place),
+        };
+        Ok(Read { value, height: self.observe(page.height) })
+    }
+}
