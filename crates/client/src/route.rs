@@ -379,10 +379,11 @@ impl Route {
         wake
     }
 
-    /// The round trip of the spare. Replicas beyond it are not worth a connection.
+    /// The round trip of the spare. Replicas beyond it are not worth a connection. Without a spare
+    /// all are dialled at once, since the next nearest may have failed along with the last.
     fn reach(&self) -> Duration {
         let mut nearest = [Duration::MAX; KEPT];
-        for (_, replica) in self.all().filter(|(_, replica)| replica.trouble.is_none()) {
+        for (_, replica) in self.all().filter(|(_, replica)| replica.is_usable()) {
             if replica.probation_until.is_none() && replica.round_trip() < nearest[KEPT - 1] {
                 nearest[KEPT - 1] = replica.round_trip();
                 nearest.sort_unstable();

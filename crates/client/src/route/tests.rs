@@ -126,11 +126,8 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
     assert!(!world.route.is_relied_on(NEAREST));
-    assert_eq!(
-        world.route.troubles()[0..],
-        [(ReplicaId(0), Trouble::Connecting), (NEAREST, Trouble::Silent)]
-    );
-    world.run(100);
+    world.run(200);
+    assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
     assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
 }
 
@@ -148,6 +145,17 @@ fn it_leaves_a_failed_replica_and_returns_only_after_its_probation() {
         world.run(2_500);
         assert_eq!((world.route.current(), world.connected()), (Some(NEAREST), vec![1, 2]));
     }
+}
+
+#[test]
+fn it_gets_past_three_paused_replicas_within_half_a_second() {
+    let mut world = World::settled();
+    world.health[..3].fill(Health::Paused);
+    for _ in 0..2 {
+        world.send();
+        world.run(240);
+    }
+    assert_eq!(world.route.current(), Some(ReplicaId(3)));
 }
 
 #[test]
