@@ -42,6 +42,11 @@ impl Submission {
         let (member, requests) = (batch.client.member, batch.requests.len() as u32);
         Self { call, member, requests, bytes: codec::encode(batch).into() }
     }
+
+    /// The length of the encoded batch, in bytes.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 /// How recent the state behind a read must be.

@@ -1,0 +1,165 @@
+//! `kestrel dev`: a whole cluster on one machine, as real processes with real TLS and fsync.
+//!
+//! It starts again any replica that dies, so that a newcomer can kill one and watch.
+
+mod demo;
+mod network;
+mod supervisor;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result};
+use kestrel_client::Profile;
+use kestrel_server::Config;
+use kestrel_types::{MemberId, ReplicaId};
+use serde_json::json;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use self::{network::Network, supervisor::Supervisor};
+use crate::{
+    admin, init,
+    layout::{DEV_DIR, Layout},
+    status::{self, Diagnosis},
+};
+
+/// After this long, it says why the cluster is not up yet.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Where the cluster is kept from one run to the next. Delete it to start afresh.
+    #[arg(long, default_value = DEV_DIR)]
+    dir: PathBuf,
+    /// Put the replicas 20 to 80 ms apart, as on the reference network.
+    #[arg(long)]
+    wan: bool,
+    /// Send this many demo transfers a second.
+    #[arg(long, value_name = "RATE", num_args = 0..=1, default_missing_value = "5000")]
+    traffic: Option<u32>,
+    /// The console's port. If it is taken, another is chosen.
+    #[arg(long, default_value_t = 7399)]
+    console_port: u16,
+    #[command(flatten, next_help_heading = "On the first run only")]
+    sites: init::Sites,
+}
+
+pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let layout = Layout(args.dir.clone());
+    if !layout.profile().exists() {
+        init::create(&layout, &args.sites.resolve()?, demo::members(), demo::accounts())?;
+    }
+    let configs: Result<Vec<_>, _> =
+        layout.configs().map(|path| Config::load(&path, &[])).collect();
+    let configs = configs?;
+    let mut network = Network::new(&configs, args.wan)?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+
+    let mut supervisor = Supervisor::default();
+    for config in &configs {
+        supervisor.start(&layout, config.id, &network.peers_from(config.id)?)?;
+    }
+    let pids = supervisor.pids();
+    let serve = async {
+        let leader = wait_until_serving(&configs).await?;
+        let console = network::front_console(&configs, args.console_port).await?;
+        if let Some(rate) = args.traffic {
+            demo::start_traffic(&layout, &mut network, rate)?;
+        }
+        let operator = std::fs::read_to_string(layout.key(MemberId::OPERATOR))?;
+        let console = format!("http://{console}/#{}", operator.trim());
+        Welcome { layout: &layout, args: &args, console, pids, leader }.print(json)?;
+        std::future::pending().await
+    };
+    let ended = tokio::select! {
+        failed = serve => failed,
+        failed = supervisor.watch() => failed,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    };
+    supervisor.stop().await;
+    ended?;
+    eprintln!("\nStopped. The ledger is kept in {}.", layout.0.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the leader.
+async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
+    eprintln!("Starting {} replicas...", configs.len());
+    let addresses = Vec::from_iter(configs.iter().map(|one| admin::local_address(one).to_string()));
+    let mut explain_at = Instant::now() + PATIENCE;
+    loop {
+        sleep(Duration::from_millis(100)).await;
+        let addresses = addresses.clone();
+        let Ok(overview) = spawn_blocking(move || status::survey(&addresses)).await? else {
+            continue;
+        };
+        let leader_of = |report: &Option<kestrel_server::Report>| {
+            report.as_ref().filter(|report| report.serving)?.leader
+        };
+        let leader = leader_of(&overview.reports[0]);
+        if let Some(leader) =
+            leader.filter(|_| overview.reports.iter().all(|one| leader_of(one) == leader))
+        {
+            return Ok(leader);
+        }
+        if Instant::now() >= explain_at {
+            let Diagnosis { summary, advice, .. } = Diagnosis::of(&overview.reports);
+            eprintln!("Still waiting; the cluster is {summary}\n{}", advice.join("\n"));
+            explain_at += PATIENCE;
+        }
+    }
+}
+
+/// What to type next.
+struct Welcome<'a> {
+    layout: &'a Layout,
+    args: &'a Args,
+    console: String,
+    pids: Vec<u32>,
+    leader: ReplicaId,
+}
+
+impl Welcome<'_> {
+    fn print(&self, json: bool) -> Result<()> {
+        let Self { layout, args, console, pids, leader } = self;
+        if json {
+            let profile = layout.profile();
+            println!("{}", json!({ "profile": profile, "console": console, "pids": pids }));
+            return Ok(());
+        }
+        let program = std::env::args().next().context("a process has a name")?;
+        let (dir, key) = (layout.0.display(), layout.key(MemberId(1)));
+        let (profile, status_dir) = match layout.0.as_os_str() == DEV_DIR {
+            true => Default::default(),
+            false => (format!(" KESTREL_PROFILE={dir}/cluster.toml"), format!(" --dir {dir}")),
+        };
+        let gateway = &Profile::load(layout.profile())?.replicas[0].address;
+        println!(
+            "\nKestrel is up: {replicas} replicas{apart}, led for now by replica {leader}.\n\n\
+             Watch it:   {console}\n\n\
+             Members 1 to {members} each own funded accounts: member 1 has 101 to 105, member 2 \
+             has 201 to 205.\nIn another terminal:\n\n    \
+             export KESTREL_KEY_FILE={key}{profile}\n    \
+             {program} transfer --from 101 --to 201 --amount 2500\n    \
+             {program} balance 101\n    \
+             {program} status{status_dir}\n    \
+             curl --cacert {dir}/authority/ca.pem -H \"Authorization: Bearer $(cat $KESTREL_KEY_FILE)\" \\\n        \
+             https://{gateway}/v1/accounts/101\n\n\
+             Kill any replica, and it is started again a little later. Their processes are \
+             {pids:?}:\n\n    kill -9 {leader_pid}\n\n\
+             {hint}Logs are in {dir}/replica-N/replica.log. Ctrl-C stops everything.",
+            replicas = pids.len(),
+            apart = if args.wan { ", 20 to 80 ms apart" } else { "" },
+            members = demo::BANKS.len(),
+            key = key.display(),
+            leader_pid = pids[leader.index()],
+            hint = if args.traffic.is_none() { "Try `dev --wan --traffic` too. " } else { "" },
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! `kestrel init`: makes a cluster's genesis, and the files that [`Layout`] lists.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::BufReader,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{Profile, ReplicaProfile};
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
+use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
+use kestrel_store::RealDisk;
+use kestrel_types::{
+    ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, ReplicaId, SigningKey, Timestamp,
+};
+use serde_json::json;
+
+use crate::layout::{Layout, create_private_dir};
+
+const GENESIS_FILE: &str = "genesis.snapshot";
+pub(crate) const CERTIFICATE_DAYS: u32 = 730;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Where to write the cluster. It must be empty or absent.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The opening accounts, as CSV with the header `account,member,balance`.
+    #[arg(long, value_name = "CSV")]
+    genesis: Option<PathBuf>,
+    /// Admit members 1 to N, besides those that own an opening account. Each gets a key.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    members: u64,
+    #[command(flatten)]
+    sites: Sites,
+}
+
+/// Where a cluster's replicas will run.
+#[derive(clap::Args)]
+pub(crate) struct Sites {
+    /// How many replicas: 1, 3, 5 or 7 [default: one for each host, or else 7].
+    #[arg(long)]
+    replicas: Option<usize>,
+    /// Each replica's host name or address [default: all on 127.0.0.1].
+    #[arg(long, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// Replica i listens for peers on this plus 3i, and for clients and the operator on the next two.
+    #[arg(long, default_value_t = 7400)]
+    base_port: u16,
+    /// Instead of --base-port, each replica's three ports in turn.
+    #[arg(long, value_delimiter = ',', conflicts_with = "base_port")]
+    ports: Vec<u16>,
+}
+
+/// Where one replica will run.
+pub(crate) struct Site {
+    host: String,
+    peer_port: u16,
+    client_port: u16,
+    admin_port: u16,
+}
+
+pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
+    let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
+    let owners = accounts.iter().map(|account| account.owner);
+    let members: BTreeSet<_> = (0..=args.members).map(MemberId).chain(owners).collect();
+    let (member_count, account_count) = (members.len() - 1, accounts.len());
+    let members = members.into_iter().map(|id| match id {
+        MemberId::OPERATOR => (id, "Operator".into()),
+        _ => (id, format!("Member {id}")),
+    });
+    let profile = create(&layout, &sites, members.collect(), accounts)?;
+
+    let (cluster, dir) = (profile.cluster.0, layout.0.display());
+    if json {
+        let summary = json!({
+            "cluster": cluster.to_string(),
+            "profile": layout.profile(),
+            "replicas": Vec::from_iter(layout.configs()),
+            "members": member_count,
+            "accounts": account_count,
+        });
+        println!("{summary}");
+    } else {
+        println!(
+            "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
+             {account_count} accounts.\n\n  \
+             {dir}/replica-N/     copy each to its machine, and there run\n      \
+             kestrel start --config replica-N/replica.toml\n  \
+             {dir}/cluster.toml   give it to every member\n  \
+             {dir}/keys/          give each member its own key, and keep no copy\n  \
+             {dir}/authority/     keep it safe, and on none of the replicas\n\n\
+             The cluster serves once every replica has started. `kestrel status` shows how far it is.",
+            sites.len(),
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read_accounts(path: &Path) -> Result<Vec<GenesisAccount>> {
+    let read = || anyhow::Ok(GenesisAccount::from_csv(BufReader::new(File::open(path)?))?);
+    read().with_context(|| format!("cannot read the opening accounts in {}", path.display()))
+}
+
+/// Founds a new cluster of these named members, among whom is the operator, with a key for each.
+pub(crate) fn create(
+    layout: &Layout,
+    sites: &[Site],
+    members: Vec<(MemberId, String)>,
+    accounts: Vec<GenesisAccount>,
+) -> Result<Profile> {
+    ensure_empty(&layout.0)?;
+    let new_key =
+        |member| MemberKey { identity: Identity { member, key: KeyId(1) }, secret: rand::random() };
+    let keys: Vec<_> = members.iter().map(|(id, _)| new_key(*id)).collect();
+    let members = members.into_iter().zip(&keys).map(|((id, name), key)| GenesisMember {
+        id,
+        name: name.into(),
+        keys: vec![(key.identity.key, key.hash())],
+    });
+    let genesis = Genesis {
+        cluster: ClusterId(Digest(rand::random())),
+        secret: rand::random(),
+        time: Timestamp(UNIX_EPOCH.elapsed()?.as_micros() as u64),
+        limits: Default::default(),
+        members: members.collect(),
+        accounts,
+    };
+    let threads = std::thread::available_parallelism()?.get().min(8);
+    let mut ledger = Ledger::genesis(genesis, kestrel_ledger::Options { threads })?;
+    create_private_dir(&layout.keys())?;
+    for key in keys {
+        write_secret(&layout.key(key.identity.member), &(key.reveal() + "\n"))?;
+    }
+    found(layout, sites, &mut ledger)
+}
+
+/// Founding a cluster over another would destroy its keys.
+pub(crate) fn ensure_empty(dir: &Path) -> Result<()> {
+    let is_empty = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty: choose another directory", dir.display());
+    Ok(())
+}
+
+/// Writes the authority, the replicas and the profile of a cluster that starts from this state.
+pub(crate) fn found(layout: &Layout, sites: &[Site], ledger: &mut Ledger) -> Result<Profile> {
+    let cluster = ledger.final_header().cluster;
+    let authority = Authority::generate(cluster)?;
+    let ca_certificate = save_authority(&authority, &layout.authority())?;
+    let signing_keys: Vec<_> =
+        sites.iter().map(|_| SigningKey::from_bytes(&rand::random())).collect();
+    let replicas = sites.iter().zip(&signing_keys).map(|(site, key)| ReplicaProfile {
+        address: site.address(site.client_port),
+        public_key: key.verifying_key(),
+    });
+    let profile = Profile { cluster, ca_certificate, replicas: replicas.collect() };
+
+    let first = layout.replica(ReplicaId(0));
+    kestrel_node::save_snapshot(&RealDisk::new(&first)?, GENESIS_FILE, &ledger.checkpoint(), None)?;
+    for (id, key) in (0..).map(ReplicaId).zip(&signing_keys) {
+        let home = layout.replica(id);
+        if home != first {
+            create_private_dir(&home)?;
+            let (original, copy) = (first.join(GENESIS_FILE), home.join(GENESIS_FILE));
+            fs::hard_link(&original, &copy).or_else(|_| fs::copy(&original, &copy).map(drop))?;
+        }
+        certify(&authority, id, &[sites[id.index()].host.clone()], CERTIFICATE_DAYS, &home)?;
+        fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
+        write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
+        fs::write(layout.config(id), settings(id, &profile, sites))?;
+    }
+    fs::write(layout.profile(), profile.to_toml())?;
+    Ok(profile)
+}
+
+/// Writes `ca.pem` and `ca.key`, and returns the first.
+pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String> {
+    let credentials = authority.credentials()?;
+    create_private_dir(dir)?;
+    write_secret(&dir.join("ca.key"), &credentials.key)?;
+    fs::write(dir.join("ca.pem"), &credentials.certificate)?;
+    Ok(credentials.certificate)
+}
+
+/// Writes a replica's `tls.pem` and `tls.key`. The clients of this project check the name that the
+/// profile gives; the hosts are for others, such as `curl`.
+pub(crate) fn certify(
+    authority: &Authority,
+    id: ReplicaId,
+    hosts: &[String],
+    valid_days: u32,
+    dir: &Path,
+) -> Result<()> {
+    let mut names =
+        BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
+    names.extend(hosts.iter().cloned());
+    let credentials = authority.issue(id, Vec::from_iter(names), valid_days)?;
+    write_secret(&dir.join("tls.key"), &credentials.key)?;
+    Ok(fs::write(dir.join("tls.pem"), credentials.certificate)?)
+}
+
+fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {
+    let list = |items: Vec<String>| {
+        let lines = items.into_iter().map(|item| format!("    {},\n", toml::Value::from(item)));
+        format!("[\n{}]", String::from_iter(lines))
+    };
+    let site = &sites[id.index()];
+    format!(
+        include_str!("replica.toml.in"),
+        id = id,
+        cluster = profile.cluster.0,
+        public_keys =
+            list(profile.replicas.iter().map(|one| hex::encode(one.public_key)).collect()),
+        peers = list(sites.iter().map(|site| site.address(site.peer_port)).collect()),
+        listen_peers = SocketAddr::new(site.interface(), site.peer_port),
+        listen_clients = SocketAddr::new(site.interface(), site.client_port),
+        listen_admin = SocketAddr::new(Ipv4Addr::LOCALHOST.into(), site.admin_port),
+    )
+}
+
+impl Sites {
+    pub(crate) fn resolve(&self) -> Result<Vec<Site>> {
+        let count =
+            self.replicas.unwrap_or(if self.hosts.is_empty() { 7 } else { self.hosts.len() });
+        ensure!(CLUSTER_SIZES.contains(&count), "a cluster has 1, 3, 5 or 7 replicas, not {count}");
+        let hosts = match &self.hosts[..] {
+            [] => vec![Ipv4Addr::LOCALHOST.to_string(); count],
+            hosts => hosts.to_vec(),
+        };
+        ensure!(hosts.len() == count, "--hosts must name {count} hosts, one for each replica");
+        let ports = match &self.ports[..] {
+            [] => (self.base_port..=u16::MAX).take(3 * count).collect(),
+            ports => ports.to_vec(),
+        };
+        ensure!(ports.len() == 3 * count, "{count} replicas need {} ports", 3 * count);
+        let sites = hosts.into_iter().zip(ports.as_chunks().0);
+        let site = |(host, &[peer_port, client_port, admin_port]): (String, &[u16; 3])| Site {
+            host,
+            peer_port,
+            client_port,
+            admin_port,
+        };
+        Ok(sites.map(site).collect())
+    }
+}
+
+impl Site {
+    fn address(&self, port: u16) -> String {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+
+    /// What to listen on. A machine's public address is often on none of its interfaces.
+    fn interface(&self) -> IpAddr {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Where `kestrel init` puts things.
+//!
+//! ```text
+//! cluster.toml         the clients' profile; holds no secret
+//! keys/                operator.key and member-<m>.key: hand each to its owner
+//! authority/           ca.pem and ca.key, which certify replicas: keep them off the replicas
+//! replica-<i>/         all that one replica needs: copy it to that replica's machine
+//! ```
+
+use std::{
+    fs, io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use kestrel_types::{MemberId, REPLICAS_MAX, ReplicaId};
+
+/// Where `kestrel dev` keeps its cluster, and where other commands look if they are told nothing.
+pub(crate) const DEV_DIR: &str = "kestrel-dev";
+
+/// The directory of a whole cluster.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout(pub(crate) PathBuf);
+
+impl Layout {
+    /// Written last, so a directory that has it is complete.
+    pub(crate) fn profile(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    pub(crate) fn keys(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
+    pub(crate) fn key(&self, member: MemberId) -> PathBuf {
+        match member {
+            MemberId::OPERATOR => self.keys().join("operator.key"),
+            _ => self.keys().join(format!("member-{member}.key")),
+        }
+    }
+
+    pub(crate) fn authority(&self) -> PathBuf {
+        self.0.join("authority")
+    }
+
+    pub(crate) fn replica(&self, id: ReplicaId) -> PathBuf {
+        self.0.join(format!("replica-{id}"))
+    }
+
+    pub(crate) fn config(&self, id: ReplicaId) -> PathBuf {
+        self.replica(id).join("replica.toml")
+    }
+
+    /// The settings of the replicas that are here.
+    pub(crate) fn configs(&self) -> impl Iterator<Item = PathBuf> {
+        (0..REPLICAS_MAX as u8).map(|id| self.config(ReplicaId(id))).filter(|path| path.exists())
+    }
+}
+
+/// Makes a directory that only its owner can enter.
+pub(crate) fn create_private_dir(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}

@@ -1,0 +1,71 @@
+//! `kestrel`: founds a cluster, runs its replicas, and speaks to it for members and the operator.
+
+mod admin;
+mod certificate;
+mod dev;
+mod init;
+mod layout;
+mod start;
+mod status;
+mod vouch;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use serde_json::json;
+
+/// Most of what a replica allocates is freed by another thread, which the system's allocator is
+/// slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated payments ledger.
+#[derive(Parser)]
+#[command(name = "kestrel", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Write JSON instead of text.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, with demo members and funded accounts.
+    Dev(dev::Args),
+    /// Found a cluster: its genesis, keys, certificates and one directory for each replica.
+    Init(init::Args),
+    /// Run one replica.
+    Start(start::Args),
+    /// Say whether the cluster is well and, if not, why and what to do.
+    Status(status::Args),
+    /// Tell a suspect replica on this machine that its disk never went back in time.
+    Vouch(vouch::Args),
+    /// Renew replicas' TLS certificates, or replace the authority that signs them.
+    Certificate(certificate::Args),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, json } = Cli::parse();
+    let ended = match command {
+        Command::Dev(args) => block_on(dev::run(args, json)),
+        Command::Init(args) => init::run(&args, json),
+        Command::Start(args) => start::run(&args, json),
+        Command::Status(args) => status::run(&args, json),
+        Command::Vouch(args) => vouch::run(&args, json),
+        Command::Certificate(args) => certificate::run(&args, json),
+    };
+    ended.unwrap_or_else(|error| {
+        if json {
+            println!("{}", json!({ "error": format!("{error:#}") }));
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn block_on(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,66 @@
+//! `kestrel start`: one replica, in the foreground.
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+};
+
+use anyhow::Result;
+use kestrel_server::{Config, ConfigError, Failure, LogFormat, Override};
+use rustix::process::{Signal, getpid, kill_process};
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+/// Names one replica's settings.
+#[derive(clap::Args)]
+pub(crate) struct Settings {
+    /// The replica's TOML file.
+    #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// Override a key of the file, as in `--set execution.threads=4`.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+}
+
+impl Settings {
+    pub(crate) fn load(&self) -> Result<Config, ConfigError> {
+        Config::load(&self.config, &self.set)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    settings: Settings,
+    /// Stop when standard input closes, and so never outlive the process that holds its other end.
+    #[arg(long)]
+    until_stdin_closes: bool,
+}
+
+pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let config = args.settings.load();
+    start_logging(json || config.as_ref().is_ok_and(|config| config.log.format == LogFormat::Json));
+    if args.until_stdin_closes {
+        thread::spawn(|| {
+            _ = io::copy(&mut io::stdin(), &mut io::sink());
+            kill_process(getpid(), Signal::TERM)
+        });
+    }
+    match config.map_err(Failure::from).and_then(|config| kestrel_server::run(&config)) {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(failure) => failure.exit(),
+    }
+}
+
+/// `RUST_LOG` chooses how much is logged.
+fn start_logging(json: bool) {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false);
+    if json { log.json().flatten_event(true).init() } else { log.init() }
+}

@@ -1,0 +1,276 @@
+//! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
+
+use kestrel_replica::Standing;
+use kestrel_server::Report;
+use kestrel_types::{Provenance, ReplicaId, quorum};
+use serde::Serialize;
+
+/// A replica that takes longer than this over a block holds up whoever needs its vote.
+const SLOW_MS: f64 = 250.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Health {
+    /// Every replica takes full part.
+    Healthy,
+    /// Transfers settle, with less to spare than there should be.
+    Degraded,
+    /// Transfers do not settle.
+    Stalled,
+}
+
+#[derive(Debug)]
+pub(crate) struct Diagnosis {
+    pub(crate) health: Health,
+    pub(crate) summary: String,
+    /// One paragraph for each thing that is wrong.
+    pub(crate) advice: Vec<String>,
+}
+
+/// The reports by id, with `None` for a replica that nobody reached.
+struct Cluster<'a>(&'a [Option<Report>]);
+
+impl Diagnosis {
+    pub(crate) fn of(reports: &[Option<Report>]) -> Self {
+        let cluster = Cluster(reports);
+        let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
+        let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
+        let mut advice = cluster.troubles();
+        let (health, summary) = match leaders.last() {
+            Some(leader) if voters >= quorum(replicas) => {
+                let sound = cluster.those(|one| is_voter(one) && one.history_missing_blocks == 0);
+                let spare = sound.len().saturating_sub(quorum(replicas));
+                let (health, word) = match advice.is_empty() {
+                    true => (Health::Healthy, "healthy"),
+                    false => (Health::Degraded, "settling, but degraded"),
+                };
+                let summary = format!(
+                    "{word}. Replica {leader} leads, {voters} of {replicas} vote, and {spare} \
+                     more may fail."
+                );
+                (health, summary)
+            }
+            _ => {
+                let (why, way_out) = cluster.stall();
+                advice.insert(0, way_out);
+                (Health::Stalled, format!("stalled. {why} Nothing acknowledged is lost."))
+            }
+        };
+        Self { health, summary, advice }
+    }
+}
+
+fn is_voter(report: &Report) -> bool {
+    matches!(report.standing, Standing::Active | Standing::Draining)
+}
+
+impl Cluster<'_> {
+    fn reached(&self) -> impl Iterator<Item = &Report> {
+        self.0.iter().flatten()
+    }
+
+    fn those(&self, test: impl Fn(&Report) -> bool) -> Vec<ReplicaId> {
+        self.reached().filter(|report| test(report)).map(|report| report.id).collect()
+    }
+
+    fn missing(&self) -> Vec<ReplicaId> {
+        (0..)
+            .map(ReplicaId)
+            .zip(self.0)
+            .filter(|(_, one)| one.is_none())
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Why no transfer settles, and the way out.
+    fn stall(&self) -> (String, String) {
+        let (needed, reached, missing) =
+            (quorum(self.0.len()), self.reached().count(), self.missing());
+        let suspects = self.those(|report| report.standing == Standing::Suspect);
+        let trusted = reached - suspects.len();
+        if reached < needed {
+            let why =
+                format!("Only {reached} of the {needed} replicas that it needs can be reached.");
+            let way_out = format!(
+                "Start {}, or mend the network. If they are running, ask one of them too: \
+                 they may be the majority.",
+                name(&missing)
+            );
+            return (why, way_out);
+        }
+        if trusted >= needed {
+            let why = "Enough replicas are trusted, but no leader has a majority yet.".into();
+            let way_out = "They are catching up or electing one. If that takes more than a few \
+                           seconds, look for broken links or slow disks below.";
+            return (why, way_out.into());
+        }
+        let why = format!(
+            "Only {trusted} of the {needed} replicas that it needs are trusted: {} cannot rule out \
+             having started on an old disk.",
+            name(&suspects)
+        );
+        if missing.is_empty() {
+            let way_out = "Every replica is up, so a roll call will settle that by itself, as long \
+                           as all can reach each other.";
+            return (why, way_out.into());
+        }
+        let mut way_out = format!(
+            "A roll call would settle that, but it waits for {}. Start what is missing, if need be \
+             on a new machine with an empty disk.",
+            name(&missing)
+        );
+        let intact = self.those(|report| {
+            report.standing == Standing::Suspect && report.provenance != Provenance::WentBack
+        });
+        if trusted + intact.len() >= needed {
+            way_out += &format!(
+                " Or run `kestrel vouch --config replica.toml` on {} of {}, but only where you \
+                 know that the disk was not restored or swapped.",
+                needed - trusted,
+                name(&intact)
+            );
+        }
+        (why, way_out)
+    }
+
+    /// What is wrong with single replicas and links.
+    fn troubles(&self) -> Vec<String> {
+        let mut troubles = Vec::new();
+        for id in self.missing() {
+            let mut links = self.reached().flat_map(|report| &report.links_down);
+            let link = links.find(|link| link.peer == id);
+            let how = link.map(|link| format!(" at {} ({})", link.address, link.why));
+            troubles.push(format!(
+                "Replica {id} cannot be reached{}. If its process has stopped, the last line of \
+                 its log says why.",
+                how.unwrap_or_default()
+            ));
+        }
+        for report in self.reached() {
+            let id = report.id;
+            troubles.extend(self.ailment(report).map(|what| format!("Replica {id} {what}")));
+            let is_up = |peer: ReplicaId| self.0.get(peer.index()).is_some_and(Option::is_some);
+            troubles.extend(report.links_down.iter().filter(|link| is_up(link.peer)).map(|link| {
+                format!(
+                    "Replica {id} cannot dial replica {} at {} ({}), though that one is up. Check \
+                     `peers` in its settings, the firewall and the certificates.",
+                    link.peer, link.address, link.why
+                )
+            }));
+        }
+        troubles
+    }
+
+    fn ailment(&self, report: &Report) -> Option<String> {
+        let newest = self.reached().map(|report| report.final_height).max()?;
+        let Report { execute_wait_ms, durable_wait_ms, history_missing_blocks, .. } = *report;
+        Some(match report.standing {
+            Standing::Suspect if report.provenance == Provenance::WentBack => {
+                "has an empty disk, or one that lost records. It votes once it has copied what it \
+                 lacks from the others."
+                    .into()
+            }
+            Standing::Suspect => {
+                "has no witness, as after a reboot. It votes once the others confirm its disk."
+                    .into()
+            }
+            Standing::CatchingUp => {
+                format!("is catching up: {} blocks to go.", newest.above(report.final_height))
+            }
+            Standing::Draining => "is shutting down.".into(),
+            Standing::Active if execute_wait_ms > SLOW_MS => {
+                format!("takes {execute_wait_ms:.0} ms to execute a block. Is it short of CPU?")
+            }
+            Standing::Active if durable_wait_ms > SLOW_MS => {
+                format!("takes {durable_wait_ms:.0} ms to sync a block. Is its disk failing?")
+            }
+            Standing::Active if history_missing_blocks > 0 => format!(
+                "is still copying {history_missing_blocks} blocks of history. Until it has them, \
+                 count it as failed."
+            ),
+            Standing::Active => return None,
+        })
+    }
+}
+
+/// "replica 1", or "replicas 1, 2 and 5".
+fn name(ids: &[ReplicaId]) -> String {
+    let mut ids: Vec<_> = ids.iter().map(ToString::to_string).collect();
+    match ids.pop() {
+        None => "no replica".into(),
+        Some(only) if ids.is_empty() => format!("replica {only}"),
+        Some(last) => format!("replicas {} and {last}", ids.join(", ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::Height;
+
+    use super::*;
+
+    /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow, or `-`.
+    fn cluster(sketch: &str) -> Vec<Option<Report>> {
+        let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
+        let report = |(id, letter)| {
+            let (standing, provenance) = match letter {
+                '-' => return None,
+                'C' => (Standing::CatchingUp, Provenance::Witnessed),
+                'R' => (Standing::Suspect, Provenance::Unknown),
+                'W' => (Standing::Suspect, Provenance::WentBack),
+                _ => (Standing::Active, Provenance::Witnessed),
+            };
+            let height = Height(if letter == 'C' { 400 } else { 1000 });
+            Some(Report {
+                id: ReplicaId(id),
+                at: Default::default(),
+                standing,
+                provenance,
+                serving: standing == Standing::Active && leader.is_some(),
+                term: Default::default(),
+                leader,
+                ordered: height,
+                executed: height,
+                durable: height,
+                final_height: height,
+                final_digest: String::new(),
+                requests_total: 0,
+                execute_wait_ms: 1.0,
+                durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
+                wait_ms: None,
+                history_missing_blocks: 0,
+                waiting_for: Vec::new(),
+                links_down: Vec::new(),
+                counters: Default::default(),
+                happenings: Default::default(),
+            })
+        };
+        (0..).zip(sketch.chars()).map(report).collect()
+    }
+
+    #[test]
+    fn each_state_of_a_cluster_is_put_into_words() {
+        for (sketch, health, says) in [
+            ("FFFLFFF", Health::Healthy, "Replica 3 leads, 7 of 7 vote, and 3 more may fail"),
+            ("L", Health::Healthy, "0 more may fail"),
+            ("F-FLF-F", Health::Degraded, "Replica 5 cannot be reached"),
+            ("FFCLFFF", Health::Degraded, "Replica 2 is catching up: 600 blocks to go"),
+            ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
+            ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
+            ("FFFF---", Health::Stalled, "no leader has a majority yet"),
+            ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
+            ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
+            ("WWWWWW-", Health::Stalled, "it waits for replica 6"),
+        ] {
+            let diagnosis = Diagnosis::of(&cluster(sketch));
+            assert_eq!(diagnosis.health, health, "{sketch}");
+            assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
+        }
+    }
+
+    #[test]
+    fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
+        let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
+        assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
+    }
+}

@@ -1,0 +1,37 @@
+//! `kestrel vouch`: the way out of a stall in which too few replicas can trust their own disks.
+
+use std::{fs, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use crate::{admin, start::Settings};
+
+#[derive(clap::Args)]
+#[command(after_help = "Vouch only if this is the disk that the replica last ran on, and it has \
+    not been restored from a backup or an image since. Vouching for an old disk can lose \
+    acknowledged transfers.")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let config = args.settings.load()?;
+    let (id, address) = (config.id, admin::local_address(&config));
+    let path = kestrel_server::token_path(&config);
+    let token = fs::read_to_string(&path).with_context(|| {
+        format!("start replica {id}, and vouch as its owner: cannot read {}", path.display())
+    })?;
+    let request = admin::agent(Duration::from_secs(10)).post(format!("http://{address}/vouch"));
+    let response = request.header("authorization", format!("Bearer {token}")).send_empty();
+    let mut response = response.with_context(|| format!("replica {id} is not at {address}"))?;
+    let says = response.body_mut().read_to_string()?;
+    ensure!(response.status().is_success(), "replica {id}: {says}");
+    if json {
+        println!("{}", json!({ "replica": id, "trusted": true }));
+    } else {
+        println!("Replica {id}: {says}.");
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,158 @@
+//! The metrics that are read off the replica at the moment of a scrape.
+
+use std::{
+    fmt,
+    path::PathBuf,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use kestrel_replica::{Standing, Status};
+use kestrel_store::{HistoryReader, RealDisk};
+use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
+
+use crate::{peers::LinkState, switchboard::Switchboard};
+
+pub(super) struct Gauges {
+    pub(super) board: Arc<Switchboard>,
+    pub(super) history: HistoryReader<RealDisk>,
+    pub(super) data_dir: PathBuf,
+    pub(super) certificate_expiry: SystemTime,
+}
+
+impl fmt::Debug for Gauges {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Gauges").finish_non_exhaustive()
+    }
+}
+
+impl Collector for Gauges {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
+        role(&mut page, &status)?;
+        pipeline(&mut page, &status)?;
+        self.queues(&mut page, &status)?;
+        self.peers(&mut page, &status)?;
+        self.machine(&mut page)
+    }
+}
+
+fn role(page: &mut Page<'_>, status: &Status) -> fmt::Result {
+    page.gauge("replicas", "The size of the cluster.", status.peers.len() as f64 + 1.0)?;
+    page.gauge("serving", "Whether members should be sent here.", status.serving.into())?;
+    page.gauge("leader", "Whether it leads.", (status.leader == Some(status.id)).into())?;
+    page.gauge("term", "Its Raft term.", status.term.0 as f64)?;
+    let standings = [
+        ("suspect", Standing::Suspect),
+        ("catching_up", Standing::CatchingUp),
+        ("active", Standing::Active),
+        ("draining", Standing::Draining),
+    ];
+    let standings = standings.map(|(name, standing)| (name, (standing == status.standing).into()));
+    page.gauges("standing", "1 for what it is able to do.", "standing", standings)
+}
+
+fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {
+    let header = &status.final_header;
+    let heights = [
+        ("ordered", status.ordered),
+        ("executed", status.executed),
+        ("durable", status.durable),
+        ("certified", status.certified),
+        ("final", header.height),
+        ("archived", status.archived),
+    ];
+    let heights = heights.map(|(stage, height)| (stage, height.0 as f64));
+    page.gauges("height", "The last block through each stage.", "stage", heights)?;
+    let waits = [
+        ("executed", status.execute_wait.as_secs_f64()),
+        ("durable", status.durable_wait.as_secs_f64()),
+        ("final", status.final_wait.as_secs_f64()),
+    ];
+    page.gauges("stage_wait_seconds", "Recent time from a block's arrival.", "stage", waits)?;
+    let depth = status.executed.above(header.height) as f64;
+    page.gauge("speculation_depth_blocks", "Blocks executed but not final.", depth)?;
+    page.counter("final_requests", "Requests in the final log.", header.requests_total)
+}
+
+impl Gauges {
+    fn queues(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
+        let board = &self.board;
+        let bytes = [
+            ("from_clients", board.calls.unhandled_bytes()),
+            ("from_peers", board.peers.unhandled_bytes()),
+            ("to_peers", board.peers.links().map(|link| link.queued_bytes).sum()),
+            ("gateway", status.gateway_bytes),
+            ("window", status.window_bytes),
+        ];
+        let bytes = bytes.map(|(queue, bytes)| (queue, bytes as f64));
+        page.gauges("queue_bytes", "What each bounded queue holds.", "queue", bytes)?;
+        let jobs = [
+            ("log", board.log.len() as f64),
+            ("execution", board.execution.len() as f64),
+            ("archive", board.archive.len() as f64),
+            ("snapshots", board.snapshots.len() as f64),
+        ];
+        page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
+        let share = status.member_share_requests as f64;
+        page.gauge("member_share_requests", "What one member may have in flight here.", share)
+    }
+
+    fn peers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
+        let peers = &self.board.peers;
+        let round_trips =
+            status.peers.iter().filter_map(|peer| Some((peer.id, peer.round_trip?.as_secs_f64())));
+        page.gauges("peer_round_trip_seconds", "The least lately.", "peer", round_trips)?;
+        let up = peers.links().map(|LinkState { peer, is_up, .. }| (peer, is_up.into()));
+        page.gauges("peer_link_up", "Whether the link that it dialed is up.", "peer", up)?;
+        let dropped = peers.links().map(|link| link.dropped).sum();
+        page.counter("peer_messages_dropped", "Messages that found a link's queue full.", dropped)?;
+        page.counter("peer_handshakes_failed", "Strangers at the peer port.", peers.turned_away())
+    }
+
+    fn machine(&self, page: &mut Page<'_>) -> fmt::Result {
+        let history = self.history.extent();
+        page.gauge("history_bytes", "The size of the final history.", history.bytes as f64)?;
+        let missing = history.missing_blocks as f64;
+        page.gauge("history_missing_blocks", "Blocks still to be filled in from peers.", missing)?;
+        if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
+            let bytes = |blocks: u64| blocks as f64 * disk.f_frsize as f64;
+            page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;
+            page.gauge("disk_size_bytes", "The size of the data disk.", bytes(disk.f_blocks))?;
+        }
+        let expiry = self.certificate_expiry.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (name, help) = ("certificate_expiry_timestamp_seconds", "When its certificate ends.");
+        page.gauge(name, help, expiry.as_secs_f64())?;
+        page.gauge(
+            "uptime_seconds",
+            "Since it started.",
+            self.board.epoch.0.elapsed().as_secs_f64(),
+        )
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (impl ToString, f64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values.into_iter().try_for_each(|(which, value)| {
+            family.encode_family(&[(label, which.to_string())])?.encode_gauge(&value)
+        })
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        counter.encode_counter::<[(&str, &str); 0], _, u64>(&value, None)
+    }
+}

@@ -1,0 +1,213 @@
+//! The operator's port: plain HTTP, on loopback unless the settings say otherwise.
+//!
+//! | Path | Who | |
+//! |---|---|---|
+//! | `/healthz` | anyone | 200 while the protocol's thread is turning |
+//! | `/readyz` | anyone | 200 while members should be sent here |
+//! | `/metrics` | anyone | for Prometheus |
+//! | `/status` | anyone | this replica in full, and a [`Report`] from each that it reaches |
+//! | `POST /vouch` | the process's owner | see [`token_path`] |
+//!
+//! Nothing that anyone may read here says anything about a member.
+
+mod gauges;
+
+use std::{
+    io,
+    net::TcpListener,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{HeaderMap, StatusCode, header},
+    response::IntoResponse,
+    routing::{get, post},
+};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use kestrel_replica::{Event, Standing, Status};
+use kestrel_types::Provenance;
+use prometheus_client::{encoding::text, registry::Registry};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use self::gauges::Gauges;
+use crate::{
+    Config, Gateway, LinkDown, Report, clients, lobby::Lobby, switchboard::Switchboard,
+    write_secret,
+};
+
+const CONNECTIONS_MAX: usize = 64;
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the protocol's thread may take to show that it has heard.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The file that holds the running replica's token, which is new at each start.
+///
+/// Vouching for an old disk can lose acknowledged transfers, so it takes more than the operator's
+/// key, which that very disk might wrongly hold to be in force: it takes reading this file, as the
+/// replica's owner on its machine.
+pub fn token_path(config: &Config) -> PathBuf {
+    config.witness_dir().join("admin.token")
+}
+
+pub(crate) struct Admin {
+    board: Arc<Switchboard>,
+    gateway: Gateway,
+    registry: Registry,
+    /// A hash, because hashes are compared in constant time.
+    token: blake3::Hash,
+}
+
+impl Admin {
+    pub(crate) fn new(
+        config: &Config,
+        board: Arc<Switchboard>,
+        gateway: Gateway,
+        certificate_expiry: SystemTime,
+    ) -> io::Result<Self> {
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        write_secret(&token_path(config), &token)?;
+        let mut registry = Registry::with_prefix("kestrel");
+        board.metrics.register(&mut registry);
+        registry.register_collector(Box::new(Gauges {
+            board: board.clone(),
+            history: gateway.history().clone(),
+            data_dir: config.data_dir.clone(),
+            certificate_expiry,
+        }));
+        Ok(Self { board, gateway, registry, token: blake3::hash(token.as_bytes()) })
+    }
+
+    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let routes = Router::new()
+            .route("/healthz", get(health))
+            .route("/readyz", get(readiness))
+            .route("/metrics", get(metrics))
+            .route("/status", get(status))
+            .route("/vouch", post(vouch))
+            .with_state(self);
+        let mut lobby = Lobby::new(listener, CONNECTIONS_MAX);
+        loop {
+            let (stream, guest) = lobby.accept().await;
+            let routes = TowerToHyperService::new(routes.clone());
+            tokio::spawn(async move {
+                guest.stay_for(clients::http().serve_connection(TokioIo::new(stream), routes)).await
+            });
+        }
+    }
+
+    pub(crate) async fn keep_reporting(self: Arc<Self>) {
+        loop {
+            let report = self.report(self.board.metrics.take_waits());
+            self.board.peers.file_report(report.id, report);
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    fn status(&self) -> Arc<Status> {
+        self.board.status.borrow().clone()
+    }
+
+    fn report(&self, wait_ms: Option<[f64; 2]>) -> Report {
+        let (board, status) = (&self.board, self.status());
+        let links_down = board.peers.links().filter_map(|link| {
+            Some(LinkDown { peer: link.peer, address: link.address, why: link.trouble? })
+        });
+        Report {
+            id: status.id,
+            at: board.epoch.clock().wall,
+            standing: status.standing,
+            provenance: status.provenance,
+            serving: status.serving,
+            term: status.term,
+            leader: status.leader,
+            ordered: status.ordered,
+            executed: status.executed,
+            durable: status.durable,
+            final_height: status.final_header.height,
+            final_digest: status.final_header.state.to_string(),
+            requests_total: status.final_header.requests_total,
+            execute_wait_ms: status.execute_wait.as_secs_f64() * 1e3,
+            durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
+            wait_ms,
+            history_missing_blocks: self.gateway.history().extent().missing_blocks,
+            waiting_for: status.waiting_for.clone(),
+            links_down: links_down.collect(),
+            counters: board.metrics.counters(),
+            happenings: board.metrics.happenings(),
+        }
+    }
+}
+
+/// The protocol's thread renews the status with each pulse.
+async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+    let before = admin.status();
+    let renewed = async {
+        while Arc::ptr_eq(&before, &admin.status()) {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    match timeout(PATIENCE, renewed).await {
+        Ok(()) => (StatusCode::OK, "alive\n"),
+        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "the protocol's thread is stuck\n"),
+    }
+}
+
+async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+    let status = admin.status();
+    let why_not = match status.standing {
+        _ if status.serving => return (StatusCode::OK, "serving\n"),
+        Standing::Suspect => "not yet trusted\n",
+        Standing::CatchingUp => "catching up\n",
+        Standing::Draining => "shutting down\n",
+        Standing::Active => "out of touch with a majority\n",
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
+
+async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
+    let mut body = String::new();
+    text::encode(&mut body, &admin.registry).expect("writing to memory cannot fail");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
+    let (status, mut reports) = (admin.status(), admin.board.peers.reports());
+    let own = &mut reports[status.id.index()];
+    *own = Some(Arc::new(admin.report(own.as_ref().and_then(|report| report.wait_ms))));
+    Json(json!({
+        "cluster": admin.gateway.keys().cluster.0.to_string(),
+        "replica": status,
+        "counters": admin.board.metrics.counters(),
+        "reports": reports,
+    }))
+}
+
+async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCode, &'static str) {
+    if bearer(&headers).is_none_or(|token| blake3::hash(token.as_bytes()) != admin.token) {
+        return (StatusCode::UNAUTHORIZED, "run `kestrel vouch` on the replica's own machine");
+    }
+    let status = admin.status();
+    if status.standing != Standing::Suspect {
+        return (StatusCode::OK, "it is trusted already");
+    }
+    tracing::warn!("the operator vouches for this replica's disk");
+    admin.board.tell_replica(Event::Vouch);
+    let mut watch = admin.gateway.status();
+    let trusted = watch.wait_for(|status| status.standing != Standing::Suspect);
+    if status.provenance == Provenance::WentBack {
+        (StatusCode::CONFLICT, "its disk is empty or has lost records, so nobody can vouch for it")
+    } else if timeout(PATIENCE, trusted).await.is_ok() {
+        (StatusCode::OK, "it is trusted now")
+    } else {
+        (StatusCode::GATEWAY_TIMEOUT, "it has not acted on the vouch yet: see `kestrel status`")
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
+}

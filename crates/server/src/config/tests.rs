@@ -1,0 +1,89 @@
+use kestrel_types::Digest;
+use tempfile::TempDir;
+
+use super::*;
+use crate::Authority;
+
+const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
+
+/// The files of replica 0 of three, with those of replica 1 and of another cluster beside them.
+fn home() -> TempDir {
+    let home = TempDir::new().unwrap();
+    let write = |name: &str, text: &str, mode| {
+        fs::write(home.path().join(name), text).unwrap();
+        fs::set_permissions(home.path().join(name), fs::Permissions::from_mode(mode)).unwrap();
+    };
+    let authority = Authority::generate(CLUSTER).unwrap();
+    write("ca.pem", &authority.credentials().unwrap().certificate, 0o644);
+    let stranger = Authority::generate(CLUSTER).unwrap().credentials().unwrap();
+    write("stranger.pem", &stranger.certificate, 0o644);
+    for id in 0..2 {
+        let issued = authority.issue(ReplicaId(id), Vec::new(), 10).unwrap();
+        write(&format!("tls-{id}.pem"), &issued.certificate, 0o644);
+        write(&format!("tls-{id}.key"), &issued.key, 0o600);
+        write(&format!("signing-{id}.key"), &hex::encode([id; 32]), 0o600);
+    }
+    write("exposed.key", &hex::encode([0; 32]), 0o640);
+    let keys = [0, 1, 2].map(|id| hex::encode(SigningKey::from_bytes(&[id; 32]).verifying_key()));
+    let text = format!(
+        r#"id = 0
+        cluster = "{}"
+        public_keys = {keys:?}
+        peers = ["a:1", "b:1", "c:1"]
+        signing_key = "signing-0.key"
+        genesis = "genesis.snapshot"
+        data_dir = "data"
+        listen = {{ peers = "0.0.0.0:1", clients = "0.0.0.0:2", admin = "127.0.0.1:3" }}
+        tls = {{ authorities = "ca.pem", certificate = "tls-0.pem", key = "tls-0.key" }}"#,
+        CLUSTER.0
+    );
+    write("replica.toml", &text, 0o644);
+    home
+}
+
+fn load(home: &TempDir, set: &str) -> Result<(Config, Tls), ConfigError> {
+    let config = Config::load(&home.path().join("replica.toml"), &[set.parse().unwrap()])?;
+    config.read_signing_key()?;
+    let tls = config.read_tls()?;
+    Ok((config, tls))
+}
+
+#[test]
+fn a_sound_file_loads_with_its_overrides() {
+    let home = home();
+    let (config, tls) = load(&home, "tuning.pipeline=serial").unwrap();
+    assert_eq!(config.tuning(), Tuning { pipeline: Pipeline::Serial, ..Tuning::default() });
+    assert_eq!(config.data_dir, home.path().join("data"));
+    let hours_left =
+        tls.expiry.duration_since(std::time::SystemTime::now()).unwrap().as_secs() / 3600;
+    assert!((239..=240).contains(&hours_left));
+}
+
+#[test]
+fn each_mistake_names_its_key_and_its_mend() {
+    let home = home();
+    for (set, key, says) in [
+        ("id=3", "id", "count from 0"),
+        ("cluster=abc", "cluster", "64 hex digits"),
+        ("public_keys=[]", "public_keys", "1, 3, 5 or 7"),
+        ("peers=['a:1']", "peers", "one for each replica"),
+        ("peers=['a:1', 'b', 'c:1']", "peers", "`b` has no port"),
+        ("listen.admin=nowhere", "listen.admin", "socket address"),
+        ("execution.thread=2", "execution.thread", "expected `threads`"),
+        ("execution.threads=0", "execution.threads", "nonzero"),
+        ("tuning.pipeline=fast", "tuning.pipeline", "`speculative`"),
+        ("tuning.election_timeout_ms=1", "tuning.election_timeout_ms", "give at least"),
+        ("witness_dir=data/witness", "witness_dir", "/run"),
+        ("signing_key=missing.key", "signing_key", "cannot read"),
+        ("signing_key=signing-1.key", "signing_key", "in replica-0"),
+        ("signing_key=exposed.key", "signing_key", "chmod 600"),
+        ("tls.certificate=tls-1.pem", "tls.certificate", "not that of replica 0"),
+        ("tls.authorities=stranger.pem", "tls.certificate", "peers would refuse it"),
+        ("tls.authorities=replica.toml", "tls.authorities", "no certificate"),
+        ("tls.key=tls-1.key", "tls.key", "does not fit"),
+    ] {
+        let Err(error) = load(&home, set) else { panic!("{set} was accepted") };
+        assert_eq!(error.key, key, "{set}: {error}");
+        assert!(error.to_string().contains(says), "{set}: {error}");
+    }
+}

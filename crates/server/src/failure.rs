@@ -1,0 +1,58 @@
+//! How a replica's process ends when it cannot go on.
+
+use std::{backtrace::Backtrace, io, panic, process, thread};
+
+use kestrel_node::Fatal;
+
+use crate::ConfigError;
+
+/// Why a replica did not start, or stopped by itself.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Its settings are wrong.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// Its disk failed or is not its own, or it diverged.
+    #[error(transparent)]
+    Fatal(#[from] Fatal),
+    /// Another process holds its directory or one of its ports.
+    #[error("{0}")]
+    Occupied(String),
+    /// One of its invariants broke.
+    #[error("this is a bug in Kestrel; nothing that was acknowledged is lost. {0}")]
+    Bug(String),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Fatal(error.into())
+    }
+}
+
+impl Failure {
+    /// From `sysexits.h`. After 65 and 78 there is no use in starting it again as it is.
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Self::Fatal(Fatal::Diverged(_) | Fatal::Quarantined(_)) => 65,
+            Self::Bug(_) => 70,
+            Self::Fatal(Fatal::Disk(_)) => 74,
+            Self::Occupied(_) => 75,
+            Self::Config(_) | Self::Fatal(Fatal::Unusable(_)) => 78,
+        }
+    }
+
+    /// Ends the whole process now. Stopping at any moment is safe, and going on is not.
+    pub fn exit(self) -> ! {
+        tracing::error!(exit_code = self.exit_code(), "the replica stops: {self}");
+        process::exit(self.exit_code().into())
+    }
+}
+
+/// A replica that had lost one thread would still send pulses, and so look well to its peers.
+pub(crate) fn exit_on_panic() {
+    panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (thread::current(), Backtrace::force_capture());
+        let name = thread.name().unwrap_or("?");
+        Failure::Bug(format!("Thread `{name}` {panic}\n{backtrace}")).exit()
+    }));
+}

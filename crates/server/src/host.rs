@@ -1,0 +1,92 @@
+//! What a replica takes from its machine: directories, ports, file descriptors.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    net::{SocketAddr, TcpListener},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::Path,
+};
+
+use kestrel_store::RealDisk;
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+
+use crate::{ConfigError, Failure};
+
+/// Keeps every other replica out of a directory until it is dropped or its process dies.
+pub struct DirectoryLock {
+    _directory: File,
+}
+
+impl DirectoryLock {
+    /// Locks the directory itself, so that no file is left behind for anyone to delete or copy.
+    pub fn take(path: &Path) -> Result<Self, Failure> {
+        let directory = File::open(path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { _directory: directory }),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+            Err(TryLockError::WouldBlock) => Err(Failure::Occupied(format!(
+                "a running replica is using {}: stop it first",
+                path.display()
+            ))),
+        }
+    }
+}
+
+/// Writes a file that only its owner can read, in place of any that is there.
+pub fn write_secret(path: &Path, secret: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    file.write_all(secret.as_bytes())?;
+    fs::rename(draft, path)
+}
+
+/// The default place is in a directory that anyone can write to, where another user might have
+/// made it first in order to forge a witness.
+pub(crate) fn open_witness_dir(path: &Path) -> Result<RealDisk, Failure> {
+    let unusable = |problem: String| {
+        let mend = format!("remove {}, or name another directory", path.display());
+        ConfigError::new("witness_dir", problem, mend)
+    };
+    let disk = RealDisk::new(path).map_err(|error| unusable(error.to_string()))?;
+    let directory = fs::symlink_metadata(path)?;
+    if directory.uid() != geteuid().as_raw() || directory.mode() & 0o022 != 0 {
+        return Err(unusable("it is a link, or other users can write to it".into()).into());
+    }
+    Ok(disk)
+}
+
+/// Where the system does not name its boots, no two starts share one, and no witness is believed.
+pub(crate) fn boot_id() -> String {
+    match fs::read_to_string("/proc/sys/kernel/random/boot_id") {
+        Ok(id) => id.trim().into(),
+        Err(_) => hex::encode(rand::random::<[u8; 16]>()),
+    }
+}
+
+/// Listens with a backlog long enough for every member to reconnect at once.
+pub(crate) fn listen(key: &str, address: SocketAddr) -> Result<TcpListener, Failure> {
+    let listener = TcpListener::bind(address).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => Failure::Occupied(format!(
+            "`{key}`: another process listens on {address}: stop it, or choose another port"
+        )),
+        _ => {
+            let problem = format!("cannot listen on {address}: {error}");
+            ConfigError::new(key, problem, "give an address of this machine").into()
+        }
+    })?;
+    rustix::net::listen(&listener, 4096).map_err(io::Error::from)?;
+    Ok(listener)
+}
+
+/// Raises the limit on open files as far as it may go, and returns it.
+pub(crate) fn raise_file_limit() -> usize {
+    const WANTED: u64 = 1 << 17;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, but refuses more than 10,240.
+    let raised = [maximum.unwrap_or(WANTED).min(WANTED), 10_240].into_iter().find(|&limit| {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum }).is_ok()
+    });
+    raised.or(current).unwrap_or(WANTED) as usize
+}

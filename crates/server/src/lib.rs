@@ -1,0 +1,37 @@
+//! One replica as a process: the threads, sockets and clock that `kestrel-node` leaves out.
+//!
+//! ```text
+//!  members ── clients ── API ── Gateway ─┐           ┌─ log
+//!                                        ▼           ├─ execution       threads
+//!  replicas ── peers ◄──────────► Switchboard ◄────► ├─ archive
+//!                                        ▲           ├─ snapshots
+//!  operator ── admin ────────────────────┘           └─ the replica
+//! ```
+//!
+//! The peer links have a thread of their own, so that no vote waits behind a member's request.
+
+mod admin;
+mod clients;
+mod config;
+mod failure;
+mod gateway;
+mod host;
+mod lobby;
+mod mailbox;
+mod metrics;
+mod peers;
+mod process;
+mod report;
+mod service;
+mod switchboard;
+mod threads;
+mod tls;
+
+pub use admin::token_path;
+pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};
+pub use failure::Failure;
+pub use gateway::{Gateway, Submitted};
+pub use host::{DirectoryLock, write_secret};
+pub use process::run;
+pub use report::{Counters, Happening, LinkDown, Report};
+pub use tls::{Authority, Credentials};

@@ -1,0 +1,203 @@
+//! What is counted and timed as it happens. What can be read off at any moment is in
+//! `admin::gauges` instead.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_replica::{Notice, Retry, TrustedBy};
+use kestrel_types::{Answer, Outcome, Timestamp};
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+use crate::{Counters, Happening};
+
+const HAPPENINGS_MAX: usize = 8;
+/// Closest together around the wait that a wide-area network allows.
+const WAIT_BUCKETS_MS: [u32; 18] =
+    [1, 2, 5, 10, 25, 50, 75, 100, 115, 125, 140, 175, 250, 500, 1000, 2500, 5000, 10_000];
+
+type Label = [(&'static str, &'static str); 1];
+
+pub(crate) struct Metrics {
+    pub(crate) blocks_executed: Counter,
+    pub(crate) connections: Gauge,
+    answers: Family<Label, Counter>,
+    refusals: Family<Label, Counter>,
+    retries: Family<Label, Counter>,
+    notices: Family<Label, Counter>,
+    rolled_back_blocks: Counter,
+    waits: Histogram,
+    rounds: Family<Label, Histogram, fn() -> Histogram>,
+    /// In microseconds, for each request answered since the last report.
+    recent_waits: Mutex<hdrhistogram::Histogram<u64>>,
+    noticed: Mutex<(Counters, VecDeque<Happening>)>,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let recent_waits = hdrhistogram::Histogram::new_with_max(3_600_000_000, 2);
+        Self {
+            blocks_executed: Counter::default(),
+            connections: Gauge::default(),
+            answers: Family::default(),
+            refusals: Family::default(),
+            retries: Family::default(),
+            notices: Family::default(),
+            rolled_back_blocks: Counter::default(),
+            waits: Histogram::new(WAIT_BUCKETS_MS.map(|ms| f64::from(ms) / 1e3)),
+            rounds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.000_125, 2.0, 15))
+            }),
+            recent_waits: Mutex::new(recent_waits.expect("the bounds are valid")),
+            noticed: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        macro_rules! register {
+            ($($field:ident $name:literal $help:literal;)*) => {
+                $(registry.register($name, $help, self.$field.clone());)*
+            };
+        }
+        register! {
+            blocks_executed "blocks_executed" "Blocks executed, speculation included";
+            connections "client_connections" "Open connections on the client port";
+            answers "answers" "Requests answered by this gateway";
+            refusals "refusals" "Requests that the ledger's rules refused";
+            retries "retries" "Batches and reads turned away, to be sent again";
+            notices "events" "Elections, rollbacks, catching up and the like";
+            rolled_back_blocks "rolled_back_blocks" "Speculative blocks undone";
+            waits "wait_seconds" "From a batch's arrival at this gateway to its final answer";
+            rounds "worker_round_seconds" "One round of a worker; for `log`, a write and its fsync";
+        }
+    }
+
+    pub(crate) fn rounds_of(&self, worker: &'static str) -> Histogram {
+        self.rounds.get_or_create_owned(&[("worker", worker)])
+    }
+
+    pub(crate) fn answered(&self, answers: &[Answer], wait: Duration) {
+        self.waits.observe(wait.as_secs_f64());
+        self.recent_waits.lock().saturating_record_n(wait.as_micros() as u64, answers.len() as u64);
+        let mut settled = 0;
+        for answer in answers {
+            let kind = match answer {
+                Answer::Final(Outcome::Settled, _) => {
+                    settled += 1;
+                    continue;
+                }
+                Answer::Final(Outcome::Refused(refusal), _) => {
+                    self.refusals.get_or_create(&[("reason", refusal.code())]).inc();
+                    "refused"
+                }
+                Answer::Conflict => "conflict",
+                Answer::TooOld => "too_old",
+                Answer::HistoryMissing => "history_missing",
+                Answer::OverBound => "over_bound",
+                Answer::KeyRevoked => "key_revoked",
+            };
+            self.answers.get_or_create(&[("answer", kind)]).inc();
+        }
+        self.answers.get_or_create(&[("answer", "settled")]).inc_by(settled);
+    }
+
+    pub(crate) fn turned_away(&self, retry: Retry) {
+        let reason = match retry {
+            Retry::Overloaded(_) => "overloaded",
+            Retry::CatchingUp => "catching_up",
+            Retry::Draining => "draining",
+            Retry::Stalled => "stalled",
+        };
+        self.retries.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    /// Logs, counts and remembers it.
+    pub(crate) fn notice(&self, notice: Notice, at: Timestamp) {
+        let (kind, text) = describe(notice);
+        self.notices.get_or_create(&[("event", kind)]).inc();
+        let (counters, happenings) = &mut *self.noticed.lock();
+        match notice {
+            Notice::RolledBack { blocks } => {
+                self.rolled_back_blocks.inc_by(blocks);
+                counters.rollbacks += 1;
+                counters.rollback_blocks_max = counters.rollback_blocks_max.max(blocks);
+            }
+            Notice::CaughtUp { blocks_pulled } => counters.blocks_pulled += blocks_pulled,
+            Notice::SnapshotInstalled { .. } => counters.snapshots_installed += 1,
+            Notice::Resent { .. } | Notice::InheritedFinal { .. } => {
+                return tracing::debug!(event = kind, "{text}");
+            }
+            _ => {}
+        }
+        // A roll call is made again and again for as long as a replica is missing.
+        if happenings.back().is_some_and(|last| notice == Notice::RollCall && last.text == text) {
+            return;
+        }
+        tracing::info!(event = kind, "{text}");
+        if happenings.len() == HAPPENINGS_MAX {
+            happenings.pop_front();
+        }
+        happenings.push_back(Happening { at, kind: kind.into(), text });
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        Counters { blocks_executed: self.blocks_executed.get(), ..self.noticed.lock().0 }
+    }
+
+    pub(crate) fn happenings(&self) -> VecDeque<Happening> {
+        self.noticed.lock().1.clone()
+    }
+
+    /// The median and the 99th percentile, in milliseconds, since this was last called.
+    pub(crate) fn take_waits(&self) -> Option<[f64; 2]> {
+        let mut waits = self.recent_waits.lock();
+        let at = |quantile| waits.value_at_quantile(quantile) as f64 / 1e3;
+        let quantiles = (!waits.is_empty()).then(|| [at(0.5), at(0.99)]);
+        waits.reset();
+        quantiles
+    }
+}
+
+fn describe(notice: Notice) -> (&'static str, String) {
+    match notice {
+        Notice::Leader { leader, term } => {
+            ("leader", format!("replica {leader} leads term {term}"))
+        }
+        Notice::HandingOver { to } => ("handover", format!("handing the lead to replica {to}")),
+        Notice::SteppedDown => ("stepped_down", "stepped down: heard from no majority".into()),
+        Notice::RolledBack { blocks } => {
+            ("rollback", format!("rolled back {blocks} speculative blocks"))
+        }
+        Notice::InheritedFinal { blocks } => {
+            ("inherited", format!("{blocks} blocks of an earlier term became final"))
+        }
+        Notice::CatchingUp { behind } => {
+            ("catching_up", format!("catching up from {behind} blocks behind"))
+        }
+        Notice::CaughtUp { blocks_pulled } => {
+            ("caught_up", format!("caught up after pulling {blocks_pulled} blocks"))
+        }
+        Notice::SnapshotInstalled { at } => {
+            ("snapshot_installed", format!("installed a snapshot at height {}", at.height))
+        }
+        Notice::RollCall => ("roll_call", "calling the roll: every replica must answer".into()),
+        Notice::Trusted(by) => {
+            let why = match by {
+                TrustedBy::Witness => "its witness shows that only the process restarted",
+                TrustedBy::Barrier => "the others certified its barrier",
+                TrustedBy::RollCall => "every replica answered its roll call",
+                TrustedBy::Operator => "the operator vouched for its disk",
+            };
+            ("trusted", format!("trusted: {why}"))
+        }
+        Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
+        Notice::Resent { parcels } => ("resent", format!("sent {parcels} parcels again")),
+    }
+}

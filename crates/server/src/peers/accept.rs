@@ -1,0 +1,115 @@
+//! The end of a link that is dialed, and receives messages.
+
+use std::{
+    convert::Infallible,
+    net::TcpListener,
+    sync::{Arc, atomic::Ordering},
+};
+
+use kestrel_replica::{ENVELOPE_BYTES_MAX, Event};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+use tokio_rustls::server::TlsStream;
+
+use super::{
+    HANDSHAKE_MAX, Peers,
+    wire::{self, BEAT, Broken, Frames, Greeting, Lane},
+};
+use crate::{
+    lobby::{Guest, Lobby},
+    tls,
+};
+
+const STRANGERS_MAX: usize = 256;
+
+impl Peers {
+    pub(super) async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
+        let mut lobby = Lobby::new(listener, STRANGERS_MAX);
+        loop {
+            let (stream, guest) = lobby.accept().await;
+            tokio::spawn(self.clone().serve(stream, guest));
+        }
+    }
+
+    async fn serve(self: Arc<Self>, stream: TcpStream, guest: Guest) {
+        let address = stream.peer_addr().ok();
+        let greeted = guest.stay_for(timeout(HANDSHAKE_MAX, self.greet(stream))).await;
+        drop(guest);
+        let (stream, greeting) = match greeted.and_then(Result::ok).unwrap_or(Err(Broken::Silent)) {
+            Ok(greeted) => greeted,
+            Err(why) => {
+                // Anyone can cause this as often as they like, so it is counted and not logged.
+                self.turned_away.fetch_add(1, Ordering::Relaxed);
+                return tracing::debug!(?address, %why, "turned away at the peer port");
+            }
+        };
+        let peer = &self.peers[greeting.replica.index()];
+        peer.seen.notify_waiters();
+        let replaced = &peer.replaced[greeting.lane as usize];
+        replaced.notify_waiters();
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(why) = tokio::select! {
+            biased;
+            () = replaced.notified() => return,
+            ended = self.read_messages(greeting, reader) => ended,
+            ended = self.write_reports(greeting.lane, writer) => ended,
+        };
+        if !matches!(why, Broken::Io(_) | Broken::Closed | Broken::Silent) {
+            tracing::error!(peer = greeting.replica.0, %why, "dropped a link from a peer");
+        }
+    }
+
+    pub(super) async fn greet(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(TlsStream<TcpStream>, Greeting), Broken> {
+        let mut stream = self.tls.accept_peer.accept(stream).await?;
+        let greeting = Greeting::read(&mut stream).await;
+        // Answered even if its version is unknown, so that the other end can say so too.
+        let lane = greeting.as_ref().map_or(Lane::Urgent, |greeting| greeting.lane);
+        wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
+        let greeting = greeting?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let is_proven =
+            certificate.is_some_and(|own| tls::names(own, self.cluster, greeting.replica));
+        if !is_proven || !self.others().any(|id| id == greeting.replica) {
+            return Err(Broken::Impostor(greeting.replica));
+        }
+        Ok((stream, greeting))
+    }
+
+    async fn read_messages(
+        &self,
+        Greeting { replica, lane }: Greeting,
+        reader: impl AsyncRead + Unpin,
+    ) -> Result<Infallible, Broken> {
+        let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
+        loop {
+            let payload = frames.next().await?;
+            let charge = self.unhandled[lane as usize].charge(payload.len()).await;
+            let envelope = wire::open_envelope(&payload, replica)?;
+            self.inbox.post((Event::Message(envelope), Some(charge)));
+        }
+    }
+
+    async fn write_reports(
+        &self,
+        lane: Lane,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> Result<Infallible, Broken> {
+        loop {
+            let report = self.peers[self.id.index()].recent_report();
+            let mut frame = Vec::new();
+            wire::put_frame(&mut frame, |frame| {
+                if let (Lane::Urgent, Some(report)) = (lane, report) {
+                    serde_json::to_writer(frame, &report).expect("a report is plain JSON");
+                }
+            });
+            wire::write(&mut writer, &frame).await?;
+            sleep(BEAT).await;
+        }
+    }
+}

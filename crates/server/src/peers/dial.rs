@@ -1,0 +1,121 @@
+//! The end of a link that dials, and sends messages.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use kestrel_replica::Event;
+use kestrel_types::ReplicaId;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+use tokio_rustls::client::TlsStream;
+
+use super::{
+    HANDSHAKE_MAX, Peers,
+    outbox::Outbox,
+    wire::{self, BEAT, Broken, Frames, Greeting, Lane},
+};
+use crate::tls::peer_name;
+
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+const REPORT_BYTES_MAX: usize = 64 << 10;
+
+impl Peers {
+    pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, lane: Lane) {
+        let peer = &self.peers[id.index()];
+        let mut backoff = BACKOFF_MIN;
+        loop {
+            let seen = peer.seen.notified();
+            let dialed = timeout(HANDSHAKE_MAX, self.dial(id, lane)).await;
+            let broken = match dialed.unwrap_or(Err(Broken::Silent)) {
+                Ok(stream) => {
+                    backoff = BACKOFF_MIN;
+                    self.use_link(id, lane, stream).await
+                }
+                Err(broken) => broken,
+            };
+            self.note_trouble(id, lane, Some(broken.to_string()));
+            sleep(BACKOFF_MIN).await;
+            _ = timeout(backoff, seen).await;
+            backoff = BACKOFF_MAX.min(backoff * 2);
+        }
+    }
+
+    /// The address is resolved anew each time, so a peer can move by a change in DNS alone.
+    pub(super) async fn dial(
+        &self,
+        id: ReplicaId,
+        lane: Lane,
+    ) -> Result<TlsStream<TcpStream>, Broken> {
+        let stream = TcpStream::connect(&self.peers[id.index()].address).await?;
+        stream.set_nodelay(true)?;
+        let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
+        wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
+        match Greeting::read(&mut stream).await?.replica {
+            replica if replica == id => Ok(stream),
+            replica => Err(Broken::Impostor(replica)),
+        }
+    }
+
+    async fn use_link(&self, id: ReplicaId, lane: Lane, stream: TlsStream<TcpStream>) -> Broken {
+        let outbox = &self.peers[id.index()].outboxes[lane as usize];
+        outbox.open();
+        self.note_trouble(id, lane, None);
+        if lane == Lane::Urgent {
+            self.inbox.post((Event::Reconnected(id), None));
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(broken) = tokio::select! {
+            biased;
+            ended = write_messages(outbox, writer) => ended,
+            ended = self.read_reports(id, reader) => ended,
+        };
+        outbox.close();
+        broken
+    }
+
+    async fn read_reports(
+        &self,
+        id: ReplicaId,
+        reader: impl AsyncRead + Unpin,
+    ) -> Result<Infallible, Broken> {
+        let mut frames = Frames::new(reader, REPORT_BYTES_MAX);
+        loop {
+            // Reports are only for people to look at. One from another release is no reason to
+            // drop the link.
+            if let Ok(report) = serde_json::from_slice(&frames.next().await?) {
+                self.file_report(id, report);
+            }
+        }
+    }
+
+    /// Logs a change in the urgent link's state, but not each failed attempt.
+    fn note_trouble(&self, id: ReplicaId, lane: Lane, trouble: Option<String>) {
+        let peer = &self.peers[id.index()];
+        let mut known = peer.trouble.lock();
+        if lane == Lane::Bulk || (trouble.is_some() && *known == trouble) {
+            return;
+        }
+        match &trouble {
+            Some(why) => tracing::warn!(peer = id.0, address = peer.address, why, "link down"),
+            None => tracing::info!(peer = id.0, address = peer.address, "link up"),
+        }
+        *known = trouble;
+    }
+}
+
+async fn write_messages(
+    outbox: &Outbox,
+    mut writer: impl AsyncWrite + Unpin,
+) -> Result<Infallible, Broken> {
+    loop {
+        let frames = timeout(BEAT, outbox.take()).await.unwrap_or_else(|_| {
+            let mut beat = Vec::new();
+            wire::put_frame(&mut beat, |_| {});
+            beat
+        });
+        wire::write(&mut writer, &frames).await?;
+    }
+}

@@ -1,0 +1,196 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_replica::{Endpoint, Message, Route};
+use kestrel_types::{Digest, Height, Incarnation, codec};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::spawn_blocking,
+    time::sleep,
+};
+
+use super::{
+    wire::{Broken, Greeting},
+    *,
+};
+use crate::{Authority, tls::peer_name};
+
+const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
+
+/// Three places for replicas, of which a test runs those that it needs.
+struct Rig {
+    authority: Authority,
+    listeners: Vec<TcpListener>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let listeners = (0..3).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        Self { authority: Authority::generate(CLUSTER).unwrap(), listeners }
+    }
+
+    /// One that takes itself for replica `id`, and holds the certificate of `certified_as`.
+    fn replica(&self, id: u8, certified_as: u8, issuer: &Authority) -> Arc<Peers> {
+        let trusted = [&self.authority, issuer].map(|one| one.credentials().unwrap().certificate);
+        let own = issuer.issue(ReplicaId(certified_as), Vec::new(), 1).unwrap();
+        let tls = Tls::new(CLUSTER, ReplicaId(certified_as), &trusted.concat(), &own).unwrap();
+        let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
+        let addresses = Vec::from_iter(self.listeners.iter().map(address));
+        Arc::new(Peers::new(CLUSTER, ReplicaId(id), &addresses, Arc::new(tls), Arc::default()))
+    }
+
+    fn run(&self, id: u8) -> Arc<Peers> {
+        let peers = self.replica(id, id, &self.authority);
+        tokio::spawn(peers.clone().run(self.listeners[usize::from(id)].try_clone().unwrap()));
+        peers
+    }
+}
+
+fn envelope(from: u8, to: u8, message: Message) -> Envelope {
+    let end = |id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(1) };
+    Route { from: end(from), to: end(to) }.carry(message)
+}
+
+fn frame(envelope: &Envelope) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::put_frame(&mut bytes, |bytes| codec::encode_into(envelope, bytes));
+    bytes
+}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < give_up, "it never came to hold");
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
+async fn until_linked(from: &Peers, to: usize) {
+    until(|| from.peers[to].outboxes.iter().all(|outbox| outbox.queued_bytes().is_some())).await;
+}
+
+/// What has arrived, after a moment's wait if that is nothing.
+async fn messages(at: &Peers) -> Vec<Envelope> {
+    let inbox = at.inbox.clone();
+    let deadline = Instant::now() + Duration::from_millis(20);
+    let events = spawn_blocking(move || inbox.collect(Some(deadline))).await.unwrap();
+    let message = |(event, _)| if let Event::Message(one) = event { Some(one) } else { None };
+    events.into_iter().filter_map(message).collect()
+}
+
+#[tokio::test]
+async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
+    let rig = Rig::new();
+    let (sender, receiver) = (rig.run(0), rig.run(1));
+    until_linked(&sender, 1).await;
+    let sent = Vec::from_iter((0..200).map(|n: u64| match n % 2 {
+        0 => envelope(0, 1, Message::Pull(Height(n))),
+        _ => envelope(0, 1, Message::Snapshot(vec![n as u8; (n * n * n / 20) as usize].into())),
+    }));
+    sent.iter().for_each(|envelope| sender.send(envelope));
+    let mut received = Vec::new();
+    while received.len() < sent.len() {
+        received.extend(messages(&receiver).await);
+    }
+    for bulk in [false, true] {
+        let in_lane = |envelope: &&Envelope| envelope.message.is_bulk() == bulk;
+        assert!(received.iter().filter(in_lane).eq(sent.iter().filter(in_lane)));
+    }
+}
+
+#[tokio::test]
+async fn neither_a_dead_peer_nor_a_slow_one_costs_unbounded_memory() {
+    const MIB: usize = 1 << 20;
+    let rig = Rig::new();
+    let (sender, slow) = (rig.run(0), rig.run(1));
+    until_linked(&sender, 1).await;
+    let payload = Bytes::from(vec![0; MIB]);
+    while sender.links().all(|link| link.dropped < 50) {
+        for to in [1, 2] {
+            sender.send(&envelope(0, to, Message::Snapshot(payload.clone())));
+        }
+        sleep(Duration::from_millis(1)).await;
+        let queued = Vec::from_iter(sender.links().map(|link| link.queued_bytes));
+        assert!(queued[0] <= outbox::QUEUED_BYTES_MAX + 2 * MIB && queued[1] == 0, "{queued:?}");
+        assert!(slow.inbox.len() <= ENVELOPE_BYTES_MAX / MIB + 2);
+    }
+}
+
+#[tokio::test]
+async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
+    let rig = Rig::new();
+    let target = rig.run(0);
+    let outsider = Authority::generate(CLUSTER).unwrap();
+    for (id, certified_as, issuer) in
+        [(1, 1, &outsider), (1, 2, &rig.authority), (9, 9, &rig.authority)]
+    {
+        let before = target.turned_away();
+        let intruder = rig.replica(id, certified_as, issuer);
+        if let Ok(mut stream) = intruder.dial(ReplicaId(0), Lane::Urgent).await {
+            _ = wire::write(&mut stream, &frame(&envelope(id, 0, Message::Pull(Height(1))))).await;
+        }
+        until(|| target.turned_away() > before).await;
+    }
+    assert_eq!(messages(&target).await, []);
+}
+
+#[tokio::test]
+async fn a_dialer_takes_no_other_replica_for_the_one_it_wants() {
+    let rig = Rig::new();
+    let impostor = rig.replica(0, 2, &rig.authority);
+    tokio::spawn(impostor.keep_accepting(rig.listeners[0].try_clone().unwrap()));
+    let dialed = rig.replica(1, 1, &rig.authority).dial(ReplicaId(0), Lane::Urgent).await;
+    assert!(dialed.unwrap_err().to_string().contains("not valid for name"));
+}
+
+#[tokio::test]
+async fn a_peer_that_breaks_the_rules_loses_its_link() {
+    let rig = Rig::new();
+    let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
+    let honest = envelope(1, 0, Message::Pull(Height(1)));
+    let forged = frame(&envelope(2, 0, Message::Pull(Height(1))));
+    let oversized = (ENVELOPE_BYTES_MAX as u32 + 1).to_le_bytes().to_vec();
+    for offence in [forged, oversized, vec![2, 0, 0, 0, 0xff, 0xff]] {
+        let mut stream = peer.dial(ReplicaId(0), Lane::Urgent).await.unwrap();
+        wire::write(&mut stream, &[frame(&honest), offence, frame(&honest)].concat())
+            .await
+            .unwrap();
+        _ = stream.read_to_end(&mut Vec::new()).await;
+        assert_eq!(messages(&target).await, std::slice::from_ref(&honest));
+    }
+}
+
+#[tokio::test]
+async fn both_ends_learn_of_an_unknown_wire_version() {
+    let rig = Rig::new();
+    let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
+    let mut greeting = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
+    assert_eq!(greeting, b"KESTREL\0\x01\0\0\0\x01\0");
+    greeting[8] = 2;
+    let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
+    assert!(matches!(refusal, Broken::UnknownVersion(2)));
+
+    let stream = TcpStream::connect(&peer.peers[0].address).await.unwrap();
+    let connect = peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
+    let mut stream = connect.await.unwrap();
+    stream.write_all(&greeting).await.unwrap();
+    assert_eq!(Greeting::read(&mut stream).await.unwrap().replica, ReplicaId(0));
+    until(|| target.turned_away() == 1).await;
+}
+
+#[tokio::test]
+async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
+    let rig = Rig::new();
+    let (dialer, mute) = (rig.run(0), rig.replica(1, 1, &rig.authority));
+    let mut lobby = crate::lobby::Lobby::new(rig.listeners[1].try_clone().unwrap(), 8);
+    tokio::spawn(async move {
+        let mut held_open = Vec::new();
+        loop {
+            held_open.push(mute.greet(lobby.accept().await.0).await);
+        }
+    });
+    until(|| dialer.inbox.len() >= 2).await;
+    let events = dialer.inbox.collect(None);
+    assert!(events.iter().all(|(event, _)| matches!(event, Event::Reconnected(ReplicaId(1)))));
+}

@@ -1,0 +1,169 @@
+//! What travels on a link, inside TLS.
+//!
+//! ```text
+//! link     = greeting frame*                                     in each direction
+//! greeting = "KESTREL\0" version:u32 replica:u8 lane:u8
+//! frame    = length:u32 payload                                  numbers are little-endian
+//! ```
+//!
+//! From the end that dialed, a payload is one [`Envelope`]; from the other, one
+//! [`Report`](crate::Report) as JSON. Either may be empty, to show that the link is alive.
+
+use std::{io, time::Duration};
+
+use bytes::{Buf, Bytes, BytesMut};
+use kestrel_replica::Envelope;
+use kestrel_types::{ReplicaId, codec};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
+
+const MAGIC: [u8; 8] = *b"KESTREL\0";
+const VERSION: u32 = 1;
+const LENGTH_BYTES: usize = 4;
+
+/// Each end sends something at least this often.
+pub(super) const BEAT: Duration = Duration::from_millis(500);
+/// A link that is silent for this long is dead, whatever TCP believes.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// All links share a thread, so none moves more than this before it lets the others run.
+const SLICE_BYTES: usize = 128 << 10;
+
+/// Each peer is reached by two connections, so that a vote never waits behind a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Urgent,
+    Bulk,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Self; 2] = [Self::Urgent, Self::Bulk];
+}
+
+/// Why a link ended or never began.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Broken {
+    #[error("{0}")]
+    Io(io::Error),
+    #[error("the other end closed the connection")]
+    Closed,
+    #[error("the other end fell silent")]
+    Silent,
+    #[error("the other end is not a Kestrel replica's peer port")]
+    NotKestrel,
+    #[error("the other end speaks wire version {0}, and this replica only {VERSION}")]
+    UnknownVersion(u32),
+    #[error("the other end spoke as replica {0}, which its certificate does not prove")]
+    Impostor(ReplicaId),
+    #[error("the other end announced a frame of {0} bytes, which is too long")]
+    Oversized(usize),
+    #[error("the other end sent a malformed message")]
+    Malformed,
+}
+
+impl From<io::Error> for Broken {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
+}
+
+/// The first thing that each end says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Greeting {
+    pub(super) replica: ReplicaId,
+    pub(super) lane: Lane,
+}
+
+impl Greeting {
+    pub(super) fn encode(self) -> Vec<u8> {
+        [&MAGIC[..], &VERSION.to_le_bytes(), &[self.replica.0, self.lane as u8]].concat()
+    }
+
+    pub(super) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, Broken> {
+        if stream.read_u64().await?.to_be_bytes() != MAGIC {
+            return Err(Broken::NotKestrel);
+        }
+        match stream.read_u32_le().await? {
+            VERSION => {}
+            version => return Err(Broken::UnknownVersion(version)),
+        }
+        let replica = ReplicaId(stream.read_u8().await?);
+        let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
+        Ok(Self { replica, lane: *lane.ok_or(Broken::Malformed)? })
+    }
+}
+
+/// Appends a frame whose payload `fill` appends.
+pub(super) fn put_frame(bytes: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    let start = bytes.len();
+    bytes.extend([0; LENGTH_BYTES]);
+    fill(bytes);
+    let length = (bytes.len() - start - LENGTH_BYTES) as u32;
+    bytes[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Decodes a payload that came from `peer`, who may speak only for itself.
+pub(super) fn open_envelope(payload: &[u8], peer: ReplicaId) -> Result<Envelope, Broken> {
+    let envelope: Envelope = codec::decode(payload).map_err(|_| Broken::Malformed)?;
+    match envelope.route.from.replica {
+        from if from == peer => Ok(envelope),
+        from => Err(Broken::Impostor(from)),
+    }
+}
+
+pub(super) async fn write(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    for slice in bytes.chunks(SLICE_BYTES) {
+        stream.write_all(slice).await?;
+        if slice.len() == SLICE_BYTES {
+            tokio::task::yield_now().await;
+        }
+    }
+    stream.flush().await
+}
+
+/// Cuts a stream into frames.
+pub(super) struct Frames<R> {
+    stream: R,
+    buffer: BytesMut,
+    frame_bytes_max: usize,
+    bytes_since_yield: usize,
+}
+
+impl<R: AsyncRead + Unpin> Frames<R> {
+    pub(super) fn new(stream: R, frame_bytes_max: usize) -> Self {
+        Self { stream, buffer: BytesMut::new(), frame_bytes_max, bytes_since_yield: 0 }
+    }
+
+    /// The next payload that is not empty.
+    pub(super) async fn next(&mut self) -> Result<Bytes, Broken> {
+        loop {
+            self.fill(LENGTH_BYTES).await?;
+            match self.buffer.get_u32_le() as usize {
+                0 => {}
+                length if length > self.frame_bytes_max => return Err(Broken::Oversized(length)),
+                length => {
+                    self.fill(length).await?;
+                    return Ok(self.buffer.split_to(length).freeze());
+                }
+            }
+        }
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<(), Broken> {
+        const TLS_RECORD_BYTES: usize = 16 << 10;
+        while self.buffer.len() < bytes {
+            self.buffer.reserve((bytes - self.buffer.len()).max(TLS_RECORD_BYTES));
+            let read = timeout(SILENCE_MAX, self.stream.read_buf(&mut self.buffer));
+            match read.await.map_err(|_| Broken::Silent)?? {
+                0 => return Err(Broken::Closed),
+                read => self.bytes_since_yield += read,
+            }
+            if self.bytes_since_yield >= SLICE_BYTES {
+                self.bytes_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+}

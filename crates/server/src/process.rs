@@ -1,0 +1,168 @@
+//! A replica's life, from its settings to its last answer.
+
+use std::{
+    io,
+    num::NonZero,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use kestrel_node::{Fatal, Node, Options, Schedule};
+use kestrel_replica::Event;
+use kestrel_store::{HistoryOptions, RealDisk, Retention};
+use kestrel_types::{Incarnation, SigningKey};
+use tokio::{
+    runtime,
+    signal::unix::{SignalKind, signal},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Config, DirectoryLock, Failure, Gateway,
+    admin::Admin,
+    clients::ClientPort,
+    failure, host,
+    peers::{Inbox, Peers},
+    switchboard::{Epoch, Switchboard},
+    threads,
+};
+
+/// Without a majority a replica cannot finish what it holds. Its clients will send that again.
+const DRAIN_MAX: Duration = Duration::from_secs(3);
+/// For the last answers and votes to reach their sockets.
+const LINGER: Duration = Duration::from_millis(20);
+
+/// Runs a replica until SIGTERM or SIGINT has drained it. Once it has started, a failure ends the
+/// process instead of returning: see [`Failure::exit`].
+pub fn run(config: &Config) -> Result<(), Failure> {
+    failure::exit_on_panic();
+    let epoch = Epoch(Instant::now());
+    let files_max = host::raise_file_limit();
+    let (signing_key, tls) = (config.read_signing_key()?, Arc::new(config.read_tls()?));
+    let disk = RealDisk::new(&config.data_dir)?;
+    let witness = host::open_witness_dir(&config.witness_dir())?;
+    // The threads write until the process ends, so the locks must last as long.
+    std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
+    let node = boot(config, signing_key, disk, witness, epoch)?;
+
+    // Only now, so that members are refused at once while it boots, and go elsewhere.
+    let for_peers = host::listen("listen.peers", config.listen.peers)?;
+    let for_clients = host::listen("listen.clients", config.listen.clients)?;
+    let for_admin = host::listen("listen.admin", config.listen.admin)?;
+
+    let status = node.replica.status(epoch.clock());
+    tracing::info!(
+        replica = config.id.0,
+        height = status.final_header.height.0,
+        disk = ?status.provenance,
+        boot_ms = epoch.0.elapsed().as_millis() as u64,
+        clients = %config.listen.clients,
+        admin = %config.listen.admin,
+        "started"
+    );
+    let inbox = Arc::new(Inbox::default());
+    let peers = Peers::new(config.cluster, config.id, &config.peers, tls.clone(), inbox.clone());
+    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
+    let gateway = Gateway::new(board.clone(), node.history.clone(), Arc::new(config.keys()));
+    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
+
+    threads::start(node, &board);
+    let links = runtime::Builder::new_current_thread().enable_all().build()?;
+    threads::spawn("peers", &board, move |board| {
+        links.block_on(board.peers.clone().run(for_peers))
+    });
+    let clients = client_runtime()?;
+    let stopped = clients.block_on(async {
+        let port = ClientPort {
+            tls: tls.accept_client.clone(),
+            routes: crate::service::routes(gateway),
+            connections: board.metrics.connections.clone(),
+        };
+        tokio::spawn(port.serve(for_clients, files_max));
+        tokio::spawn(admin.clone().keep_reporting());
+        tokio::spawn(admin.serve(for_admin));
+        drain_on_signal(&board).await
+    });
+    clients.shutdown_background();
+    Ok(stopped?)
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// A few threads are enough, and each idle one that is woken to look for work costs a system call.
+fn client_runtime() -> io::Result<runtime::Runtime> {
+    runtime::Builder::new_multi_thread()
+        .thread_name("clients")
+        .worker_threads((cores() / 2).clamp(1, 3))
+        .max_blocking_threads(16)
+        .enable_all()
+        .build()
+}
+
+fn boot(
+    config: &Config,
+    signing_key: SigningKey,
+    disk: RealDisk,
+    witness: RealDisk,
+    epoch: Epoch,
+) -> Result<Node<RealDisk>, Fatal> {
+    let cluster = config.cluster;
+    let replica = kestrel_replica::Config {
+        id: config.id,
+        incarnation: Incarnation(rand::random()),
+        entropy: rand::random(),
+        signer: Box::new(move |claim| claim.sign(cluster, &signing_key)),
+        verifier: Arc::new(config.keys()),
+        tuning: config.tuning(),
+    };
+    let options = node_options(config);
+    let ledger_options = options.ledger;
+    let genesis = || {
+        let (Some(home), Some(name)) = (config.genesis.parent(), config.genesis.file_name()) else {
+            return Err(Fatal::Unusable("`genesis` must name a file".into()));
+        };
+        let home = RealDisk::new(home.join("."))?;
+        Ok(kestrel_node::load_snapshot(&home, &name.to_string_lossy(), ledger_options)?.0)
+    };
+    kestrel_node::boot(replica, options, disk, witness, genesis, epoch.clock())
+}
+
+fn node_options(config: &Config) -> Options {
+    let (execution, storage) = (&config.execution, &config.storage);
+    let threads = execution.threads.map_or((cores() / 2).clamp(1, 8), NonZero::get);
+    let retention = Retention {
+        bytes_max: storage.retention_mib.map(|mib| mib.get().saturating_mul(1 << 20)),
+        age_max: storage
+            .retention_days
+            .map(|days| Duration::from_secs(days.get().saturating_mul(86_400))),
+    };
+    let interval = storage.snapshot_interval_blocks;
+    Options {
+        cluster: config.cluster,
+        boot_id: host::boot_id(),
+        ledger: kestrel_ledger::Options { threads },
+        slowdown: Duration::from_nanos(execution.slowdown_ns),
+        schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
+        history: HistoryOptions { retention, ..HistoryOptions::default() },
+        ..Options::default()
+    }
+}
+
+async fn drain_on_signal(board: &Switchboard) -> io::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("draining");
+    board.tell_replica(Event::Drain);
+    let mut status = board.status.subscribe();
+    let drained = timeout(DRAIN_MAX, status.wait_for(|status| status.drained)).await.is_ok();
+    sleep(LINGER).await;
+    tracing::info!(drained, "stopped");
+    Ok(())
+}

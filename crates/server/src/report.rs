@@ -1,0 +1,94 @@
+//! What a replica tells people about itself.
+//!
+//! Replicas pass their reports to each other, so that any one of them can show the whole cluster.
+//! Nothing in the protocol reads them.
+
+use std::collections::VecDeque;
+
+use kestrel_replica::Standing;
+use kestrel_types::{Height, Provenance, ReplicaId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// One replica at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The replica.
+    pub id: ReplicaId,
+    /// When, by its own clock.
+    pub at: Timestamp,
+    /// What it is able to do.
+    pub standing: Standing,
+    /// What it made of its disk when it started.
+    pub provenance: Provenance,
+    /// Whether a client should use it.
+    pub serving: bool,
+    /// Its Raft term.
+    pub term: Term,
+    /// The leader of that term, if it knows one.
+    pub leader: Option<ReplicaId>,
+    /// The end of its log.
+    pub ordered: Height,
+    /// How far it has executed.
+    pub executed: Height,
+    /// How far blocks and headers are on its disk.
+    pub durable: Height,
+    /// How far it is final.
+    pub final_height: Height,
+    /// The state digest at that height, in hex.
+    pub final_digest: String,
+    /// How many requests the log holds up to that height.
+    pub requests_total: u64,
+    /// Recent time from a block's arrival until it is executed.
+    pub execute_wait_ms: f64,
+    /// Recent time from a block's arrival until it and its header are synced.
+    pub durable_wait_ms: f64,
+    /// The median and the 99th percentile of its members' recent waits, if there were any.
+    pub wait_ms: Option<[f64; 2]>,
+    /// The blocks that its history still has to fill in from peers.
+    pub history_missing_blocks: u64,
+    /// The replicas that its roll call still needs, while it is suspect.
+    pub waiting_for: Vec<ReplicaId>,
+    /// The peers that it cannot dial.
+    pub links_down: Vec<LinkDown>,
+    /// Its counts since it started.
+    pub counters: Counters,
+    /// The last few things that happened to it, oldest first.
+    pub happenings: VecDeque<Happening>,
+}
+
+/// A peer that cannot be dialed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkDown {
+    /// The peer.
+    pub peer: ReplicaId,
+    /// Where it was dialed.
+    pub address: String,
+    /// What went wrong.
+    pub why: String,
+}
+
+/// Counts since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Blocks executed, whether they arrived through Raft or were pulled.
+    pub blocks_executed: u64,
+    /// Blocks pulled from peers in order to catch up.
+    pub blocks_pulled: u64,
+    /// Snapshots fetched and installed.
+    pub snapshots_installed: u64,
+    /// Times that speculation was undone.
+    pub rollbacks: u64,
+    /// The most blocks undone at once.
+    pub rollback_blocks_max: u64,
+}
+
+/// Something rare, in plain words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Happening {
+    /// When.
+    pub at: Timestamp,
+    /// A stable name for its kind.
+    pub kind: String,
+    /// What.
+    pub text: String,
+}

@@ -1,0 +1,130 @@
+//! Carries each piece of [`Work`] to the thread, link or client that it is for.
+
+use std::{
+    iter,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
+use kestrel_replica::{Clock, Event, Status};
+use kestrel_types::{Height, Timestamp};
+use tokio::sync::watch;
+
+use crate::{
+    gateway::Calls,
+    mailbox::Mailbox,
+    metrics::Metrics,
+    peers::{Inbox, Peers},
+};
+
+/// The process's clock, which starts when the process does.
+#[derive(Clone, Copy)]
+pub(crate) struct Epoch(pub(crate) Instant);
+
+impl Epoch {
+    pub(crate) fn clock(self) -> Clock {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Clock { monotonic: self.0.elapsed(), wall: Timestamp(wall.as_micros() as u64) }
+    }
+
+    /// `None` if it is too far off ever to come.
+    pub(crate) fn instant(self, monotonic: Duration) -> Option<Instant> {
+        self.0.checked_add(monotonic)
+    }
+}
+
+/// All that the threads of one replica share.
+pub(crate) struct Switchboard {
+    pub(crate) epoch: Epoch,
+    pub(crate) replica: Arc<Inbox>,
+    pub(crate) log: Mailbox<LogWork>,
+    pub(crate) execution: Mailbox<ExecutionWork>,
+    pub(crate) archive: Mailbox<ArchiveWork>,
+    pub(crate) snapshots: Mailbox<SnapshotWork>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) calls: Calls,
+    pub(crate) metrics: Metrics,
+    pub(crate) status: watch::Sender<Arc<Status>>,
+    pub(crate) archived: watch::Sender<Height>,
+}
+
+impl Switchboard {
+    pub(crate) fn new(
+        epoch: Epoch,
+        replica: Arc<Inbox>,
+        peers: Arc<Peers>,
+        status: Status,
+    ) -> Self {
+        Self {
+            epoch,
+            replica,
+            log: Mailbox::default(),
+            execution: Mailbox::default(),
+            archive: Mailbox::default(),
+            snapshots: Mailbox::default(),
+            peers,
+            calls: Calls::default(),
+            metrics: Metrics::new(),
+            archived: watch::Sender::new(status.archived),
+            status: watch::Sender::new(Arc::new(status)),
+        }
+    }
+
+    pub(crate) fn tell_replica(&self, event: Event) {
+        self.replica.post((event, None));
+    }
+
+    pub(crate) fn route(&self, work: Work) {
+        self.route_all(iter::once(work));
+    }
+
+    /// Wakes each worker once for all its jobs.
+    ///
+    /// The workers get theirs against the direction in which they pass work to each other, and
+    /// clients hear last. So nothing that one piece causes can overtake another of the same call:
+    /// a read, say, cannot reach execution before the blocks that it was told are final.
+    pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
+        let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
+        let mut replies = Vec::new();
+        for work in work {
+            match work {
+                Work::Send(envelope) => self.peers.send(&envelope),
+                Work::Log(job) => log.push(job),
+                Work::Archive(job) => archive.push(job),
+                Work::Snapshot(job) => snapshots.push(job),
+                Work::Execution(job) => execution.push(job),
+                Work::Reply(reply) => replies.push(reply),
+                Work::Notice(notice) => self.metrics.notice(notice, self.epoch.clock().wall),
+                Work::Replica(event) => self.report(event),
+            }
+        }
+        self.log.post_all(&mut log);
+        self.archive.post_all(&mut archive);
+        self.snapshots.post_all(&mut snapshots);
+        self.execution.post_all(&mut execution);
+        for reply in replies {
+            self.calls.close(reply, &self.metrics);
+        }
+    }
+
+    fn report(&self, event: Event) {
+        match event {
+            Event::Executed(_) => _ = self.metrics.blocks_executed.inc(),
+            Event::Archived(height) => _ = self.archived.send_replace(height),
+            _ => {}
+        }
+        self.tell_replica(event);
+    }
+
+    /// Watchers, of whom there is one for each stream, wake only for what they must act on.
+    pub(crate) fn publish(&self, status: Status) {
+        let gist =
+            |status: &Status| (status.serving, status.standing, status.leader, status.drained);
+        self.status.send_if_modified(|known| {
+            let is_news = gist(known) != gist(&status);
+            *known = Arc::new(status);
+            is_news
+        });
+    }
+}

@@ -1,0 +1,85 @@
+//! The certificate authority that `kestrel init` makes for a cluster.
+
+use std::time::{Duration, SystemTime};
+
+use kestrel_types::{ClusterId, ReplicaId};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+
+use super::peer_name;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_DAYS: u32 = 20 * 365;
+
+/// Signs the TLS certificates of one cluster's replicas. Its key belongs on none of them.
+pub struct Authority {
+    cluster: ClusterId,
+    key: KeyPair,
+}
+
+/// A certificate and its private key, both as PEM.
+pub struct Credentials {
+    /// The certificate.
+    pub certificate: String,
+    /// The secret.
+    pub key: String,
+}
+
+impl Authority {
+    /// Makes a new authority.
+    pub fn generate(cluster: ClusterId) -> Result<Self, rcgen::Error> {
+        Ok(Self { cluster, key: KeyPair::generate()? })
+    }
+
+    /// Takes up an authority again from its PEM key.
+    pub fn from_key(cluster: ClusterId, key: &str) -> Result<Self, rcgen::Error> {
+        Ok(Self { cluster, key: KeyPair::from_pem(key)? })
+    }
+
+    /// The authority's own certificate and key.
+    pub fn credentials(&self) -> Result<Credentials, rcgen::Error> {
+        let certificate = self.own_params()?.self_signed(&self.key)?.pem();
+        Ok(Credentials { certificate, key: self.key.serialize_pem() })
+    }
+
+    /// Certifies a fresh key as `replica`'s, for its peers and, under `names`, for its clients.
+    pub fn issue(
+        &self,
+        replica: ReplicaId,
+        mut names: Vec<String>,
+        valid_days: u32,
+    ) -> Result<Credentials, rcgen::Error> {
+        names.push(peer_name(self.cluster, replica).to_str().into_owned());
+        let mut params = params(&format!("Kestrel replica {replica}"), names, valid_days)?;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &Issuer::new(self.own_params()?, &self.key))?;
+        Ok(Credentials { certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+
+    /// The name holds the key's fingerprint, so that an authority and its successor can be trusted
+    /// side by side.
+    fn own_params(&self) -> Result<CertificateParams, rcgen::Error> {
+        let fingerprint = blake3::hash(self.key.public_key_raw()).to_hex();
+        let name = format!("Kestrel {:.12} authority {fingerprint:.8}", self.cluster.0);
+        let mut params = params(&name, Vec::new(), AUTHORITY_DAYS)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Ok(params)
+    }
+}
+
+/// Valid since yesterday, in case another machine's clock is behind.
+fn params(name: &str, names: Vec<String>, days: u32) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = (SystemTime::now() + DAY * days).into();
+    Ok(params)
+}

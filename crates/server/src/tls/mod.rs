@@ -1,0 +1,142 @@
+//! TLS 1.3 for peers and for clients, from one certificate a replica.
+//!
+//! Between peers both ends show a certificate, which must name the cluster and the replica (see
+//! [`peer_name`]). No name depends on an address, so a replica can move without a new certificate.
+
+mod authority;
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+pub use authority::{Authority, Credentials};
+use kestrel_types::{ClusterId, ReplicaId};
+use rustls::{
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, verify_server_name},
+    crypto::ring::{self, cipher_suite},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier},
+    version::TLS13,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::ConfigError;
+
+const REISSUE: &str = "issue new ones with `kestrel certificate renew`";
+
+/// A replica's three uses of TLS.
+pub(crate) struct Tls {
+    pub(crate) dial_peer: TlsConnector,
+    pub(crate) accept_peer: TlsAcceptor,
+    pub(crate) accept_client: TlsAcceptor,
+    /// When the replica's own certificate runs out.
+    pub(crate) expiry: SystemTime,
+}
+
+/// The name that proves, in a certificate, which replica of which cluster holds it.
+pub(crate) fn peer_name(cluster: ClusterId, replica: ReplicaId) -> ServerName<'static> {
+    let name = format!("replica-{replica}.cluster-{:.32}.kestrel", cluster.0);
+    name.try_into().expect("letters, digits and hyphens make a DNS name")
+}
+
+/// Whether a certificate, whose chain has been verified, is that of this replica of this cluster.
+pub(crate) fn names(certificate: &CertificateDer<'_>, cluster: ClusterId, id: ReplicaId) -> bool {
+    let parsed = ParsedCertificate::try_from(certificate);
+    parsed.and_then(|parsed| verify_server_name(&parsed, &peer_name(cluster, id))).is_ok()
+}
+
+impl Tls {
+    /// Checks the replica's own certificate as its peers will, so that a mistake shows here and not
+    /// as a failed handshake in their logs.
+    pub(crate) fn new(
+        cluster: ClusterId,
+        id: ReplicaId,
+        authorities: &str,
+        own: &Credentials,
+    ) -> Result<Self, ConfigError> {
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+        let mut provider = ring::default_provider();
+        // Of the three suites this is the cheapest wherever the CPU has AES.
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+        let provider = Arc::new(provider);
+
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates("tls.authorities", authorities)?);
+        let roots = Arc::new(roots);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = verifier.build().map_err(|error| {
+            ConfigError::new("tls.authorities", error, "name the cluster's ca.pem")
+        })?;
+        let chain = certificates("tls.certificate", &own.certificate)?;
+        let expiry = check_own(&*verifier, &chain, cluster, id)?;
+        let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes())
+            .map_err(|error| ConfigError::new("tls.key", error, "name a PEM private key"))?;
+
+        let build = || {
+            let server = || {
+                ServerConfig::builder_with_provider(provider.clone())
+                    .with_protocol_versions(&[&TLS13])
+            };
+            let mut accept_client =
+                server()?.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+            accept_client.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+            let mut accept_peer = server()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            accept_peer.send_tls13_tickets = 0;
+            let mut dial_peer = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain, key)?;
+            dial_peer.resumption = Resumption::disabled();
+            Ok(Self {
+                dial_peer: Arc::new(dial_peer).into(),
+                accept_peer: Arc::new(accept_peer).into(),
+                accept_client: Arc::new(accept_client).into(),
+                expiry,
+            })
+        };
+        build().map_err(|error: rustls::Error| {
+            ConfigError::new(
+                "tls.key",
+                format!("it does not fit tls.certificate: {error}"),
+                REISSUE,
+            )
+        })
+    }
+}
+
+/// At least one.
+fn certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
+        Ok(certificates) if !certificates.is_empty() => Ok(certificates),
+        _ => Err(ConfigError::new(key, "the file holds no certificate", "name a PEM certificate")),
+    }
+}
+
+/// Returns the certificate's expiry, which the verifier tells when it is asked about a later date.
+fn check_own(
+    verifier: &dyn ClientCertVerifier,
+    chain: &[CertificateDer<'_>],
+    cluster: ClusterId,
+    id: ReplicaId,
+) -> Result<SystemTime, ConfigError> {
+    const YEAR_10000: Duration = Duration::from_secs(253_402_300_800);
+    let invalid = |problem: String| ConfigError::new("tls.certificate", problem, REISSUE);
+    let verify = |time| verifier.verify_client_cert(&chain[0], &chain[1..], time);
+    verify(UnixTime::now()).map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
+    if !names(&chain[0], cluster, id) {
+        return Err(invalid(format!("it is not that of replica {id} of this cluster")));
+    }
+    match verify(UnixTime::since_unix_epoch(YEAR_10000)) {
+        Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+            not_after,
+            ..
+        })) => Ok(UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
+        _ => Ok(UNIX_EPOCH + YEAR_10000),
+    }
+}
