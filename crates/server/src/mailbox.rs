@@ -8,7 +8,7 @@
 
 use std::{mem, sync::Arc, time::Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A first-in, first-out queue with many senders and one receiver.
@@ -29,12 +29,14 @@ impl<T> Mailbox<T> {
         self.arrived.notify_one();
     }
 
-    /// Posts all of `letters` with one wake-up, and leaves it empty.
-    pub(crate) fn post_all(&self, letters: &mut Vec<T>) {
-        if !letters.is_empty() {
-            self.letters.lock().append(letters);
-            self.arrived.notify_one();
-        }
+    /// Posts all of `letters` with one wake-up. Until the delivery is dropped, nobody can collect
+    /// them or post anything else.
+    pub(crate) fn deliver(&self, mut letters: Vec<T>) -> Option<Delivery<'_, T>> {
+        (!letters.is_empty()).then(|| {
+            let mut held = self.letters.lock();
+            held.append(&mut letters);
+            Delivery { held: Some(held), arrived: &self.arrived }
+        })
     }
 
     /// Takes all that there is, as soon as there is anything or the deadline has passed.
@@ -50,6 +52,19 @@ impl<T> Mailbox<T> {
 
     pub(crate) fn len(&self) -> usize {
         self.letters.lock().len()
+    }
+}
+
+/// See [`Mailbox::deliver`].
+pub(crate) struct Delivery<'a, T> {
+    held: Option<MutexGuard<'a, Vec<T>>>,
+    arrived: &'a Condvar,
+}
+
+impl<T> Drop for Delivery<'_, T> {
+    fn drop(&mut self) {
+        self.held = None;
+        self.arrived.notify_one();
     }
 }
 
@@ -107,7 +122,7 @@ mod tests {
         assert!(mailbox.collect(Some(Instant::now() + Duration::from_millis(1))).is_empty());
         let mut received = Vec::new();
         thread::scope(|scope| {
-            scope.spawn(|| (0..500).for_each(|n| mailbox.post_all(&mut vec![2 * n, 2 * n + 1])));
+            scope.spawn(|| (0..500).for_each(|n| drop(mailbox.deliver(vec![2 * n, 2 * n + 1]))));
             while received.len() < 1000 {
                 received.extend(mailbox.collect(None));
             }

@@ -81,9 +81,9 @@ impl Switchboard {
 
     /// Wakes each worker once for all its jobs.
     ///
-    /// The workers get theirs against the direction in which they pass work to each other, and
-    /// clients hear last. So nothing that one piece causes can overtake another of the same call:
-    /// a read, say, cannot reach execution before the blocks that it was told are final.
+    /// All workers get theirs at one instant, as in the simulator, and clients hear after that. So
+    /// nothing that one piece causes can overtake another of the same call: a read, say, cannot
+    /// reach execution before the blocks that the archive has already reported as final.
     pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
         let mut replies = Vec::new();
@@ -99,10 +99,12 @@ impl Switchboard {
                 Work::Replica(event) => self.report(event),
             }
         }
-        self.log.post_all(&mut log);
-        self.archive.post_all(&mut archive);
-        self.snapshots.post_all(&mut snapshots);
-        self.execution.post_all(&mut execution);
+        drop((
+            self.execution.deliver(execution),
+            self.log.deliver(log),
+            self.archive.deliver(archive),
+            self.snapshots.deliver(snapshots),
+        ));
         for reply in replies {
             self.calls.close(reply, &self.metrics);
         }
