@@ -1,6 +1,9 @@
 //! Kestrel's laboratory: everything that measures the system or tries to break it.
 
+pub mod bench;
+pub mod cluster;
 pub mod floor;
+mod progress;
 
 use std::fmt::Display;
 
@@ -10,4 +13,12 @@ use serde::Serialize;
 pub trait Report: Display + Serialize {
     /// Whether every answer was present and right. Decides the exit status.
     fn passed(&self) -> bool;
+}
+
+/// Runs a command's work on a runtime of its own, and does not wait for what it leaves behind.
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
 }

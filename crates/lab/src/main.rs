@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kestrel_lab::Report;
+use kestrel_lab::{Report, bench};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +21,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Measure how long members wait, on real processes, and check every answer
+    Bench(Box<bench::Args>),
+    /// Measure how a replica that is far behind catches up under load
+    Catchup(Box<bench::catchup::Args>),
     /// Print the shortest waits that a network allows
     Floor(kestrel_lab::floor::Args),
 }
@@ -28,6 +32,10 @@ enum Command {
 fn main() -> anyhow::Result<ExitCode> {
     let Cli { json, command } = Cli::parse();
     match command {
+        Command::Bench(args) => {
+            bench::run(&args)?.map_or(Ok(ExitCode::SUCCESS), |report| print(&report, json))
+        }
+        Command::Catchup(args) => print(&bench::catchup::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),
     }
 }

@@ -1,0 +1,252 @@
+//! The flags of `kestrel-lab bench`.
+
+use std::{num::NonZeroU64, path::PathBuf, str::FromStr, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_types::MemberId;
+use kestrel_wan::{Conditions, Delays};
+
+use super::{
+    drawn::{Plan, Population, Stream},
+    faults::Fault,
+};
+
+/// The flags of `kestrel-lab bench`.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = None)]
+pub struct Args {
+    #[command(flatten)]
+    pub(super) load: LoadArgs,
+    #[command(flatten)]
+    pub(super) cluster: ClusterArgs,
+    #[command(flatten)]
+    pub(super) remote: RemoteArgs,
+
+    /// Replay recorded traffic from these accounts (account,member,balance)
+    #[arg(long, value_name = "FILE", requires = "trace", help_heading = "Replay")]
+    pub(super) genesis: Option<PathBuf>,
+    /// The recorded traffic (at_us,member,client,seq,from,to,amount)
+    #[arg(long, value_name = "FILE", requires = "genesis", help_heading = "Replay")]
+    pub(super) trace: Option<PathBuf>,
+
+    /// A fault, such as 10:kill-leader. Repeatable
+    ///
+    /// KIND is heal, handover, rolling-restart, ACTION-leader or ACTION:N, where ACTION is one of
+    ///   kill      SIGKILL
+    ///   term      SIGTERM: hand over, drain and stop
+    ///   pause     SIGSTOP, until heal
+    ///   slow      run for 10 ms in every 100, until heal
+    ///   isolate   cut off from the other replicas, but not from members, until heal
+    ///   start     start it again
+    ///   restart   kill and start
+    ///   reboot    kill, lose the witness, and start
+    ///   wipe      lose the disk; a running replica is killed and started again
+    /// handover is term-leader and start; rolling-restart does that to each replica in turn.
+    #[arg(long = "fault", value_name = "SECONDS:KIND", verbatim_doc_comment)]
+    pub(super) faults: Vec<Fault>,
+    /// Write answers.csv, log.csv, balances-N.csv and timeline.csv here
+    #[arg(long, value_name = "DIR")]
+    pub(super) record: Option<PathBuf>,
+    /// Write the waits of every 100 ms here, as CSV
+    #[arg(long, value_name = "FILE")]
+    pub(super) timeline: Option<PathBuf>,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Load")]
+pub(super) struct LoadArgs {
+    /// Transfers a second; 0 measures an idle cluster
+    #[arg(long, default_value_t = 60_000.0)]
+    pub(super) rate: f64,
+    /// For how long
+    #[arg(long, default_value = "30", value_parser = seconds)]
+    pub(super) seconds: Duration,
+    /// Decides every transfer [default: random]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub(super) seed: u64,
+    #[arg(long, default_value_t = 3_000_000)]
+    pub(super) accounts: u64,
+    #[arg(long, default_value_t = 900)]
+    pub(super) members: u64,
+    /// Client IDs, shared evenly among the members [default: one each]
+    #[arg(long)]
+    clients: Option<u64>,
+    /// The share of transfers that pay the fee account
+    #[arg(long, default_value_t = 0.05)]
+    hot_share: f64,
+    /// The last member sends this many more transfers at once
+    #[arg(long, value_name = "AT:COUNT", value_parser = burst)]
+    burst: Vec<Stream>,
+    /// The last member sends this many more transfers a second
+    #[arg(long, value_name = "AT:SECONDS:RATE", value_parser = stream)]
+    flood: Vec<Stream>,
+    /// All members send this many more transfers a second
+    #[arg(long, value_name = "AT:SECONDS:RATE", value_parser = stream)]
+    surge: Vec<Stream>,
+    /// Balance reads a second, beside the transfers
+    #[arg(long, default_value_t = 0, conflicts_with = "trace")]
+    pub(super) reads_per_second: u64,
+    /// Make those reads linearizable, rather than as of the member's own token
+    #[arg(long)]
+    pub(super) linearizable_reads: bool,
+    /// The least time between a member's sends, which counts towards its waits [default: the
+    /// client's own, or above 100,000/s one millisecond for each 64,000/s]
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    linger_ms: Option<Duration>,
+    /// Give up on the missing answers once none has come for this long
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    pub(super) patience: Duration,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub(super) struct ClusterArgs {
+    #[arg(long, default_value_t = 7)]
+    pub(super) replicas: usize,
+    /// One-way delays in ms, as a square of CSV [default: the reference network]
+    #[arg(long, value_name = "FILE|none")]
+    wan: Option<PathBuf>,
+    /// A random extra of up to this much on each one-way delay
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = milliseconds)]
+    jitter_ms: Duration,
+    /// Cap what each site sends to the others
+    #[arg(long, value_name = "MBIT/S")]
+    link_mbit: Option<u32>,
+    /// `ordered` executes only after commit; `serial` finishes one block before it starts the next
+    #[arg(long, default_value = "speculative", value_parser = ["speculative", "ordered", "serial"])]
+    pub(super) pipeline: String,
+    /// Confine all the replicas together to this many cores
+    #[arg(long)]
+    pub(super) cores: Option<usize>,
+    /// Execution threads. A list is dealt out to the replicas in turn
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    pub(super) threads: Vec<usize>,
+    /// Make execution this much slower for each transfer
+    #[arg(long, value_name = "NS")]
+    slowdown_ns: Option<u64>,
+    /// Keep only this much history. The log is then checked while the load runs
+    #[arg(long, value_name = "MIB")]
+    pub(super) retention_mib: Option<u64>,
+    /// Override a key of every replica's configuration. Repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// Where the replicas' data goes, which should be a real disk [default: the temporary directory]
+    #[arg(long)]
+    pub(super) dir: Option<PathBuf>,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "A cluster that runs elsewhere")]
+pub(super) struct RemoteArgs {
+    /// Only write the genesis for --accounts and --members, to give to `kestrel init`
+    #[arg(long, value_name = "FILE")]
+    pub(super) write_genesis: Option<PathBuf>,
+    /// Drive the cluster of this cluster.toml and keys/. Nothing else may be sending to it
+    #[arg(long = "cluster", value_name = "DIR", conflicts_with = "faults")]
+    pub(super) cluster_dir: Option<PathBuf>,
+    /// Send only for the members of these sites. Give every load machine the same other flags
+    #[arg(long = "site", value_delimiter = ',', requires_all = ["cluster_dir", "seed", "start_at"])]
+    pub(super) sites: Vec<usize>,
+    /// Start the load at this moment, which must leave time to prepare
+    #[arg(long, value_name = "UNIX_SECONDS", value_parser = seconds)]
+    pub(super) start_at: Option<Duration>,
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn milliseconds(text: &str) -> Result<Duration> {
+    Ok(seconds(text)? / 1000)
+}
+
+fn stream_of(start: Duration, length: Duration, rows: f64) -> Stream {
+    let [start_us, length_us] = [start, length].map(|time| time.as_micros() as u64);
+    Stream { start_us, length_us, rows: rows.round() as u64, sender: None }
+}
+
+fn burst(text: &str) -> Result<Stream> {
+    let (at, count) = text.split_once(':').context("a burst is AT:COUNT")?;
+    Ok(stream_of(seconds(at)?, Duration::ZERO, count.parse()?))
+}
+
+fn stream(text: &str) -> Result<Stream> {
+    let [at, length, rate] = text.split(':').collect::<Vec<_>>()[..] else {
+        bail!("it should be AT:SECONDS:RATE")
+    };
+    let length = seconds(length)?;
+    Ok(stream_of(seconds(at)?, length, f64::from_str(rate)? * length.as_secs_f64()))
+}
+
+impl LoadArgs {
+    pub(super) fn population(&self) -> Result<Population> {
+        Population::new(self.accounts, self.members)
+    }
+
+    /// The member that bursts or floods, if any does. It is otherwise the lightest.
+    pub(super) fn heavy_member(&self) -> Option<MemberId> {
+        (!self.burst.is_empty() || !self.flood.is_empty()).then_some(MemberId(self.members))
+    }
+
+    pub(super) fn overload_end_us(&self) -> Option<u64> {
+        self.flood.iter().chain(&self.surge).map(|one| one.start_us + one.length_us).max()
+    }
+
+    pub(super) fn plan(&self, first_client: u64) -> Result<Plan> {
+        ensure!((0.0..=1.0).contains(&self.hot_share), "--hot-share is between 0 and 1");
+        let population = self.population()?;
+        let steady =
+            stream_of(Duration::ZERO, self.seconds, self.rate * self.seconds.as_secs_f64());
+        let heavy = self.burst.iter().chain(&self.flood);
+        let heavy = heavy.map(|&stream| Stream { sender: self.heavy_member(), ..stream });
+        Ok(Plan {
+            seed: self.seed,
+            population,
+            hot_share: self.hot_share,
+            clients_per_member: self.clients.unwrap_or(1).div_ceil(self.members).max(1),
+            first_client,
+            streams: [steady].into_iter().chain(heavy).chain(self.surge.iter().copied()).collect(),
+        })
+    }
+
+    /// 900 members who each sent every transfer alone would cost more in TLS records and system
+    /// calls than the ledger does. A bank with that much traffic would batch.
+    pub(super) fn linger(&self) -> Duration {
+        let surges =
+            self.surge.iter().map(|one| one.rows as f64 * 1e6 / one.length_us.max(1) as f64);
+        let rate = self.rate + surges.fold(0.0, f64::max);
+        self.linger_ms.unwrap_or(if rate > 100_000.0 {
+            Duration::from_secs_f64((rate / 64e6).min(0.05))
+        } else {
+            kestrel_client::Options::default().linger
+        })
+    }
+}
+
+impl ClusterArgs {
+    pub(super) fn network(&self, replicas: usize) -> Result<Conditions> {
+        let delays = match &self.wan {
+            None => Delays::reference(),
+            Some(path) if path.as_os_str() == "none" => Delays::none(replicas),
+            Some(path) => {
+                Delays::load(path).with_context(|| format!("--wan {}", path.display()))?
+            }
+        };
+        ensure!(
+            (1..=delays.sites()).contains(&replicas),
+            "the network has {} sites",
+            delays.sites()
+        );
+        let uplink_bits_per_second =
+            self.link_mbit.and_then(|mbit| NonZeroU64::new(u64::from(mbit) * 1_000_000));
+        Ok(Conditions { delays, jitter: self.jitter_ms, uplink_bits_per_second })
+    }
+
+    pub(super) fn settings(&self) -> Vec<String> {
+        let mut settings = vec![format!("tuning.pipeline={}", self.pipeline)];
+        settings.extend(self.slowdown_ns.map(|ns| format!("execution.slowdown_ns={ns}")));
+        settings.extend(self.retention_mib.map(|mib| format!("storage.retention_mib={mib}")));
+        settings.extend_from_slice(&self.settings);
+        settings
+    }
+}

@@ -1,0 +1,283 @@
+//! Traffic drawn from a seed.
+//!
+//! A row is a pure function of the seed and its number, so rows are not kept: only their sequence
+//! numbers are, at eight bytes a row. Load machines that share a seed all know every row.
+//!
+//! Members are drawn by Zipf's law, and so is an account among its member's. Accounts' ranks are
+//! scattered over the genesis, so that hot accounts share no cache line and no Merkle path. One
+//! account in 32 starts almost empty, which makes outcomes depend on the order, and one row in 512
+//! is invalid.
+
+use std::io;
+
+use anyhow::{Result, ensure};
+use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Seq};
+
+use super::traffic::{Opening, Payment, Row, RowId, Traffic};
+
+const FEE_ACCOUNT: AccountId = AccountId(1);
+const UNKNOWN_ACCOUNT: AccountId = AccountId(2);
+/// Other accounts have sparse numbers of eleven digits or more, as real ones do.
+const FIRST_ACCOUNT: u64 = 10_000_000_000;
+const ACCOUNT_STEP: u64 = 9973;
+/// A prime above any member's count of accounts, so multiplying by it permutes them.
+const SCATTER: u64 = 2_654_435_761;
+const RICH: Balance = Balance(10_000_000_000);
+const POOR: Balance = Balance(20_000);
+const AMOUNT_MAX: u64 = 100_000;
+const FEE_MAX: u64 = 100;
+
+/// Who there is. It does not depend on the seed, so one genesis serves many runs.
+#[derive(Clone, Copy)]
+pub(super) struct Population {
+    /// The fee account included.
+    pub(super) accounts: u64,
+    pub(super) members: u64,
+}
+
+impl Population {
+    pub(super) fn new(accounts: u64, members: u64) -> Result<Self> {
+        ensure!(members > 0 && accounts > 2 * members, "each member needs two accounts or more");
+        Ok(Self { accounts, members })
+    }
+
+    /// Slot `s` of the genesis belongs to member `s % members + 1`.
+    fn openings(self) -> impl Iterator<Item = Opening> {
+        let fee = Opening { account: FEE_ACCOUNT, member: MemberId::OPERATOR, balance: Balance(0) };
+        let opening = move |slot| Opening {
+            account: AccountId(FIRST_ACCOUNT + slot * ACCOUNT_STEP),
+            member: MemberId(slot % self.members + 1),
+            balance: if Dice::new(0, slot).roll().is_multiple_of(32) { POOR } else { RICH },
+        };
+        [fee].into_iter().chain((0..self.accounts - 1).map(opening))
+    }
+
+    pub(super) fn write_genesis(self, file: &mut dyn io::Write) -> io::Result<()> {
+        writeln!(file, "account,member,balance")?;
+        self.openings().try_for_each(|Opening { account, member, balance }| {
+            writeln!(file, "{account},{member},{balance}")
+        })
+    }
+
+    pub(super) fn member(self, dice: &mut Dice) -> MemberId {
+        MemberId(dice.zipf(self.members))
+    }
+
+    pub(super) fn account_of(self, member: MemberId, dice: &mut Dice) -> AccountId {
+        let owned = (self.accounts - member.0).div_ceil(self.members);
+        let nth = (dice.zipf(owned) + 7919 * member.0) % owned * SCATTER % owned;
+        AccountId(FIRST_ACCOUNT + (nth * self.members + member.0 - 1) * ACCOUNT_STEP)
+    }
+}
+
+/// A stretch of rows at an even rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Stream {
+    pub(super) start_us: u64,
+    pub(super) length_us: u64,
+    pub(super) rows: u64,
+    /// The only member that sends, or `None` for all.
+    pub(super) sender: Option<MemberId>,
+}
+
+/// All that decides the rows.
+pub(super) struct Plan {
+    pub(super) seed: u64,
+    pub(super) population: Population,
+    pub(super) hot_share: f64,
+    /// The first stream is spread over this many of each member's clients. Each further stream has
+    /// one of its own, so that every client counts upwards in time.
+    pub(super) clients_per_member: u64,
+    pub(super) first_client: u64,
+    pub(super) streams: Vec<Stream>,
+}
+
+pub(super) struct Drawn {
+    plan: Plan,
+    /// By row.
+    seqs: Vec<u32>,
+    /// By [`Plan::client_slot`], then by sequence number less one.
+    rows_by_client: Vec<Vec<RowId>>,
+}
+
+impl Plan {
+    /// A row's stream, and its place in that stream.
+    fn locate(&self, id: RowId) -> (usize, u64) {
+        let (mut stream, mut nth) = (0, u64::from(id));
+        while nth >= self.streams[stream].rows {
+            nth -= self.streams[stream].rows;
+            stream += 1;
+        }
+        (stream, nth)
+    }
+
+    /// A row's time and sender, and the dice that decide the rest.
+    fn heading(&self, id: RowId) -> (u64, ClientId, Dice) {
+        let mut dice = Dice::new(self.seed, id.into());
+        let (stream, nth) = self.locate(id);
+        let Stream { start_us, length_us, rows, sender } = self.streams[stream];
+        let due_us =
+            start_us + ((nth as f64 + dice.unit()) / rows as f64 * length_us as f64) as u64;
+        let member = sender.unwrap_or_else(|| self.population.member(&mut dice));
+        let client = match stream as u64 {
+            0 => dice.roll() % self.clients_per_member,
+            further => self.clients_per_member + further - 1,
+        };
+        (due_us, ClientId { member, number: self.first_client + client }, dice)
+    }
+
+    fn payment(&self, sender: MemberId, dice: &mut Dice) -> Payment {
+        let population = self.population;
+        let from = population.account_of(sender, dice);
+        if dice.unit() < self.hot_share {
+            return Payment { from, to: FEE_ACCOUNT, amount: Amount(dice.zipf(FEE_MAX)) };
+        }
+        let to = population.account_of(population.member(dice), dice);
+        let valid = Payment { from, to, amount: Amount(dice.zipf(AMOUNT_MAX)) };
+        match dice.roll() % 2048 {
+            0 => Payment { amount: Amount(0), ..valid },
+            1 => Payment { to: UNKNOWN_ACCOUNT, ..valid },
+            2 => Payment { from: UNKNOWN_ACCOUNT, ..valid },
+            3 => Payment { from: to, to: from, ..valid },
+            _ => valid,
+        }
+    }
+
+    fn clients_in_all_per_member(&self) -> u64 {
+        self.clients_per_member + self.streams.len() as u64 - 1
+    }
+
+    fn client_slot(&self, ClientId { member, number }: ClientId) -> Option<usize> {
+        let per_member = self.clients_in_all_per_member();
+        let client = number.checked_sub(self.first_client).filter(|&client| client < per_member)?;
+        let known = (1..=self.population.members).contains(&member.0);
+        known.then(|| ((member.0 - 1) * per_member + client) as usize)
+    }
+}
+
+impl Drawn {
+    pub(super) fn new(plan: Plan) -> Result<Self> {
+        let rows: u64 = plan.streams.iter().map(|stream| stream.rows).sum();
+        ensure!(rows < RowId::MAX.into(), "{rows} transfers are too many for one run");
+        let clients = plan.population.members * plan.clients_in_all_per_member();
+        let mut rows_by_client = vec![Vec::new(); clients as usize];
+        let number = |id| {
+            let slot = plan.client_slot(plan.heading(id).1).expect("the plan drew this client");
+            rows_by_client[slot].push(id);
+            rows_by_client[slot].len() as u32
+        };
+        let seqs = (0..rows as RowId).map(number).collect();
+        Ok(Self { plan, seqs, rows_by_client })
+    }
+}
+
+impl Traffic for Drawn {
+    fn openings(&self) -> Box<dyn Iterator<Item = Opening> + '_> {
+        Box::new(self.plan.population.openings())
+    }
+
+    fn members(&self) -> Vec<MemberId> {
+        (1..=self.plan.population.members).map(MemberId).collect()
+    }
+
+    fn rows(&self) -> RowId {
+        self.seqs.len() as RowId
+    }
+
+    fn row(&self, id: RowId) -> Row {
+        let (due_us, client, mut dice) = self.plan.heading(id);
+        let payment = self.plan.payment(client.member, &mut dice);
+        Row { due_us, client, seq: Seq(self.seqs[id as usize].into()), payment }
+    }
+
+    fn heading(&self, id: RowId) -> (u64, MemberId) {
+        let (due_us, client, _) = self.plan.heading(id);
+        (due_us, client.member)
+    }
+
+    fn is_heavy(&self, id: RowId) -> bool {
+        self.plan.streams[self.plan.locate(id).0].sender.is_some()
+    }
+
+    fn attempts(&self, client: ClientId, seq: Seq) -> &[RowId] {
+        let row = || {
+            let rows = &self.rows_by_client[self.plan.client_slot(client)?];
+            rows.get(seq.0.checked_sub(1)? as usize)
+        };
+        row().map_or(&[], std::slice::from_ref)
+    }
+}
+
+/// SplitMix64. Unlike the `rand` crate's small generators it costs nothing to seed for each row,
+/// and gives the same rows in every version, so that two commits can be timed on the same traffic.
+pub(super) struct Dice(u64);
+
+impl Dice {
+    pub(super) fn new(seed: u64, stream: u64) -> Self {
+        Self(Self(Self(seed).roll() ^ stream).roll())
+    }
+
+    fn roll(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+
+    fn unit(&mut self) -> f64 {
+        (self.roll() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// From 1 to `n`, where `k` has weight `ln(1 + 1/k)`: Zipf's law with exponent 1.
+    fn zipf(&mut self, n: u64) -> u64 {
+        (((n + 1) as f64).powf(self.unit()) as u64).min(n)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    fn drawn() -> Drawn {
+        let steady = Stream { start_us: 0, length_us: 1_000_000, rows: 100_000, sender: None };
+        let burst = Stream { start_us: 5, length_us: 0, rows: 100, sender: Some(MemberId(9)) };
+        let population = Population::new(10_000, 90).unwrap();
+        let streams = vec![steady, burst];
+        let plan = Plan {
+            seed: 1,
+            population,
+            hot_share: 0.2,
+            clients_per_member: 3,
+            first_client: 7,
+            streams,
+        };
+        Drawn::new(plan).unwrap()
+    }
+
+    #[test]
+    fn each_row_is_found_by_its_own_number() {
+        let drawn = drawn();
+        for id in 0..drawn.rows() {
+            let row = drawn.row(id);
+            assert_eq!(drawn.attempts(row.client, row.seq), [id]);
+        }
+        assert!(drawn.attempts(drawn.row(0).client, Seq(0)).is_empty());
+    }
+
+    #[test]
+    fn the_mix_is_uneven_mostly_valid_and_as_hot_as_asked() {
+        let drawn = drawn();
+        let owners: HashMap<_, _> = drawn.openings().map(|one| (one.account, one.member)).collect();
+        assert_eq!(owners.len(), 10_000);
+        let share = |test: &dyn Fn(Row) -> bool| {
+            (0..100_000).filter(|&id| test(drawn.row(id))).count() as f64 / 1e5
+        };
+        assert!((0.19..0.21).contains(&share(&|row| row.payment.to == FEE_ACCOUNT)));
+        assert!((0.14..0.17).contains(&share(&|row| row.client.member == MemberId(1))));
+        let own = share(&|row| owners.get(&row.payment.from) == Some(&row.client.member));
+        assert!((0.998..1.0).contains(&own));
+        assert!((0.999..1.0).contains(&share(&|row| owners.contains_key(&row.payment.to))));
+    }
+}

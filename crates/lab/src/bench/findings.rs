@@ -1,0 +1,171 @@
+//! Puts what the load saw beside what the audit found, and draws the report from both.
+
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+
+use anyhow::Result;
+use kestrel_types::MemberId;
+use rayon::prelude::*;
+
+use super::{
+    Observed,
+    args::Args,
+    audit::Audit,
+    faults::Happened,
+    record,
+    report::{FaultReport, HeavyReport, Report, SiteReport},
+    traffic::{RowId, Traffic},
+    waits::{Moment, Sample, Samples, recovery},
+};
+use crate::cluster::site_of;
+
+/// A finished run.
+pub(super) struct Findings<'a> {
+    args: &'a Args,
+    observed: Observed,
+    audit: Audit,
+    samples: Samples,
+    timeline: Vec<Moment>,
+}
+
+impl<'a> Findings<'a> {
+    /// Holds each answer against the log, and writes the files that were asked for.
+    pub(super) fn new(
+        args: &'a Args,
+        traffic: &dyn Traffic,
+        observed: Observed,
+        mut audit: Audit,
+    ) -> Result<Self> {
+        let answers = &observed.tally.answers;
+        let is_wrong =
+            |id| answers.get(id).is_some_and(|(told, _)| Some(told) != audit.replay.truth(id));
+        let sample = |id: RowId| {
+            let (due_us, member) = traffic.heading(id);
+            let answered_us = answers.get(id).map(|(_, at_us)| at_us);
+            let wait_us = answered_us.unwrap_or(observed.gave_up_us).saturating_sub(due_us);
+            (due_us < observed.end_us && observed.stats.contains_key(&member)).then(|| Sample {
+                due_us,
+                wait_us: wait_us.try_into().unwrap_or(u32::MAX),
+                site: site_of(member, observed.sites) as u8,
+                answered: answered_us.is_some(),
+                wrong: is_wrong(id),
+                heavy: traffic.is_heavy(id),
+            })
+        };
+        let samples =
+            Samples::new((0..traffic.rows()).into_par_iter().filter_map(sample).collect());
+        let timeline = samples.timeline();
+        if let Some(dir) = &args.record {
+            record::answers(dir, answers, (0..traffic.rows()).filter(|&id| sample(id).is_some()))?;
+        }
+        let rss_mb = observed.costs.as_ref().map_or(&[][..], |costs| &costs.rss_mb_by_second);
+        let in_record = args.record.as_ref().map(|dir| dir.join("timeline.csv"));
+        for path in args.timeline.iter().chain(&in_record) {
+            record::timeline(path, &timeline, rss_mb)?;
+        }
+        for id in (0..traffic.rows()).filter(|&id| is_wrong(id)).collect::<Vec<_>>() {
+            let (told, truth) = (answers.get(id), audit.replay.truth(id));
+            audit.wrongs.add(format_args!("row {id} was told {told:?}; the log says {truth:?}"));
+        }
+        Ok(Self { args, observed, audit, samples, timeline })
+    }
+
+    /// The highest p99 of any site, among the rows that fell due in a span and pass a test.
+    pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>, test: fn(&Sample) -> bool) -> f64 {
+        let p99_ms =
+            |site| self.samples.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
+        (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
+    }
+
+    pub(super) fn report(&self) -> Result<Report> {
+        let Self { args, observed, audit, .. } = self;
+        let delays = args.cluster.network(observed.sites)?.delays;
+        let floor = delays.floor(observed.sites);
+        let all = 0..observed.end_us;
+        let site = |site: usize| SiteReport {
+            site,
+            waits: self.samples.waits(all.clone(), |one| usize::from(one.site) == site),
+            floor_ms: delays.three_hops(site, floor.leader, observed.sites).as_micros() as f64
+                / 1e3,
+            stall_ms_max: self.samples.stall_ms(site as u8, all.clone()),
+        };
+        let sites: Vec<_> = (0..observed.sites).into_par_iter().map(site).collect();
+        let mut waits = self.samples.waits(all, |_| true);
+        waits.wrong = audit.wrongs.count;
+        let errors = observed.tally.errors.lock();
+        let errors = errors.iter().map(|(error, rows)| format!("{rows} rows ended as: {error}"));
+        let answers_in = |second: &[Moment]| second.iter().map(|moment| moment.answered).sum();
+        let logged = audit.settled + audit.refused;
+        Ok(Report {
+            seed: args.load.seed,
+            pipeline: args.cluster.pipeline.clone(),
+            seconds: observed.end_us as f64 / 1e6,
+            linger_ms: args.load.linger().as_micros() as f64 / 1e3,
+            faults: observed.faults.iter().map(|fault| self.fault_report(fault)).collect(),
+            heavy: args.load.heavy_member().map(|member| self.heavy_report(member)),
+            after_overload: (args.load.overload_end_us())
+                .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
+            reads: observed.reads.clone(),
+            problems: [&observed.problems, &audit.unreadable, &audit.wrongs.examples]
+                .into_iter()
+                .flatten()
+                .cloned()
+                .chain(errors)
+                .collect(),
+            replicas_checked: audit.replicas_checked.clone(),
+            height: audit.header.height,
+            digest: audit.header.state.to_string(),
+            settled: audit.settled,
+            refused: audit.refused,
+            repeats: audit.repeats,
+            overloads: observed.stats.values().map(|stats| stats.overloads).sum(),
+            failovers: observed.stats.values().map(|stats| stats.failovers).sum(),
+            rate_best: self.timeline.chunks(10).map(answers_in).max().unwrap_or(0),
+            pacing_late_ms_max: observed.tally.late_us_max.load(Relaxed) as f64 / 1e3,
+            history_bytes_per_transfer: (observed.history_bytes)
+                .filter(|_| logged > 0 && args.cluster.retention_mib.is_none())
+                .map(|bytes| (bytes * 10 / logged) as f64 / 10.0),
+            costs: observed.costs.clone(),
+            waits,
+            floor_ms: floor.wait.as_micros() as f64 / 1e3,
+            stall_ms_max: sites.iter().map(|site| site.stall_ms_max).fold(0.0, f64::max),
+            worst_site_p99_ms: sites.iter().map(|site| site.waits.p99_ms).fold(0.0, f64::max),
+            sites,
+        })
+    }
+
+    fn fault_report(&self, happened: &Happened) -> FaultReport {
+        /// Faults closer together than this are one event.
+        const APART_MS: u64 = 500;
+        let Observed { faults, costs, end_us, sites, .. } = &self.observed;
+        let next = faults.iter().find(|next| next.at_ms > happened.at_ms + APART_MS);
+        let span_us = happened.at_ms * 1000..next.map_or(*end_us, |next| next.at_ms * 1000);
+        let reigns = costs.iter().flat_map(|costs| costs.leaders.windows(2));
+        let mut changes = reigns.filter(|pair| pair[0].replica != pair[1].replica);
+        let change = changes.find(|pair| span_us.contains(&(pair[1].from_ms * 1000)));
+        let recovery = recovery(&self.timeline, span_us.clone());
+        let stalls = (0..*sites as u8).map(|site| self.samples.stall_ms(site, span_us.clone()));
+        FaultReport {
+            happened: happened.clone(),
+            new_leader_after_ms: change.map(|pair| pair[1].from_ms - happened.at_ms),
+            stall_ms_max: stalls.fold(0.0, f64::max),
+            recovery,
+            steady_worst_site_p99_ms: recovery.map(|recovery| {
+                let from_us = span_us.start + recovery.normal_after_ms * 1000;
+                self.worst_site_p99_ms(from_us..span_us.end, |_| true)
+            }),
+        }
+    }
+
+    fn heavy_report(&self, member: MemberId) -> HeavyReport {
+        let (stats, meanwhile) = (&self.observed.stats, self.samples.span_us(|one| one.heavy));
+        let overloads = stats.get(&member).map_or(0, |stats| stats.overloads);
+        HeavyReport {
+            member,
+            waits: self.samples.waits(meanwhile.clone(), |one| one.heavy),
+            overloads,
+            others_overloads: stats.values().map(|stats| stats.overloads).sum::<u64>() - overloads,
+            others_p99_ms: self.samples.waits(meanwhile.clone(), |one| !one.heavy).p99_ms,
+            others_worst_site_p99_ms: self.worst_site_p99_ms(meanwhile, |one| !one.heavy),
+        }
+    }
+}

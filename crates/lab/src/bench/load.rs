@@ -1,0 +1,262 @@
+//! The open loop: each row is handed to its member's client when it is due, whatever is still
+//! unanswered, and its wait runs from then.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kestrel_client::{Client, Completion, Error, Options, Submitter};
+use kestrel_types::MemberId;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::runtime::{self, Runtime};
+
+use super::{
+    answers::{Answers, Verdict},
+    args::Args,
+    traffic::{RowId, Traffic},
+    venue::Venue,
+};
+use crate::cluster::site_of;
+
+/// A pacer sleeps at least this long, so rows are late by about this much and never early.
+const TICK: Duration = Duration::from_micros(100);
+/// The rate that one pacer thread keeps up with ease.
+const LANE_ROWS_PER_SECOND: u64 = 300_000;
+/// A new client opens a connection to every replica for a few seconds.
+const CONNECTING_MAX: usize = 300;
+const ERRORS_MAX: usize = 8;
+
+/// What the pacers, the clients' callbacks and the onlookers share.
+pub(super) struct Tally {
+    pub(super) answers: Answers,
+    start: OnceLock<Instant>,
+    /// Rows due from here on are not offered.
+    end_us: AtomicU64,
+    pub(super) offered: AtomicU64,
+    /// Rows that the client is done with, answered or not.
+    pub(super) ended: AtomicU64,
+    /// The most that a row was late in reaching its client.
+    pub(super) late_us_max: AtomicU64,
+    /// Why rows ended with no answer, and how many for each reason.
+    pub(super) errors: Mutex<BTreeMap<String, u64>>,
+}
+
+impl Tally {
+    pub(super) fn now_us(&self) -> u64 {
+        self.start.get().map_or(0, |start| start.elapsed().as_micros() as u64)
+    }
+
+    pub(super) fn end_us(&self) -> u64 {
+        self.end_us.load(Relaxed)
+    }
+
+    /// Cuts the run short, far enough ahead that no pacer has passed the new end.
+    pub(super) fn end_soon(&self) {
+        self.end_us.fetch_min(self.now_us() + 1_000_000, Relaxed);
+    }
+
+    fn complete(&self, completions: &[Completion]) {
+        let now_us = self.now_us();
+        for Completion { tag, result } in completions {
+            let id = *tag as RowId;
+            match result {
+                Ok(one) => self.answers.set(id, Verdict::Decided(one.outcome, one.place), now_us),
+                Err(Error::Conflict) => self.answers.set(id, Verdict::Conflict, now_us),
+                Err(error) => self.note_error(error),
+            }
+        }
+        self.ended.fetch_add(completions.len() as u64, Relaxed);
+    }
+
+    fn note_error(&self, error: &Error) {
+        let (mut errors, reason) = (self.errors.lock(), error.to_string());
+        if errors.len() < ERRORS_MAX || errors.contains_key(&reason) {
+            *errors.entry(reason).or_default() += 1;
+        }
+    }
+}
+
+/// The members, connected and ready to send.
+pub(super) struct Load {
+    pub(super) tally: Arc<Tally>,
+    pub(super) clients: Arc<HashMap<MemberId, Client>>,
+    traffic: Arc<dyn Traffic>,
+    /// The rows of each pacer, by time. All of a member's are in one lane, and so stay in order.
+    lanes: Vec<Vec<RowId>>,
+    pacers: Vec<thread::JoinHandle<()>>,
+    /// The clients' own, so that they share no queue with the checks, and stop when it does.
+    runtime: Option<Runtime>,
+}
+
+impl Load {
+    /// Connects the members of the sites that this machine sends for.
+    pub(super) async fn connect(
+        args: &Args,
+        venue: &Venue,
+        traffic: Arc<dyn Traffic>,
+    ) -> Result<Self> {
+        let sites = &args.remote.sites;
+        let is_ours = |member| sites.is_empty() || sites.contains(&site_of(member, venue.sites()));
+        let last_due_us = (0..traffic.rows()).into_par_iter().map(|id| traffic.heading(id).0).max();
+        let planned_us =
+            if args.trace.is_some() { 0 } else { args.load.seconds.as_micros() as u64 };
+        let end_us = last_due_us.map_or(0, |due_us| due_us + 1).max(planned_us);
+        let workers = (thread::available_parallelism()?.get() / 4).clamp(2, 8);
+        let mut builder = runtime::Builder::new_multi_thread();
+        let mut load = Self {
+            tally: Arc::new(Tally {
+                answers: Answers::new(traffic.rows()),
+                start: OnceLock::new(),
+                end_us: end_us.into(),
+                offered: 0.into(),
+                ended: 0.into(),
+                late_us_max: 0.into(),
+                errors: Mutex::default(),
+            }),
+            clients: Arc::default(),
+            lanes: lanes(&*traffic, end_us, args.load.heavy_member(), is_ours),
+            traffic,
+            pacers: Vec::new(),
+            runtime: Some(
+                builder.worker_threads(workers).thread_name("load").enable_all().build()?,
+            ),
+        };
+
+        let options = Options {
+            deadline: Duration::from_hours(24),
+            linger: args.load.linger(),
+            queued_max: usize::MAX,
+            ..Options::default()
+        };
+        let connect = async |member| {
+            let (profile, key) =
+                (venue.profile_at(site_of(member, venue.sites())), venue.key(member)?);
+            let client = {
+                let _inside = load.runtime().enter();
+                Client::new(&profile, key, options)?
+            };
+            let ready = tokio::time::timeout(crate::cluster::PATIENCE, client.ready()).await;
+            ready.with_context(|| format!("member {member} could not connect"))??;
+            anyhow::Ok((member, client))
+        };
+        let members = load.traffic.members().into_iter().filter(|&member| is_ours(member));
+        let clients = stream::iter(members).map(connect).buffer_unordered(CONNECTING_MAX);
+        load.clients = Arc::new(clients.try_collect().await?);
+        Ok(load)
+    }
+
+    pub(super) fn runtime(&self) -> &Runtime {
+        self.runtime.as_ref().expect("it is taken only on drop")
+    }
+
+    pub(super) fn start(&mut self, start: Instant) -> Result<()> {
+        self.tally.start.get_or_init(|| start);
+        let submitter = |(&member, client): (_, &Client)| {
+            let tally = self.tally.clone();
+            (member, client.submitter(move |completions| tally.complete(completions)))
+        };
+        let submitters = Arc::new(self.clients.iter().map(submitter).collect());
+        for lane in std::mem::take(&mut self.lanes) {
+            let (traffic, tally, submitters) =
+                (self.traffic.clone(), self.tally.clone(), Arc::clone(&submitters));
+            let pacer = move || pace(&lane, &*traffic, &submitters, &tally, start);
+            self.pacers.push(thread::Builder::new().name("pacer".into()).spawn(pacer)?);
+        }
+        Ok(())
+    }
+
+    /// Waits until every row is offered and has ended, or none has ended for `patience`.
+    pub(super) async fn drained(&self, patience: Duration) {
+        let (mut ended, mut progress_at) = (0, Instant::now());
+        loop {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let offering = self.tally.now_us() < self.tally.end_us()
+                || !self.pacers.iter().all(thread::JoinHandle::is_finished);
+            let before = std::mem::replace(&mut ended, self.tally.ended.load(Relaxed));
+            if offering || ended > before {
+                progress_at = Instant::now();
+            }
+            let all_ended = ended == self.tally.offered.load(Relaxed);
+            if !offering && (all_ended || progress_at.elapsed() > patience) {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.tally.end_us.fetch_min(self.tally.now_us(), Relaxed);
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// A member that bursts has a lane to itself, so that queueing its rows makes no other late.
+fn lanes(
+    traffic: &dyn Traffic,
+    length_us: u64,
+    heavy: Option<MemberId>,
+    is_ours: impl Fn(MemberId) -> bool,
+) -> Vec<Vec<RowId>> {
+    let rate = u64::from(traffic.rows()) * 1_000_000 / length_us.max(1);
+    let shared = (rate / LANE_ROWS_PER_SECOND + 1).min(8);
+    let mut lanes = vec![Vec::new(); shared as usize + 1];
+    for id in 0..traffic.rows() {
+        let (_, member) = traffic.heading(id);
+        if is_ours(member) {
+            lanes[if heavy == Some(member) { shared } else { member.0 % shared } as usize].push(id);
+        }
+    }
+    lanes.par_iter_mut().for_each(|lane| lane.sort_by_cached_key(|&id| traffic.heading(id).0));
+    lanes
+}
+
+fn pace(
+    lane: &[RowId],
+    traffic: &dyn Traffic,
+    submitters: &HashMap<MemberId, Submitter>,
+    tally: &Tally,
+    start: Instant,
+) {
+    /// The clock is read at least this often, so that a pacer that falls behind knows it.
+    const RUN_ROWS_MAX: usize = 256;
+    const SLEEP_MAX: Duration = Duration::from_millis(100);
+    thread::sleep(start.saturating_duration_since(Instant::now()));
+    let mut rows = lane.iter().map(|&id| (id, traffic.row(id))).peekable();
+    while let Some(due_us) = rows.peek().map(|(_, row)| row.due_us)
+        && due_us < tally.end_us()
+    {
+        let (now_us, end_us) = (tally.now_us(), tally.end_us());
+        if due_us > now_us {
+            thread::sleep(Duration::from_micros(due_us - now_us).clamp(TICK, SLEEP_MAX));
+            continue;
+        }
+        tally.late_us_max.fetch_max(now_us - due_us, Relaxed);
+        let due =
+            std::iter::from_fn(|| rows.next_if(|(_, row)| row.due_us <= now_us.min(end_us - 1)));
+        let mut offered = 0;
+        for (id, row) in due.take(RUN_ROWS_MAX) {
+            let (submitter, tag) = (&submitters[&row.client.member], id.into());
+            if let Err(error) =
+                submitter.submit(row.client.number, row.seq, row.payment.into(), tag)
+            {
+                tally.complete(&[Completion { tag, result: Err(error) }]);
+            }
+            offered += 1;
+        }
+        tally.offered.fetch_add(offered, Relaxed);
+        if offered < RUN_ROWS_MAX as u64 {
+            thread::sleep(TICK);
+        }
+    }
+}

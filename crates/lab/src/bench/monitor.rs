@@ -1,0 +1,199 @@
+//! What a run costs, sampled from outside: the kernel's accounts and the replicas' admin ports.
+//! Without Linux's `/proc`, CPU and memory read as zero.
+
+use std::{
+    convert::Infallible,
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use kestrel_types::{ReplicaId, Term};
+use serde::Serialize;
+use tokio::time::{sleep_until, timeout_at};
+
+use crate::cluster::{Cluster, Status};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// Linux reports CPU time in hundredths of a second on every architecture that Rust supports.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+/// The cost of a run. Cores are means over the time that a replica ran, or held that role.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(super) struct Costs {
+    pub(super) rollback_blocks_max: u64,
+    /// The peak of any replica's life, its start included.
+    pub(super) replica_rss_mb_max: f64,
+    /// The largest replica when the load ended.
+    pub(super) replica_rss_mb_end: f64,
+    pub(super) replica_cores_max: f64,
+    pub(super) leader_cores: f64,
+    pub(super) follower_cores_max: f64,
+    pub(super) load_cores: f64,
+    pub(super) proxy_cores: f64,
+    /// The first leader, and each that followed.
+    pub(super) leaders: Vec<Reign>,
+    /// The largest replica's memory in each second.
+    #[serde(skip)]
+    pub(super) rss_mb_by_second: Vec<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Reign {
+    pub(super) from_ms: u64,
+    pub(super) replica: ReplicaId,
+    pub(super) term: Term,
+}
+
+/// CPU time over wall time.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    cpu_s: f64,
+    wall_s: f64,
+}
+
+impl Usage {
+    fn cores(self) -> f64 {
+        if self.wall_s > 0.0 { (self.cpu_s / self.wall_s * 1e3).round() / 1e3 } else { 0.0 }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Watched {
+    /// Its process and that process's CPU time, at the last sample.
+    last: Option<(u32, f64)>,
+    always: Usage,
+    following: Usage,
+}
+
+pub(super) struct Monitor<'a> {
+    cluster: &'a Cluster,
+    start: Instant,
+    sampled: Instant,
+    replicas: Vec<Watched>,
+    leading: Usage,
+    own_cpu_s_at_start: (f64, f64),
+    costs: Costs,
+}
+
+impl<'a> Monitor<'a> {
+    pub(super) fn new(cluster: &'a Cluster, start: Instant) -> Self {
+        Self {
+            cluster,
+            start,
+            sampled: start,
+            replicas: vec![Watched::default(); cluster.ids().len()],
+            leading: Usage::default(),
+            own_cpu_s_at_start: own_cpu_s(),
+            costs: Costs::default(),
+        }
+    }
+
+    /// Samples until it is dropped.
+    pub(super) async fn run(&mut self) -> Infallible {
+        loop {
+            self.sample_processes();
+            // A replica that is being slowed must not hold up the samples of the others.
+            let mut statuses: FuturesUnordered<_> =
+                self.cluster.ids().map(|id| self.cluster.status(id)).collect();
+            let next = tokio::time::Instant::now() + INTERVAL;
+            while let Ok(Some(status)) = timeout_at(next, statuses.next()).await {
+                status.into_iter().for_each(|status| self.note(&status));
+            }
+            sleep_until(next).await;
+        }
+    }
+
+    pub(super) async fn finish(mut self) -> Costs {
+        self.sample_processes();
+        let wall_s = self.start.elapsed().as_secs_f64();
+        let ((all_s, proxy_s), (all_before_s, proxy_before_s)) =
+            (own_cpu_s(), self.own_cpu_s_at_start);
+        let proxy = Usage { cpu_s: proxy_s - proxy_before_s, wall_s };
+        let load = Usage { cpu_s: all_s - all_before_s - proxy.cpu_s, wall_s };
+        self.cluster.statuses().await.iter().for_each(|status| self.note(status));
+        let most = |usage: fn(&Watched) -> Usage| {
+            // Over less than a second, a replica's start would pass for its steady cost.
+            let long =
+                self.replicas.iter().map(usage).filter(|one| one.wall_s >= wall_s.min(2.0) / 2.0);
+            long.map(Usage::cores).fold(0.0, f64::max)
+        };
+        Costs {
+            replica_cores_max: most(|replica| replica.always),
+            follower_cores_max: most(|replica| replica.following),
+            leader_cores: self.leading.cores(),
+            load_cores: load.cores(),
+            proxy_cores: proxy.cores(),
+            ..self.costs
+        }
+    }
+
+    fn note(&mut self, Status { replica, counters }: &Status) {
+        let costs = &mut self.costs;
+        costs.rollback_blocks_max = costs.rollback_blocks_max.max(counters.rollback_blocks_max);
+        if let Some(leader) = replica.leader
+            && costs.leaders.last().is_none_or(|reign| reign.term < replica.term)
+        {
+            let from_ms = self.start.elapsed().as_millis() as u64;
+            costs.leaders.push(Reign { from_ms, replica: leader, term: replica.term });
+        }
+    }
+
+    fn sample_processes(&mut self) {
+        let now = Instant::now();
+        let wall_s = (now - std::mem::replace(&mut self.sampled, now)).as_secs_f64();
+        let costs = &mut self.costs;
+        let leader = costs.leaders.last().map(|reign| reign.replica);
+        costs.replica_rss_mb_end = 0.0;
+        for (id, watched) in self.cluster.ids().zip(&mut self.replicas) {
+            let Some(pid) = self.cluster.pid(id) else { continue };
+            let proc = Path::new("/proc").join(pid.to_string());
+            let Some((_, cpu_s)) = name_and_cpu_s(&proc) else { continue };
+            if let Some((last_pid, last_cpu_s)) = watched.last.replace((pid, cpu_s)) {
+                let used_s = if last_pid == pid { cpu_s - last_cpu_s } else { cpu_s };
+                let role =
+                    if leader == Some(id) { &mut self.leading } else { &mut watched.following };
+                for usage in [role, &mut watched.always] {
+                    *usage = Usage { cpu_s: usage.cpu_s + used_s, wall_s: usage.wall_s + wall_s };
+                }
+            }
+            let status = fs::read_to_string(proc.join("status")).unwrap_or_default();
+            costs.replica_rss_mb_max = costs.replica_rss_mb_max.max(mib(&status, "VmHWM:"));
+            costs.replica_rss_mb_end = costs.replica_rss_mb_end.max(mib(&status, "VmRSS:"));
+        }
+        let seconds = (now - self.start).as_secs() as usize + 1;
+        costs.rss_mb_by_second.resize(seconds, costs.replica_rss_mb_end);
+    }
+}
+
+/// The bytes of history on the running replica that has the most.
+pub(super) fn history_bytes(cluster: &Cluster) -> u64 {
+    let bytes = |id| {
+        let files = fs::read_dir(cluster.data_dir(id)).into_iter().flatten().flatten();
+        let history =
+            files.filter(|file| file.file_name().to_string_lossy().starts_with("history"));
+        history.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    };
+    cluster.running().into_iter().map(bytes).max().unwrap_or(0)
+}
+
+/// The CPU time of this whole process, and that of its proxy's threads.
+fn own_cpu_s() -> (f64, f64) {
+    let all_s = name_and_cpu_s(Path::new("/proc/self")).map_or(0.0, |(_, cpu_s)| cpu_s);
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let threads = threads.filter_map(|thread| name_and_cpu_s(&thread.path()));
+    (all_s, threads.filter(|(name, _)| name == kestrel_wan::THREAD_NAME).map(|(_, s)| s).sum())
+}
+
+fn name_and_cpu_s(proc: &Path) -> Option<(String, f64)> {
+    let stat = fs::read_to_string(proc.join("stat")).ok()?;
+    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+    let user_and_system = fields.split(' ').skip(11).take(2).map(|ticks| ticks.parse::<f64>().ok());
+    Some((name.into(), user_and_system.sum::<Option<f64>>()? / TICKS_PER_SECOND))
+}
+
+fn mib(status: &str, field: &str) -> f64 {
+    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+    (kib.and_then(|kib| kib.parse().ok()).unwrap_or(0.0) / 102.4_f64).round() / 10.0
+}

@@ -1,0 +1,92 @@
+//! Members who read while they send.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use hdrhistogram::Histogram;
+use kestrel_client::{Client, Freshness};
+use kestrel_types::AccountId;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::{
+    args::LoadArgs,
+    drawn::{Dice, Population},
+    load::Load,
+};
+
+/// How the balance reads went. Their values are checked by `chaos`, not here.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct Reads {
+    pub(super) offered: u64,
+    pub(super) answered: u64,
+    pub(super) p50_ms: f64,
+    pub(super) p99_ms: f64,
+}
+
+struct Counts {
+    offered: u64,
+    waits_us: Histogram<u64>,
+}
+
+/// An open loop of balance reads, on accounts as hot as those of the transfers.
+pub(super) struct Readers(Arc<Mutex<Counts>>);
+
+impl Readers {
+    pub(super) fn start(
+        args: &LoadArgs,
+        population: Population,
+        load: &Load,
+        start: Instant,
+    ) -> Self {
+        let waits_us = Histogram::new(3).expect("three digits are allowed");
+        let counts = Arc::new(Mutex::new(Counts { offered: 0, waits_us }));
+        let (clients, tally, shared) = (load.clients.clone(), load.tally.clone(), counts.clone());
+        let (rate, mut dice) = (args.reads_per_second, Dice::new(args.seed, u64::MAX));
+        let freshness =
+            if args.linearizable_reads { Freshness::Linearizable } else { Freshness::Session };
+        load.runtime().spawn(async move {
+            let times_us = (0..).map(|nth| nth * 1_000_000 / rate);
+            for due_us in times_us.take_while(|&due_us| due_us < tally.end_us()) {
+                let due = start + Duration::from_micros(due_us);
+                if due > Instant::now() {
+                    tokio::time::sleep_until(due.into()).await;
+                }
+                let member = population.member(&mut dice);
+                let account = population.account_of(member, &mut dice);
+                if let Some(client) = clients.get(&member) {
+                    tokio::spawn(read(client.clone(), account, freshness, due, shared.clone()));
+                }
+            }
+        });
+        Self(counts)
+    }
+
+    /// Waits up to `patience` for the reads that are still out.
+    pub(super) async fn finish(self, patience: Duration) -> Reads {
+        let give_up_at = Instant::now() + patience;
+        while Arc::strong_count(&self.0) > 1 && Instant::now() < give_up_at {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let Counts { offered, waits_us } = &*self.0.lock();
+        let [p50_ms, p99_ms] =
+            [0.5, 0.99].map(|share| waits_us.value_at_quantile(share) as f64 / 1e3);
+        Reads { offered: *offered, answered: waits_us.len(), p50_ms, p99_ms }
+    }
+}
+
+async fn read(
+    client: Client,
+    account: AccountId,
+    freshness: Freshness,
+    due: Instant,
+    counts: Arc<Mutex<Counts>>,
+) {
+    counts.lock().offered += 1;
+    if client.balance(account, freshness).await.is_ok() {
+        let wait_us = due.elapsed().as_micros() as u64;
+        counts.lock().waits_us.record(wait_us).expect("the histogram grows as needed");
+    }
+}

@@ -1,0 +1,194 @@
+//! What `kestrel-lab bench` prints.
+
+use std::fmt;
+
+use kestrel_types::{Height, MemberId, ReplicaId};
+use serde::Serialize;
+
+use super::{
+    faults::Happened,
+    monitor::Costs,
+    readers::Reads,
+    waits::{Recovery, Waits},
+};
+
+/// The figures of one run. Those that matter most come last, to be at the end of the output.
+#[derive(Serialize)]
+pub struct Report {
+    pub(super) seed: u64,
+    pub(super) pipeline: String,
+    pub(super) seconds: f64,
+    pub(super) linger_ms: f64,
+    pub(super) sites: Vec<SiteReport>,
+    pub(super) faults: Vec<FaultReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) heavy: Option<HeavyReport>,
+    /// How waits settled after the last surge or flood ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) after_overload: Option<Recovery>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) reads: Option<Reads>,
+    /// Wrong answers, errors that clients gave instead of answers, replicas that crashed.
+    pub(super) problems: Vec<String>,
+    pub(super) replicas_checked: Vec<ReplicaId>,
+    pub(super) height: Height,
+    pub(super) digest: String,
+    pub(super) settled: u64,
+    pub(super) refused: u64,
+    pub(super) repeats: u64,
+    /// Batches that were turned away for overload, and sent again.
+    pub(super) overloads: u64,
+    pub(super) failovers: u64,
+    /// The most answers that came in one second.
+    pub(super) rate_best: u64,
+    pub(super) pacing_late_ms_max: f64,
+    pub(super) history_bytes_per_transfer: Option<f64>,
+    /// Absent for a cluster that runs elsewhere.
+    #[serde(flatten)]
+    pub(super) costs: Option<Costs>,
+    #[serde(flatten)]
+    pub(super) waits: Waits,
+    pub(super) floor_ms: f64,
+    pub(super) stall_ms_max: f64,
+    pub(super) worst_site_p99_ms: f64,
+}
+
+#[derive(Serialize)]
+pub(super) struct SiteReport {
+    pub(super) site: usize,
+    #[serde(flatten)]
+    pub(super) waits: Waits,
+    pub(super) floor_ms: f64,
+    pub(super) stall_ms_max: f64,
+}
+
+/// A fault, and the time from it until the next.
+#[derive(Serialize)]
+pub(super) struct FaultReport {
+    #[serde(flatten)]
+    pub(super) happened: Happened,
+    pub(super) new_leader_after_ms: Option<u64>,
+    pub(super) stall_ms_max: f64,
+    #[serde(flatten)]
+    pub(super) recovery: Option<Recovery>,
+    /// From when waits were normal again.
+    pub(super) steady_worst_site_p99_ms: Option<f64>,
+}
+
+/// The member that bursts or floods, and the others while it does.
+#[derive(Serialize)]
+pub(super) struct HeavyReport {
+    pub(super) member: MemberId,
+    #[serde(flatten)]
+    pub(super) waits: Waits,
+    pub(super) overloads: u64,
+    pub(super) others_overloads: u64,
+    pub(super) others_p99_ms: f64,
+    pub(super) others_worst_site_p99_ms: f64,
+}
+
+impl crate::Report for Report {
+    fn passed(&self) -> bool {
+        self.waits.wrong == 0
+            && self.waits.answered == self.waits.offered
+            && self.problems.is_empty()
+            && self.reads.iter().all(|reads| reads.answered == reads.offered)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, pipeline, seconds, waits, .. } = self;
+        writeln!(f, "{:.0} transfers/s for {seconds:.1} s, {pipeline}, seed {seed}\n", waits.rate)?;
+        writeln!(
+            f,
+            "site     offered    answered     p50     p99   p99.9     max   floor   stall"
+        )?;
+        for SiteReport { site, waits, floor_ms, stall_ms_max } in &self.sites {
+            table_row(f, site, waits, *floor_ms, *stall_ms_max)?;
+        }
+        table_row(f, "all", waits, self.floor_ms, self.stall_ms_max)?;
+        writeln!(f)?;
+        self.faults.iter().try_for_each(|fault| writeln!(f, "fault    {fault}"))?;
+        self.write_extra_load(f)?;
+        self.write_costs(f)?;
+        let Self { settled, refused, repeats, height, digest, overloads, failovers, .. } = self;
+        writeln!(f, "clients  {overloads} batches held back, {failovers} failovers")?;
+        writeln!(f, "log      {settled} settled, {refused} refused, {repeats} repeats")?;
+        let checked = self.replicas_checked.len();
+        writeln!(f, "state    {digest:.16} at height {height}, checked on {checked} replicas")?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "PROBLEM  {problem}"))?;
+        let (p99, floor, missing) =
+            (self.worst_site_p99_ms, self.floor_ms, waits.offered - waits.answered);
+        write!(f, "\nWorst site's p99: {p99:.1} ms, against a floor of {floor:.0} ms. ")?;
+        writeln!(f, "{} wrong, {missing} unanswered.", waits.wrong)
+    }
+}
+
+impl Report {
+    fn write_extra_load(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(heavy) = &self.heavy {
+            let HeavyReport { member, waits: Waits { offered, max_ms, .. }, overloads, .. } = heavy;
+            writeln!(
+                f,
+                "heavy    member {member}: {offered} transfers, longest wait {max_ms:.0} ms, held back {overloads} times"
+            )?;
+            let HeavyReport { others_p99_ms: p99, others_worst_site_p99_ms: worst, .. } = heavy;
+            let overloads = heavy.others_overloads;
+            writeln!(
+                f,
+                "others   p99 {p99:.1} ms meanwhile, {worst:.1} at the worst site, held back {overloads} times"
+            )?;
+        }
+        if let Some(Recovery { normal_after_ms, .. }) = self.after_overload {
+            let best = self.rate_best;
+            writeln!(f, "overload {best}/s at best; normal {normal_after_ms} ms after it ended")?;
+        }
+        if let Some(Reads { offered, answered, p50_ms, p99_ms }) = self.reads {
+            writeln!(
+                f,
+                "reads    {answered} of {offered}, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms"
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(costs) = &self.costs else { return Ok(()) };
+        let Costs { leader_cores, follower_cores_max, load_cores, proxy_cores, .. } = costs;
+        write!(f, "cores    leader {leader_cores:.2}, busiest follower {follower_cores_max:.2}; ")?;
+        writeln!(f, "load {load_cores:.2}, proxy {proxy_cores:.2}")?;
+        let Costs { replica_rss_mb_max: most, replica_rss_mb_end: end, .. } = costs;
+        writeln!(f, "memory   {most:.0} MiB a replica at most, {end:.0} at the end")?;
+        if let Some(bytes) = self.history_bytes_per_transfer {
+            writeln!(f, "history  {bytes:.0} bytes a transfer")?;
+        }
+        let leaders: Vec<_> = costs.leaders.iter().map(|reign| reign.replica.to_string()).collect();
+        let rollback = costs.rollback_blocks_max;
+        writeln!(f, "leaders  {}; deepest rollback {rollback} blocks", leaders.join(", "))
+    }
+}
+
+fn table_row(
+    f: &mut fmt::Formatter<'_>,
+    name: impl fmt::Display,
+    waits: &Waits,
+    floor_ms: f64,
+    stall_ms: f64,
+) -> fmt::Result {
+    write!(f, "{name:<4}{:>12}{:>12}", waits.offered, waits.answered)?;
+    let times = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms, floor_ms, stall_ms];
+    times.iter().try_for_each(|ms| write!(f, " {ms:>7.1}"))?;
+    writeln!(f, " ms")
+}
+
+impl fmt::Display for FaultReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}; stall {:.0} ms", self.happened, self.stall_ms_max)?;
+        self.new_leader_after_ms.iter().try_for_each(|ms| write!(f, "; new leader in {ms} ms"))?;
+        if let Some((recovery, p99)) = self.recovery.zip(self.steady_worst_site_p99_ms) {
+            write!(f, "; steady in {} ms, worst site's p99 {p99:.1}", recovery.normal_after_ms)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! What the members send: rows, each due at a fixed time whatever became of the others.
+
+use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Operation, Seq, Transfer};
+
+/// A row's number, from 0. Four bytes, because a run may keep hundreds of millions.
+pub(super) type RowId = u32;
+
+/// One attempt at one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Row {
+    pub(super) due_us: u64,
+    pub(super) client: ClientId,
+    pub(super) seq: Seq,
+    pub(super) payment: Payment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Payment {
+    pub(super) from: AccountId,
+    pub(super) to: AccountId,
+    pub(super) amount: Amount,
+}
+
+impl From<Payment> for Operation {
+    fn from(Payment { from, to, amount }: Payment) -> Self {
+        Self::Transfer(Transfer::new(from, to, amount))
+    }
+}
+
+/// A line of the genesis.
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
+pub(super) struct Opening {
+    pub(super) account: AccountId,
+    pub(super) member: MemberId,
+    pub(super) balance: Balance,
+}
+
+/// The accounts and the rows of one run.
+pub(super) trait Traffic: Send + Sync {
+    fn openings(&self) -> Box<dyn Iterator<Item = Opening> + '_>;
+
+    /// All who send, in order.
+    fn members(&self) -> Vec<MemberId>;
+
+    fn rows(&self) -> RowId;
+
+    fn row(&self, id: RowId) -> Row;
+
+    /// A row's time and sender, which can be cheaper to find than the rest.
+    fn heading(&self, id: RowId) -> (u64, MemberId) {
+        let row = self.row(id);
+        (row.due_us, row.client.member)
+    }
+
+    /// Whether a row is part of one member's burst or flood.
+    fn is_heavy(&self, _: RowId) -> bool {
+        false
+    }
+
+    /// The rows that use one number of one client.
+    fn attempts(&self, client: ClientId, seq: Seq) -> &[RowId];
+}

@@ -1,0 +1,103 @@
+//! The cluster under test: one that the benchmark starts, or one that it is given.
+
+use std::{collections::HashMap, path::PathBuf, sync::Arc};
+
+use anyhow::{Result, ensure};
+use kestrel_client::{Client, Options, Profile};
+use kestrel_types::{
+    Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Seq,
+};
+use kestrel_wan::Site;
+
+use super::{args::Args, traffic::Traffic};
+use crate::cluster::{Cluster, Genesis, PATIENCE, Spec, read_key};
+
+pub(super) struct Venue {
+    /// `None` if it runs elsewhere.
+    pub(super) cluster: Option<Arc<Cluster>>,
+    dir: PathBuf,
+    profile: Profile,
+    /// The members to whom `init` gave no key.
+    admitted: HashMap<MemberId, MemberKey>,
+}
+
+impl Venue {
+    /// Returns once the cluster is ready and its leader placed.
+    pub(super) async fn open(args: &Args) -> Result<Self> {
+        if let Some(dir) = args.remote.cluster_dir.clone() {
+            let profile = Profile::load(dir.join("cluster.toml"))?;
+            return Ok(Self { cluster: None, dir, profile, admitted: HashMap::new() });
+        }
+        let genesis = match args.genesis.clone() {
+            Some(path) => Genesis::File(path),
+            None => {
+                let population = args.load.population()?;
+                Genesis::Written(Box::new(move |file| population.write_genesis(file)))
+            }
+        };
+        let cluster = Cluster::init(Spec {
+            replicas: args.cluster.replicas,
+            network: args.cluster.network(args.cluster.replicas)?,
+            genesis,
+            members: 1,
+            settings: args.cluster.settings(),
+            cores: args.cluster.cores,
+            parent_dir: args.cluster.dir.clone().unwrap_or_else(std::env::temp_dir),
+        })?;
+        for (id, threads) in cluster.ids().zip(args.cluster.threads.iter().cycle()) {
+            cluster.set(id, &format!("execution.threads={threads}"));
+        }
+        cluster.start_all()?;
+        cluster.ready().await?;
+        let (dir, profile) = (cluster.dir(), cluster.profile().clone());
+        Ok(Self { cluster: Some(Arc::new(cluster)), dir, profile, admitted: HashMap::new() })
+    }
+
+    pub(super) fn sites(&self) -> usize {
+        self.profile.replicas.len()
+    }
+
+    pub(super) fn profile_at(&self, site: Site) -> Profile {
+        self.cluster.as_ref().map_or_else(|| self.profile.clone(), |own| own.profile_at(site))
+    }
+
+    pub(super) fn key(&self, member: MemberId) -> Result<MemberKey> {
+        self.admitted.get(&member).cloned().map_or_else(|| read_key(&self.dir, member), Ok)
+    }
+
+    /// The operator's client, with no proxy in its way.
+    pub(super) fn operator(&self) -> Result<Client> {
+        let options = Options { deadline: PATIENCE, ..Options::default() };
+        Ok(Client::new(&self.profile, self.key(MemberId::OPERATOR)?, options)?)
+    }
+
+    /// Admits the senders of a trace who own no account, so that their rows can be refused.
+    pub(super) async fn admit_strangers(&mut self, traffic: &dyn Traffic) -> Result<()> {
+        let mut strangers = traffic.members();
+        strangers.retain(|&member| self.cluster.is_some() && self.key(member).is_err());
+        if strangers.is_empty() {
+            return Ok(());
+        }
+        let operator = self.operator()?;
+        let own = ClientId { member: MemberId::OPERATOR, number: rand::random() };
+        let mut decisions = Vec::new();
+        for step in 0..2 {
+            for (nth, &member) in (1..).zip(&strangers) {
+                let identity = Identity { member, key: KeyId(1) };
+                let key = self.admitted.entry(member);
+                let key = key.or_insert_with(|| MemberKey { identity, secret: rand::random() });
+                let command = match step {
+                    0 => Admin::AddMember { member, name: format!("member {member}").into() },
+                    _ => Admin::AddKey { member, key: identity.key, hash: key.hash() },
+                };
+                let seq = Seq(step * strangers.len() as u64 + nth);
+                decisions.push(operator.submit(own.number, seq, Operation::Admin(command.into())));
+            }
+            for decision in decisions.drain(..) {
+                let outcome = decision.await?.outcome;
+                ensure!(outcome == Outcome::Settled, "admitting a member was {outcome}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,433 @@
+//! A cluster of real `kestrel` processes on loopback, and the faults that can befall it.
+//!
+//! ```no_run
+//! # async fn example() -> anyhow::Result<()> {
+//! use kestrel_lab::cluster::{Cluster, Spec};
+//! use kestrel_types::MemberId;
+//!
+//! let cluster = Cluster::launch(Spec::with_accounts(3, &[(10, 1, 500), (20, 2, 0)])).await?;
+//! let bank = cluster.client(MemberId(1))?;
+//! cluster.kill(cluster.leader().await?);
+//! # Ok(()) }
+//! ```
+//!
+//! The binary is the one beside the running executable, so build the whole workspace first.
+
+mod network;
+mod ports;
+mod process;
+mod sandbox;
+mod status;
+
+use std::{
+    ffi::OsString,
+    fmt::Write as _,
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::{Command, ExitStatus},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{Client, Options, Profile};
+use kestrel_types::{MemberId, MemberKey, ReplicaId};
+use kestrel_wan::{Conditions, Delays, Site};
+use parking_lot::Mutex;
+
+pub use self::{
+    network::Network,
+    ports::{Addresses, Ports},
+    process::kestrel_binary,
+    status::{Counters, ReplicaView, Status, eventually},
+};
+use self::{process::Process, sandbox::Sandbox, status::Admin};
+
+/// How long the harness waits for what must happen. Only a failing run ever waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What kind of cluster to make.
+pub struct Spec {
+    /// 1, 3, 5 or 7.
+    pub replicas: usize,
+    /// The network between the sites.
+    pub network: Conditions,
+    /// The accounts that it starts with.
+    pub genesis: Genesis,
+    /// Members 1 to this get keys, as do all who own an account.
+    pub members: u64,
+    /// `KEY=VALUE` overrides of every replica's configuration.
+    pub settings: Vec<String>,
+    /// Confines all replicas together to this many cores.
+    pub cores: Option<usize>,
+    /// Where the cluster's directory is made.
+    pub parent_dir: PathBuf,
+}
+
+/// A genesis in CSV: `account,member,balance`.
+pub enum Genesis {
+    /// A file that exists.
+    File(PathBuf),
+    /// What writes the file's lines, header included.
+    Written(WriteCsv),
+}
+
+/// Writes a CSV file.
+pub type WriteCsv = Box<dyn FnOnce(&mut dyn io::Write) -> io::Result<()> + Send>;
+
+impl Spec {
+    /// A cluster with no delays and these `(account, member, balance)`s, light enough that many
+    /// can run side by side.
+    pub fn with_accounts(replicas: usize, accounts: &[(u64, u64, i64)]) -> Self {
+        let mut csv = String::from("account,member,balance\n");
+        for (account, member, balance) in accounts {
+            writeln!(csv, "{account},{member},{balance}").expect("a string takes any text");
+        }
+        Self {
+            replicas,
+            network: Delays::none(replicas).into(),
+            genesis: Genesis::Written(Box::new(move |file| file.write_all(csv.as_bytes()))),
+            members: 1,
+            settings: vec!["execution.threads=2".into()],
+            cores: None,
+            parent_dir: std::env::temp_dir(),
+        }
+    }
+
+    /// Adds a `KEY=VALUE` override for every replica.
+    #[must_use]
+    pub fn set(mut self, setting: &str) -> Self {
+        self.settings.push(setting.into());
+        self
+    }
+}
+
+/// Replicas, their network and their files. However the program ends, they all go away.
+pub struct Cluster {
+    replicas: Vec<Mutex<Replica>>,
+    network: Network,
+    profile: Profile,
+    admin: Admin,
+    cores: Option<usize>,
+    sandbox: Sandbox,
+    ports: Ports,
+}
+
+struct Replica {
+    /// From its start until the harness ends it or sees it end.
+    process: Option<Process>,
+    settings: Vec<String>,
+}
+
+impl Cluster {
+    /// Makes a cluster, starts it, and waits until it is [`ready`](Self::ready).
+    pub async fn launch(spec: Spec) -> Result<Self> {
+        let cluster = Self::init(spec)?;
+        cluster.start_all()?;
+        cluster.ready().await?;
+        Ok(cluster)
+    }
+
+    /// Runs `kestrel init` and lays the network, but starts no replica.
+    pub fn init(spec: Spec) -> Result<Self> {
+        let sites = spec.network.delays.sites();
+        ensure!(sites >= spec.replicas, "{} replicas do not fit on {sites} sites", spec.replicas);
+        process::raise_open_files_limit();
+        let sandbox = Sandbox::new(&spec.parent_dir)?;
+        let ports = Ports::claim()?;
+        let addresses: Vec<_> = ids(spec.replicas).map(|id| ports.addresses(id)).collect();
+        let dir = sandbox.dir().join("cluster");
+        run_init(&dir, spec.genesis, spec.members, &addresses)?;
+
+        let network = Network::lay(spec.network, &addresses)?;
+        let replica = |id| {
+            let witness = sandbox.volatile_dir().join(format!("witness-{id}"));
+            let mut settings = vec![
+                format!("peers={}", serde_json::json!(network.peers_of(id))),
+                format!("witness_dir={}", serde_json::json!(witness)),
+            ];
+            settings.extend_from_slice(&spec.settings);
+            Mutex::new(Replica { process: None, settings })
+        };
+        Ok(Self {
+            replicas: ids(spec.replicas).map(replica).collect(),
+            network,
+            profile: Profile::load(dir.join("cluster.toml"))?,
+            admin: Admin::new(),
+            cores: spec.cores,
+            sandbox,
+            ports,
+        })
+    }
+
+    /// The ids of all replicas, running or not.
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = ReplicaId> + Clone + use<> {
+        ids(self.replicas.len())
+    }
+
+    /// The links between sites, to cut and heal.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Where a replica really listens.
+    pub fn addresses(&self, id: ReplicaId) -> Addresses {
+        self.ports.addresses(id)
+    }
+
+    /// What `kestrel init` wrote: `cluster.toml`, `keys/` and a directory for each replica.
+    pub fn dir(&self) -> PathBuf {
+        self.sandbox.dir().join("cluster")
+    }
+
+    /// A replica's configuration and secrets.
+    pub fn replica_dir(&self, id: ReplicaId) -> PathBuf {
+        self.dir().join(format!("replica-{id}"))
+    }
+
+    /// A replica's log, snapshots and history.
+    pub fn data_dir(&self, id: ReplicaId) -> PathBuf {
+        self.replica_dir(id).join("data")
+    }
+
+    /// The key that `init` gave a member or the operator.
+    pub fn key(&self, member: MemberId) -> Result<MemberKey> {
+        read_key(&self.dir(), member)
+    }
+
+    /// The cluster as seen from nowhere: every replica is reached with no delay.
+    pub fn profile(&self) -> &Profile {
+        &self.profile
+    }
+
+    /// The cluster as seen from a site: the other sites' replicas are reached over the network.
+    pub fn profile_at(&self, site: Site) -> Profile {
+        let mut profile = self.profile.clone();
+        for (replica, address) in profile.replicas.iter_mut().zip(self.network.gateways_from(site))
+        {
+            replica.address = address.to_string();
+        }
+        profile
+    }
+
+    /// A client for a member at its own site, which waits as long as [`PATIENCE`].
+    pub fn client(&self, member: MemberId) -> Result<Client> {
+        let site = site_of(member, self.replicas.len());
+        self.client_at(site, member, Options { deadline: PATIENCE, ..Options::default() })
+    }
+
+    /// A client for a member at any site.
+    pub fn client_at(&self, site: Site, member: MemberId, options: Options) -> Result<Client> {
+        Ok(Client::new(&self.profile_at(site), self.key(member)?, options)?)
+    }
+
+    /// Adds a `KEY=VALUE` override for one replica, from its next start.
+    pub fn set(&self, id: ReplicaId, setting: &str) {
+        self.replicas[id.index()].lock().settings.push(setting.into());
+    }
+
+    /// `kestrel <subcommand> --config <the replica's> --set ...`, ready to run.
+    pub fn command(&self, subcommand: &str, id: ReplicaId) -> Result<Command> {
+        let mut command = Command::new(kestrel_binary()?);
+        command.args([subcommand, "--config"]).arg(self.replica_dir(id).join("replica.toml"));
+        for setting in &self.replicas[id.index()].lock().settings {
+            command.args(["--set", setting]);
+        }
+        Ok(command)
+    }
+
+    /// Starts a replica, unless it runs already.
+    pub fn start(&self, id: ReplicaId) -> Result<()> {
+        let mut command = self.command("start", id)?;
+        let log = fs::File::options().create(true).append(true).open(self.log_path(id))?;
+        self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
+        let process = &mut self.replicas[id.index()].lock().process;
+        if process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
+            *process = Some(Process::spawn(&mut command, self.cores)?);
+        }
+        Ok(())
+    }
+
+    /// Starts every replica that does not run.
+    pub fn start_all(&self) -> Result<()> {
+        self.ids().try_for_each(|id| self.start(id))
+    }
+
+    /// The replicas whose processes exist, paused ones included.
+    pub fn running(&self) -> Vec<ReplicaId> {
+        self.ids().filter(|&id| self.pid(id).is_some()).collect()
+    }
+
+    /// A replica's process, if it runs.
+    pub fn pid(&self, id: ReplicaId) -> Option<u32> {
+        let mut replica = self.replicas[id.index()].lock();
+        let process = replica.process.as_mut()?;
+        process.exit_status().is_none().then(|| process.id())
+    }
+
+    /// How a replica ended, if it did so by itself and nobody has waited for it.
+    pub fn crashed(&self, id: ReplicaId) -> Option<ExitStatus> {
+        let mut replica = self.replicas[id.index()].lock();
+        replica.process.as_mut().filter(|process| !process.is_terminating())?.exit_status()
+    }
+
+    /// Each replica that [`crashed`](Self::crashed), with its last words.
+    pub fn crashes(&self) -> Vec<String> {
+        let describe = |id| {
+            let status = self.crashed(id)?;
+            Some(format!("replica {id} ended by itself ({status}):\n{}", self.log_tail(id)))
+        };
+        self.ids().filter_map(describe).collect()
+    }
+
+    /// SIGKILL. The replica is gone when this returns.
+    pub fn kill(&self, id: ReplicaId) {
+        let process = self.replicas[id.index()].lock().process.take();
+        drop(process);
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&self, id: ReplicaId) {
+        self.with_process(id, Process::pause);
+    }
+
+    /// SIGCONT.
+    pub fn resume(&self, id: ReplicaId) {
+        self.with_process(id, Process::resume);
+    }
+
+    /// SIGTERM, and a wait for the replica to drain and end.
+    pub async fn terminate(&self, id: ReplicaId) -> Result<ExitStatus> {
+        self.with_process(id, Process::terminate).context("the replica does not run")?;
+        self.exited(id).await
+    }
+
+    /// Waits for a replica to end.
+    pub async fn exited(&self, id: ReplicaId) -> Result<ExitStatus> {
+        let ended = eventually(|| async { self.with_process(id, Process::exit_status)? }).await;
+        self.kill(id);
+        ended.with_context(|| format!("replica {id} did not end\n{}", self.logs()))
+    }
+
+    /// Kills a replica and loses its witness, as a reboot of its machine does.
+    pub fn reboot(&self, id: ReplicaId) -> Result<()> {
+        self.kill(id);
+        remove_dir(&self.sandbox.volatile_dir().join(format!("witness-{id}")))
+    }
+
+    /// Kills a replica and empties its disk. Its witness stays.
+    pub fn wipe(&self, id: ReplicaId) -> Result<()> {
+        self.kill(id);
+        remove_dir(&self.data_dir(id))
+    }
+
+    /// Copies a replica's disk, replacing the last copy. The replica must be paused or down.
+    pub fn copy_disk(&self, id: ReplicaId) -> Result<()> {
+        copy_dir(&self.data_dir(id), &self.replica_dir(id).join("old-data"))
+    }
+
+    /// Kills a replica and gives it back the disk that [`copy_disk`](Self::copy_disk) saw.
+    pub fn restore_disk(&self, id: ReplicaId) -> Result<()> {
+        self.kill(id);
+        copy_dir(&self.replica_dir(id).join("old-data"), &self.data_dir(id))
+    }
+
+    /// All that a replica has printed, over all its lives.
+    pub fn log(&self, id: ReplicaId) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path(id)).unwrap_or_default()).into_owned()
+    }
+
+    /// The last lines of every replica's log. A test that panics prints them by itself.
+    pub fn logs(&self) -> String {
+        self.ids().map(|id| format!("--- replica {id} ---\n{}\n", self.log_tail(id))).collect()
+    }
+
+    fn log_tail(&self, id: ReplicaId) -> String {
+        const LINES: usize = 20;
+        let log = self.log(id);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LINES)..].join("\n")
+    }
+
+    fn log_path(&self, id: ReplicaId) -> PathBuf {
+        self.sandbox.dir().join(format!("replica-{id}.log"))
+    }
+
+    fn with_process<T>(&self, id: ReplicaId, act: impl FnOnce(&mut Process) -> T) -> Option<T> {
+        self.replicas[id.index()].lock().process.as_mut().map(act)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.logs());
+        }
+        self.ids().for_each(|id| self.kill(id));
+        if let Some(dir) = std::env::var_os("KESTREL_LAB_LOGS").map(PathBuf::from) {
+            let keep = |id| fs::write(dir.join(format!("replica-{id}.log")), self.log(id));
+            if let Err(error) = fs::create_dir_all(&dir).and(self.ids().try_for_each(keep)) {
+                eprintln!("cannot keep the replicas' logs in {}: {error}", dir.display());
+            }
+        }
+    }
+}
+
+/// Where a member sits.
+pub fn site_of(member: MemberId, sites: usize) -> Site {
+    (member.0 % sites as u64) as Site
+}
+
+/// Reads a member's key from a directory that `kestrel init` wrote.
+pub fn read_key(dir: &Path, member: MemberId) -> Result<MemberKey> {
+    let path = match member {
+        MemberId::OPERATOR => dir.join("keys/operator.key"),
+        member => dir.join(format!("keys/member-{member}.key")),
+    };
+    let text = fs::read_to_string(&path).with_context(|| format!("reading {}", path.display()))?;
+    Ok(text.trim().parse()?)
+}
+
+fn ids(count: usize) -> impl ExactSizeIterator<Item = ReplicaId> + Clone {
+    (0..count as u8).map(ReplicaId)
+}
+
+fn run_init(dir: &Path, genesis: Genesis, members: u64, addresses: &[Addresses]) -> Result<()> {
+    let written = dir.with_file_name("genesis.csv");
+    let genesis: OsString = match genesis {
+        Genesis::File(path) => path.into(),
+        Genesis::Written(write) => {
+            let mut file = io::BufWriter::new(fs::File::create(&written)?);
+            write(&mut file)?;
+            file.into_inner()?;
+            written.clone().into()
+        }
+    };
+    let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
+    let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
+    let output = Command::new(kestrel_binary()?)
+        .args(["init", "--replicas", &addresses.len().to_string()])
+        .args(["--members", &members.to_string(), "--ports", &ports.join(",")])
+        .args([OsString::from("--genesis"), genesis, "--dir".into(), dir.into()])
+        .output()?;
+    ensure!(output.status.success(), "kestrel init: {}", String::from_utf8_lossy(&output.stderr));
+    // Left in place, gigabytes of it could be written back in the middle of a measurement.
+    let _ = fs::remove_file(written);
+    Ok(())
+}
+
+fn remove_dir(dir: &Path) -> Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn copy_dir(from: &Path, to: &Path) -> Result<()> {
+    remove_dir(to)?;
+    if from.exists() {
+        let status = Command::new("cp").arg("-Rp").args([from, to]).status()?;
+        ensure!(status.success(), "cannot copy {}", from.display());
+    }
+    Ok(())
+}

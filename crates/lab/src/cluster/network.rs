@@ -1,0 +1,77 @@
+//! The links between a cluster's sites.
+//!
+//! Partitions part replicas from each other, never members from replicas. That is the harder case:
+//! a replica that is cut off can still be asked, and must know better than to answer.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+};
+
+use kestrel_types::ReplicaId;
+use kestrel_wan::{Conditions, Direction, Link, Site, Wan};
+
+use super::Addresses;
+
+/// A delay proxy for every way from one site to another.
+pub struct Network {
+    /// By the replica that dials, then the one dialled.
+    peers: Vec<Vec<Link>>,
+    /// By the members' site, then the replica.
+    gateways: Vec<Vec<SocketAddr>>,
+    _wan: Wan,
+}
+
+impl Network {
+    pub(super) fn lay(conditions: Conditions, replicas: &[Addresses]) -> io::Result<Self> {
+        let mut wan = Wan::start(conditions)?;
+        let mut link = |from, to, target| {
+            wan.link(from, to, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, target)
+        };
+        let mut peers = vec![Vec::new(); replicas.len()];
+        let mut gateways = vec![Vec::new(); replicas.len()];
+        let ways =
+            || (0..replicas.len()).flat_map(|from| (0..replicas.len()).map(move |to| (from, to)));
+        for (from, to) in ways() {
+            peers[from].push(link(from, to, replicas[to].peers)?);
+        }
+        for (from, to) in ways() {
+            let direct = replicas[to].clients;
+            gateways[from].push(if from == to {
+                direct
+            } else {
+                link(from, to, direct)?.address()
+            });
+        }
+        Ok(Self { peers, gateways, _wan: wan })
+    }
+
+    pub(super) fn peers_of(&self, id: ReplicaId) -> Vec<SocketAddr> {
+        self.peers[id.index()].iter().map(Link::address).collect()
+    }
+
+    pub(super) fn gateways_from(&self, site: Site) -> &[SocketAddr] {
+        &self.gateways[site]
+    }
+
+    /// Silently stops what one replica sends to another, whichever of them dialled.
+    pub fn cut(&self, from: ReplicaId, to: ReplicaId) {
+        self.peers[from.index()][to.index()].cut(Direction::Out);
+        self.peers[to.index()][from.index()].cut(Direction::Back);
+    }
+
+    /// Cuts these replicas off from the rest, both ways.
+    pub fn partition(&self, side: &[ReplicaId]) {
+        for other in super::ids(self.peers.len()).filter(|id| !side.contains(id)) {
+            for &id in side {
+                self.cut(id, other);
+                self.cut(other, id);
+            }
+        }
+    }
+
+    /// Ends every cut.
+    pub fn heal(&self) {
+        self.peers.iter().flatten().for_each(Link::heal);
+    }
+}

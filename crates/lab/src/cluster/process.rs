@@ -1,0 +1,107 @@
+//! One life of one replica.
+
+use std::{
+    path::PathBuf,
+    process::{Child, Command, ExitStatus},
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+
+/// The `kestrel` beside the running executable, or one directory up from a test's.
+pub fn kestrel_binary() -> Result<PathBuf> {
+    let own = std::env::current_exe()?;
+    let mut candidates = own.ancestors().skip(1).take(2).map(|dir| dir.join("kestrel"));
+    candidates.find(|path| path.is_file()).with_context(|| {
+        format!("no `kestrel` beside {}: run `cargo build --release` first", own.display())
+    })
+}
+
+/// Thousands of clients, each seen twice by the proxy, are far past the usual soft limit.
+pub(super) fn raise_open_files_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, the first connection too many says so.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
+}
+
+/// Killed when dropped.
+pub(super) struct Process {
+    child: Child,
+    paused: bool,
+    terminating: bool,
+}
+
+impl Process {
+    pub(super) fn spawn(command: &mut Command, cores: Option<usize>) -> Result<Self> {
+        // A child inherits the cores of the thread that spawns it.
+        let child = std::thread::scope(|scope| {
+            let spawner = scope.spawn(|| {
+                cores.map(confine_this_thread).transpose()?;
+                command.spawn().context("starting kestrel")
+            });
+            spawner.join().expect("spawning does not panic")
+        })?;
+        Ok(Self { child, paused: false, terminating: false })
+    }
+
+    pub(super) fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().expect("the process is our child")
+    }
+
+    pub(super) fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    pub(super) fn is_terminating(&self) -> bool {
+        self.terminating
+    }
+
+    pub(super) fn pause(&mut self) {
+        self.paused = true;
+        self.signal(Signal::STOP);
+    }
+
+    pub(super) fn resume(&mut self) {
+        self.paused = false;
+        self.signal(Signal::CONT);
+    }
+
+    pub(super) fn terminate(&mut self) {
+        self.terminating = true;
+        self.signal(Signal::TERM);
+        self.resume();
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        // Until we have seen it end, its id cannot be another's.
+        if self.exit_status().is_none() {
+            kill_process(Pid::from_child(&self.child), signal).expect("the process is our child");
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn confine_this_thread(cores: usize) -> Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let allowed = sched_getaffinity(None)?;
+    let mut chosen = CpuSet::new();
+    let candidates = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
+    candidates.take(cores).for_each(|cpu| chosen.set(cpu));
+    Ok(sched_setaffinity(None, &chosen)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn confine_this_thread(_: usize) -> Result<()> {
+    anyhow::bail!("only Linux can confine a process to some cores")
+}
