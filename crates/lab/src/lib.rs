@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod cluster;
 pub mod floor;
+pub mod history;
 mod progress;
 
 use std::fmt::Display;

@@ -27,6 +27,8 @@ enum Command {
     Catchup(Box<bench::catchup::Args>),
     /// Print the shortest waits that a network allows
     Floor(kestrel_lab::floor::Args),
+    /// Measure what one replica's history costs to write, and how fast it answers
+    History(kestrel_lab::history::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -37,6 +39,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Command::Catchup(args) => print(&bench::catchup::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),
+        Command::History(args) => print(&kestrel_lab::history::run(&args)?, json),
     }
 }
 

@@ -45,7 +45,7 @@ impl Search {
             return Some(self.doubt.take().map_or(Ok(None), Err));
         }
         let mut visit = history.visit();
-        match visit.look_up(self.next, Key::Request(self.client, self.seq)) {
+        match visit.look_up(self.next, Key::Request(self.client, self.seq), Height(0)) {
             Ok((summary, heights)) => {
                 for height in heights.into_iter().rev().filter(|height| *height <= self.next) {
                     match visit.decoded(height) {

@@ -2,8 +2,8 @@
 //!
 //! A key's hash picks a bucket and a fingerprint. A *posting* is the fingerprint and the low bits
 //! of a block's height, in four bytes, and is simply pushed onto the bucket: nothing is ever sorted
-//! or merged, and a lookup reads one bucket of a few KiB. A lookup never misses a block. About one
-//! in 400 names a block too many, which the caller notices when it reads that block.
+//! or merged, and a lookup reads one bucket of some 6 KiB. A lookup never misses a block. About one
+//! in 200 names a block too many, which the caller notices when it reads that block.
 //!
 //! ```text
 //! ┌───────────────┬───────────────────┬───────────────────┬──────────────────────┐
@@ -61,18 +61,33 @@ impl Key {
     }
 }
 
-/// The heights, ascending, of the postings that have this fingerprint.
-fn heights(summary: &Summary, postings: &[[u8; 4]], fingerprint: u32) -> Vec<Height> {
+/// Postings in the order of their heights.
+type Bucket = VecDeque<[u8; 4]>;
+
+/// The heights from `from` on, ascending, of the postings that have this fingerprint.
+fn heights(summary: &Summary, bucket: &Bucket, fingerprint: u32, from: Height) -> Vec<Height> {
     let first = summary.first.0;
-    let mut heights: Vec<_> = (postings.iter())
-        .map(|posting| u32::from_le_bytes(*posting) ^ fingerprint)
-        .filter(|low_bits| *low_bits < BLOCKS_MAX)
-        .map(|low_bits| u64::from(low_bits).wrapping_sub(first) % u64::from(BLOCKS_MAX))
-        .map(|distance| Height(first + distance))
-        .collect();
-    heights.sort_unstable();
+    let height =
+        |posting| Height(first + u64::from(posting).wrapping_sub(first) % u64::from(BLOCKS_MAX));
+    let start = bucket.partition_point(|posting| height(u32::from_le_bytes(*posting)) < from);
+    let mut heights = Vec::new();
+    bucket.range(start..).map(|posting| u32::from_le_bytes(*posting)).for_each(|posting| {
+        if posting ^ fingerprint < BLOCKS_MAX {
+            heights.push(height(posting));
+        }
+    });
     heights.dedup();
     heights
+}
+
+/// Adds an item at one end, unless it is there already.
+#[inline]
+fn push<T: PartialEq>(items: &mut VecDeque<T>, item: T, at_back: bool) {
+    if at_back && items.back() != Some(&item) {
+        items.push_back(item);
+    } else if !at_back && items.front() != Some(&item) {
+        items.push_front(item);
+    }
 }
 
 fn bucket_salt(serial: Serial, bucket: usize) -> u64 {
@@ -87,14 +102,14 @@ fn summary_salt(serial: Serial) -> u64 {
 pub(super) struct Index {
     /// Where each block's frame starts, by height.
     offsets: VecDeque<u32>,
-    buckets: Vec<Vec<[u8; 4]>>,
+    buckets: Vec<Bucket>,
 }
 
 impl Index {
     /// An empty index, whose buckets will suit a segment of this size.
     pub(super) fn new(segment_bytes: u32) -> Self {
-        let buckets = (segment_bytes >> 14).clamp(2, 4096);
-        Self { offsets: VecDeque::new(), buckets: vec![Vec::new(); buckets as usize] }
+        let buckets = (segment_bytes >> 15).clamp(2, 4096);
+        Self { offsets: VecDeque::new(), buckets: vec![Bucket::new(); buckets as usize] }
     }
 
     pub(super) fn buckets(&self) -> u32 {
@@ -104,19 +119,12 @@ impl Index {
     /// Adds a block at one end of the segment. The summary includes it already.
     pub(super) fn add(&mut self, summary: &Summary, executed: &Executed, offset: u32) {
         let height = executed.header.height;
-        if height == summary.last {
-            self.offsets.push_back(offset);
-        } else {
-            self.offsets.push_front(offset);
-        }
+        let is_last = height == summary.last;
+        push(&mut self.offsets, offset, is_last);
         let low_bits = (height.0 % u64::from(BLOCKS_MAX)) as u32;
         let mut post = |key: Key| {
             let (bucket, fingerprint) = key.hash(summary.serial, summary.buckets);
-            let (bucket, posting) =
-                (&mut self.buckets[bucket], (fingerprint | low_bits).to_le_bytes());
-            if bucket.last() != Some(&posting) {
-                bucket.push(posting);
-            }
+            push(&mut self.buckets[bucket], (fingerprint | low_bits).to_le_bytes(), is_last);
         };
         // One kind of key at a time: a repeated key then nearly always finds itself last in its
         // bucket.
@@ -130,9 +138,9 @@ impl Index {
         self.offsets[height.above(summary.first) as usize]
     }
 
-    pub(super) fn look_up(&self, summary: &Summary, key: Key) -> Vec<Height> {
+    pub(super) fn look_up(&self, summary: &Summary, key: Key, from: Height) -> Vec<Height> {
         let (bucket, fingerprint) = key.hash(summary.serial, summary.buckets);
-        heights(summary, &self.buckets[bucket], fingerprint)
+        heights(summary, &self.buckets[bucket], fingerprint, from)
     }
 
     /// Appends everything that precedes the buckets in the file.
@@ -149,8 +157,11 @@ impl Index {
 
     /// Appends one bucket's frame.
     pub(super) fn encode_bucket(&self, serial: Serial, bucket: usize, bytes: &mut Vec<u8>) {
-        let postings = self.buckets[bucket].as_flattened();
-        frame::append_with(bytes, bucket_salt(serial, bucket), |bytes| bytes.extend(postings));
+        let (front, back) = self.buckets[bucket].as_slices();
+        frame::append_with(bytes, bucket_salt(serial, bucket), |bytes| {
+            bytes.extend(front.as_flattened());
+            bytes.extend(back.as_flattened());
+        });
     }
 }
 
@@ -167,11 +178,17 @@ impl<F: File> IndexFile<F> {
         self.table_entry(height.above(summary.first))
     }
 
-    pub(super) fn look_up(&self, summary: &Summary, key: Key) -> io::Result<Vec<Height>> {
+    pub(super) fn look_up(
+        &self,
+        summary: &Summary,
+        key: Key,
+        from: Height,
+    ) -> io::Result<Vec<Height>> {
         let (bucket, fingerprint) = key.hash(summary.serial, summary.buckets);
         let start = self.table_entry(summary.blocks() + bucket as u64)?;
         let postings = frame::read(&self.0, start.into(), bucket_salt(summary.serial, bucket))?;
-        Ok(heights(summary, postings.ok_or_else(damaged)?.as_chunks().0, fingerprint))
+        let postings = postings.ok_or_else(damaged)?.as_chunks().0.to_vec();
+        Ok(heights(summary, &postings.into(), fingerprint, from))
     }
 
     fn table_entry(&self, entry: u64) -> io::Result<u32> {

@@ -24,6 +24,7 @@ mod feed;
 mod find;
 mod index;
 mod reader;
+mod results;
 mod segment;
 mod statement;
 mod stored;
@@ -70,7 +71,7 @@ pub struct HistoryOptions {
 impl Default for HistoryOptions {
     fn default() -> Self {
         Self {
-            segment_bytes_max: 64 << 20,
+            segment_bytes_max: 32 << 20,
             segment_blocks_max: index::BLOCKS_MAX,
             cache_bytes_max: 48 << 20,
             page_scan_requests_max: 128 << 10,

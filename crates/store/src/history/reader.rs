@@ -129,15 +129,14 @@ impl<D: Disk> HistoryReader<D> {
         let (mut visit, mut heights) = (self.visit(), Vec::new());
         std::iter::from_fn(move || {
             while heights.is_empty() && from <= through {
-                let (summary, found) = match visit.look_up(from, key) {
+                let (summary, found) = match visit.look_up(from, key, from) {
                     Ok(found) => found,
                     Err(error) => {
                         from = through.next();
                         return Some(Err(error));
                     }
                 };
-                heights
-                    .extend(found.into_iter().rev().filter(|one| (from..=through).contains(one)));
+                heights.extend(found.into_iter().rev().filter(|height| *height <= through));
                 from = summary.last.next();
             }
             heights.pop().map(|height| visit.decoded(height))
@@ -163,20 +162,22 @@ fn keep_open<T>(
 }
 
 impl<D: Disk> Visit<'_, D> {
-    /// The segment that holds this height, and its blocks that may mention `key`, ascending.
+    /// The segment that holds this height, and its blocks from `from` on that may mention `key`.
     pub(super) fn look_up(
         &mut self,
         height: Height,
         key: Key,
+        from: Height,
     ) -> Result<(Summary, Vec<Height>), Unavailable> {
         let catalog = self.shared.catalog.read();
         let segment = catalog.segment(height)?;
         let summary = segment.summary;
         if let Some(index) = &segment.index {
-            return Ok((summary, index.look_up(&summary, key)));
+            return Ok((summary, index.look_up(&summary, key, from)));
         }
         drop(catalog);
-        let heights = self.index_file(summary.serial).and_then(|file| file.look_up(&summary, key));
+        let heights =
+            self.index_file(summary.serial).and_then(|file| file.look_up(&summary, key, from));
         Ok((summary, heights.map_err(|error| self.report(summary.serial, height, &error))?))
     }
 

@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, Certificate, Claim, Digest, Effect, Executed, FinalBlock, Header, Opening, Outcome,
-    codec, requests_root,
+    Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, requests_root,
 };
 use serde::{Deserialize, Serialize};
 
-/// Nearly every request ends this way, so only the others are written down.
-const USUAL: Effect = Effect::Recorded(Outcome::Settled);
+use super::results;
 
 /// A [`FinalBlock`], with everything that is costly to decode left encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,22 +19,18 @@ pub struct StoredBlock {
     pub certificate: Option<Certificate>,
     /// The block exactly as it was ordered.
     bytes: Bytes,
-    /// `[(index, Effect)]` for the unusual effects, then `[Opening]`.
+    /// Its effects and openings.
     results: Bytes,
 }
 
 impl StoredBlock {
     /// Encodes `block`.
     pub fn new(block: &FinalBlock) -> Self {
-        let Executed { header, effects, openings, .. } = &*block.executed;
-        let unusual: Vec<_> = (0u32..).zip(effects).filter(|(_, one)| **one != USUAL).collect();
-        let mut results = Vec::with_capacity(8 * unusual.len() + 16 * openings.len() + 8);
-        codec::encode_into(&(unusual, openings), &mut results);
         Self {
-            header: *header,
+            header: block.executed.header,
             certificate: block.certificate.clone(),
             bytes: block.executed.block.bytes.clone(),
-            results: results.into(),
+            results: results::encode(&block.executed).into(),
         }
     }
 
@@ -63,14 +57,9 @@ impl StoredBlock {
 
     /// Decodes it all, unless the results do not fit the block.
     pub fn decode(&self) -> Option<FinalBlock> {
-        let (unusual, openings): (Vec<(u32, Effect)>, Vec<Opening>) =
-            codec::decode(&self.results).ok()?;
         let block = self.block();
         let body = block.open();
-        let mut effects = vec![USUAL; body.batches.iter().map(|one| one.requests.len()).sum()];
-        for (index, effect) in unusual {
-            *effects.get_mut(index as usize)? = effect;
-        }
+        let (effects, openings) = results::decode(&body, &self.results).ok()?;
         let executed = Arc::new(Executed { block, body, header: self.header, effects, openings });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })
     }
