@@ -11,11 +11,14 @@
 //! The peer links have a thread of their own, so that no vote waits behind a member's request.
 
 mod admin;
+mod api;
 mod clients;
 mod config;
 mod failure;
 mod gateway;
+mod grpc;
 mod host;
+mod http;
 mod lobby;
 mod mailbox;
 mod metrics;

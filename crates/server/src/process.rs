@@ -76,7 +76,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let stopped = clients.block_on(async {
         let port = ClientPort {
             tls: tls.accept_client.clone(),
-            routes: crate::service::routes(gateway),
+            routes: crate::api::routes(gateway),
             connections: board.metrics.connections.clone(),
         };
         tokio::spawn(port.serve(for_clients, files_max));

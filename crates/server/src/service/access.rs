@@ -1,0 +1,177 @@
+//! Who is calling, and the one way to look at the state on their behalf.
+//!
+//! A key is checked in the same look at the final state that serves the read, so a read can never
+//! reflect a height at which its key was already revoked.
+
+use std::collections::HashMap;
+
+use axum::http::{HeaderMap, header::AUTHORIZATION};
+use kestrel_api::{Invalid, Problem, ProblemCode};
+use kestrel_ledger::FinalState;
+use kestrel_replica::Freshness;
+use kestrel_types::{Digest, Finality, Height, Identity, MemberId, MemberKey};
+use parking_lot::RwLock;
+
+use super::{Service, retryable, turned_away};
+
+/// The key that a call presents. It has not been checked.
+pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {
+    let problem = |detail: String| Problem::new(ProblemCode::Unauthenticated, detail);
+    let (_, key) = (headers.get(AUTHORIZATION))
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| problem("send the header `authorization: Bearer <member key>`".into()))?;
+    key.trim().parse().map_err(|invalid| problem(format!("{invalid}")))
+}
+
+pub(super) fn bad_key() -> Problem {
+    Problem::new(ProblemCode::Unauthenticated, "the key is unknown or has been revoked")
+}
+
+/// The keys that were in force when last looked at. They spare a member's read a trip to the
+/// execution worker before it may wait for the replica; they never let anyone see anything.
+#[derive(Default)]
+pub(super) struct KnownKeys(RwLock<HashMap<Identity, Digest, foldhash::fast::RandomState>>);
+
+impl KnownKeys {
+    fn contains(&self, key: &MemberKey) -> bool {
+        let hash = key.hash();
+        self.0.read().get(&key.identity) == Some(&hash)
+    }
+}
+
+/// A member whose key is in force.
+#[derive(Clone, Copy)]
+pub(super) struct Caller(pub(super) MemberId);
+
+impl Caller {
+    /// Whether it may read what belongs to `owner`.
+    pub(super) fn may_read(self, owner: MemberId) -> bool {
+        self.0 == owner || self.0 == MemberId::OPERATOR
+    }
+
+    /// The member that a call is about: the one that it names, or else the caller.
+    pub(super) fn subject(self, named: Option<u64>) -> Result<MemberId, Problem> {
+        let member = named.map_or(self.0, MemberId);
+        let detail = "only the operator may read about another member";
+        self.may_read(member).then_some(member).ok_or_else(|| forbidden(detail))
+    }
+
+    pub(super) fn must_be_operator(self) -> Result<(), Problem> {
+        let detail = "only the operator may make this call";
+        (self.0 == MemberId::OPERATOR).then_some(()).ok_or_else(|| forbidden(detail))
+    }
+}
+
+fn forbidden(detail: &str) -> Problem {
+    Problem::new(ProblemCode::Forbidden, detail)
+}
+
+/// The final state, as far as a caller is let near it.
+pub(super) struct View<'a> {
+    pub(super) caller: Caller,
+    pub(super) state: &'a FinalState<'a>,
+    /// The proof of its header. `None` at genesis.
+    pub(super) finality: Option<&'a Finality>,
+}
+
+impl View<'_> {
+    pub(super) fn height(&self) -> Height {
+        self.state.header().height
+    }
+}
+
+impl Service {
+    /// Checks `key` against the newest final state here, however old that is.
+    pub(super) async fn authenticate_locally(&self, key: &MemberKey) -> Result<Caller, Problem> {
+        let caller = self.inspect(key, |view| Ok(view.caller)).await?;
+        if !self.known_keys.contains(key) {
+            self.known_keys.0.write().insert(key.identity, key.hash());
+        }
+        Ok(caller)
+    }
+
+    /// Checks `key`. One that is unknown here may be brand new, so it gets a second, linearizable
+    /// look: a replica that lags never calls a good key bad.
+    pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<Caller, Problem> {
+        match self.authenticate_locally(key).await {
+            Err(problem) if problem.code == ProblemCode::Unauthenticated => {}
+            decided => return decided,
+        }
+        let _waiting = self.strangers.try_acquire().map_err(|_| {
+            retryable(ProblemCode::Overloaded, "too many unknown keys are being checked")
+        })?;
+        self.gateway.read(Freshness::Linearizable).await.map_err(turned_away)?;
+        self.authenticate_locally(key).await
+    }
+
+    /// Whether `key` was in force when last looked at.
+    pub(crate) fn recognises(&self, key: &MemberKey) -> bool {
+        self.known_keys.contains(key)
+    }
+
+    /// Turns strangers away before they can take up anything that members need.
+    pub(super) async fn screen(&self, key: &MemberKey) -> Result<(), Problem> {
+        if !self.known_keys.contains(key) {
+            self.authenticate(key).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `look` on a final state that reaches `token`, or linearizably if there is none. It
+    /// runs on the execution worker, so it must take microseconds.
+    pub(super) async fn view<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        token: Option<u64>,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.screen(key).await?;
+        match token.map(Height) {
+            Some(token) if self.is_near(token) => self.reach(token).await?,
+            // A token that no replica gave would wait for ever. A barrier tells which it is.
+            token => {
+                let newest =
+                    self.gateway.read(Freshness::Linearizable).await.map_err(turned_away)?;
+                if token > Some(newest) {
+                    return Err(Invalid("no replica has reached that height").into());
+                }
+            }
+        }
+        self.inspect(key, look).await
+    }
+
+    /// Whether this replica holds a block at `height`, final or not.
+    fn is_near(&self, height: Height) -> bool {
+        self.pulse.archived() >= height || self.gateway.status().borrow().ordered >= height
+    }
+
+    /// Waits until the final state and the history reach `height`.
+    ///
+    /// The archive reports a height only after the execution worker was told to make it final, so
+    /// any look at the state that is queued afterwards finds it there too.
+    pub(super) async fn reach(&self, height: Height) -> Result<(), Problem> {
+        if self.pulse.is_serving() && self.pulse.archived() >= height {
+            return Ok(());
+        }
+        self.gateway.read(Freshness::AtLeast(height)).await.map(drop).map_err(turned_away)
+    }
+
+    async fn inspect<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let presented = key.clone();
+        let seen = self.gateway.inspect(move |state, finality| {
+            let caller = Caller(state.authenticate(&presented)?.member);
+            Some(look(View { caller, state, finality }))
+        });
+        seen.await.map_err(turned_away)?.unwrap_or_else(|| {
+            if self.known_keys.contains(key) {
+                self.known_keys.0.write().remove(&key.identity);
+            }
+            Err(bad_key())
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! The history as it grows.
+//!
+//! A feed's whole state is its cursor, and it reads a page only when its transport asks for one.
+//! So a slow reader buffers nothing here and holds up nobody: it just reads older pages.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_store::history::{FeedEntry, Movement, Sent};
+use kestrel_types::{Effect, Height, MemberId, MemberKey, Place};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Service,
+    access::{View, bad_key},
+    history::{cursor, place},
+    pulse::Admission,
+    retryable,
+};
+
+const PAGE_ENTRIES_MAX: usize = 1024;
+/// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// One reader of a member's feed.
+pub(crate) struct Feed {
+    service: Arc<Service>,
+    member: MemberId,
+    next: Place,
+    /// A reader that gave no cursor is told at once where it stands.
+    owes_cursor: bool,
+    cleared: watch::Receiver<Height>,
+    admission: Admission,
+}
+
+impl Service {
+    pub(crate) async fn feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<Feed, Problem> {
+        let admission = self.admit_stream(key).await?;
+        let from = request.cursor.map(place);
+        let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
+        let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
+        Ok(Feed {
+            service: self.clone(),
+            member,
+            next: from.unwrap_or(Place { height: now.next(), index: 0 }),
+            owes_cursor: from.is_none(),
+            cleared: self.pulse.cleared(),
+            admission,
+        })
+    }
+
+    pub(crate) async fn read_feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<pb::FeedPage, Problem> {
+        self.feed(key, request).await?.page().await
+    }
+}
+
+impl Feed {
+    /// Waits for the next page.
+    pub(crate) async fn page(&mut self) -> Result<pb::FeedPage, Problem> {
+        let deadline = Instant::now() + SILENCE_MAX;
+        let mut entries = Vec::new();
+        let at_once = std::mem::take(&mut self.owes_cursor);
+        while !at_once && entries.is_empty() && Instant::now() < deadline {
+            let next = self.next.height;
+            let cleared = timeout_at(deadline, self.cleared.wait_for(|it| *it >= next)).await;
+            let cleared = cleared.ok().and_then(|cleared| cleared.ok().map(|height| *height));
+            // A tick marks the revoked before it clears a height, so this must come second.
+            if *self.admission.revoked.borrow() {
+                return Err(bad_key());
+            }
+            let Some(cleared) = cleared else { break };
+            entries = self.read(cleared).await?;
+        }
+        if entries.is_empty() && !self.service.pulse.is_serving() {
+            let detail = "this replica is out of touch with a majority: resume on another";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        Ok(pb::FeedPage { entries, next: Some(cursor(self.next)) })
+    }
+
+    async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {
+        let (member, from) = (self.member, self.next);
+        let read = self.service.read_history(move |it| it.feed(member, from, PAGE_ENTRIES_MAX));
+        let page = read.await?;
+        self.next = page.next.min(Place { height: through.next(), index: 0 });
+        Ok(page.entries.into_iter().take_while(|one| one.place < self.next).map(entry).collect())
+    }
+}
+
+fn entry(entry: FeedEntry) -> pb::FeedEntry {
+    let sent = |sent: Sent| (sent.client, &sent.request, Effect::Recorded(sent.outcome)).into();
+    let credit = |movement: Movement| pb::Credit {
+        leg: movement.leg.into(),
+        from: movement.from.map(|account| account.0),
+        to: movement.to.0,
+        amount: movement.amount.0,
+        reference: movement.reference.map(String::from).unwrap_or_default(),
+    };
+    pb::FeedEntry {
+        height: entry.place.height.0,
+        index: entry.place.index,
+        time_us: entry.time.0,
+        sent: entry.sent.map(sent),
+        received: entry.received.into_iter().map(credit).collect(),
+    }
+}

@@ -1,0 +1,255 @@
+//! Reads of the final history. Each first looks at the state, which decides what the caller may
+//! see, and then goes to the disk on one of a few threads.
+
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_store::{
+    RealDisk,
+    history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
+};
+use kestrel_types::{
+    AccountId, Admin, Answer, ClientId, Executed, Height, MemberKey, Operation, Place, Receipt,
+    Request, Seq, Timestamp, Transfer,
+};
+
+use super::{Service, Use, access::View, not_found, retryable};
+
+type History = HistoryReader<RealDisk>;
+
+const STATEMENT_ENTRIES: u32 = 100;
+const STATEMENT_ENTRIES_MAX: u32 = 1000;
+/// A page of the log ends with the block that brings it to any of these.
+const LOG_ENTRIES_MAX: usize = 16_384;
+const LOG_BLOCKS_MAX: usize = 4096;
+const LOG_BYTES_MAX: usize = 2 << 20;
+
+pub(super) fn unavailable(why: Unavailable) -> Problem {
+    match why {
+        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
+        Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
+        Unavailable::Unreadable(error) => {
+            tracing::error!(%error, "cannot read the history");
+            retryable(ProblemCode::Internal, "this replica cannot read its history: try another")
+        }
+    }
+}
+
+pub(super) fn place(cursor: pb::Cursor) -> Place {
+    Place { height: Height(cursor.height), index: cursor.index }
+}
+
+pub(super) fn cursor(place: Place) -> pb::Cursor {
+    pb::Cursor { height: place.height.0, index: place.index }
+}
+
+impl Service {
+    /// Runs `read` where it may wait for the disk.
+    pub(super) async fn read_history<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let thread = self.history_threads.clone().acquire_owned().await;
+        let history = self.gateway.history().clone();
+        let read = tokio::task::spawn_blocking(move || {
+            let _thread = thread;
+            read(&history)
+        });
+        let stopping = |_| retryable(ProblemCode::Draining, "this replica is shutting down");
+        read.await.map_err(stopping)?.map_err(unavailable)
+    }
+
+    /// What a call does with the history, under its member's quota, once that reaches `height`.
+    async fn look_up<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        height: Height,
+        read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let _quota = self.quotas.take(key.identity.member, Use::History)?;
+        self.reach(height).await?;
+        self.read_history(read).await
+    }
+
+    pub(crate) async fn get_request(
+        &self,
+        key: &MemberKey,
+        request: pb::GetRequestRequest,
+    ) -> Result<pb::GetRequestResponse, Problem> {
+        let seq = Seq(request.seq);
+        let look = move |view: View<'_>| {
+            let member = view.caller.subject(request.member)?;
+            let client = ClientId { member, number: request.client };
+            let is_used = view.state.used(client).iter().any(|range| range.contains(&seq));
+            Ok((client, is_used, view.height()))
+        };
+        let (client, is_used, height) = self.view(key, request.token, look).await?;
+        if !is_used {
+            return Ok(pb::GetRequestResponse { request: None, answer: None, height: height.0 });
+        }
+        let attempt = self.look_up(key, height, move |history| history.find(client, seq)).await?;
+        let detail = "the number was used before this cluster's history begins";
+        let attempt = attempt.ok_or_else(|| Problem::new(ProblemCode::TooOld, detail))?;
+        Ok(pb::GetRequestResponse {
+            request: Some((&Request { seq, operation: attempt.operation }).into()),
+            answer: Some(Answer::Final(attempt.outcome, attempt.place).into()),
+            height: height.0,
+        })
+    }
+
+    pub(crate) async fn get_header(
+        &self,
+        key: &MemberKey,
+        request: pb::GetHeaderRequest,
+    ) -> Result<pb::GetHeaderResponse, Problem> {
+        let look = |view: View<'_>| Ok((*view.state.header(), view.finality.cloned()));
+        let (mut header, mut finality) = self.view(key, request.height, look).await?;
+        if let Some(height) = request.height.map(Height).filter(|it| *it != header.height) {
+            let read = move |it: &History| Ok((it.header(height)?, it.finality(height).ok()));
+            (header, finality) = self.look_up(key, height, read).await?;
+        }
+        let finality = finality.as_ref().map(Into::into);
+        Ok(pb::GetHeaderResponse { header: Some((&header).into()), finality })
+    }
+
+    pub(crate) async fn get_receipt(
+        &self,
+        key: &MemberKey,
+        request: pb::GetReceiptRequest,
+    ) -> Result<pb::Receipt, Problem> {
+        let (height, index) = (Height(request.height), request.index);
+        let caller = self.view(key, Some(height.0), |view| Ok(view.caller)).await?;
+        if height == Height(0) {
+            return Err(not_found("request"));
+        }
+        let read = move |it: &History| Ok((it.block(height)?.executed, it.finality(height)?));
+        let (block, finality) = self.look_up(key, height, read).await?;
+        let found = block.body.requests().nth(index as usize);
+        let (sender, request) = found.ok_or_else(|| not_found("request"))?;
+
+        let mut own = accounts_named(&request.operation);
+        let sees_all = caller.may_read(sender.member);
+        if !sees_all {
+            let look = move |view: View<'_>| {
+                own.retain(|account| view.account(account.0).is_ok());
+                if own.is_empty() { Err(not_found("request")) } else { Ok(own) }
+            };
+            own = self.view(key, Some(height.0), look).await?;
+        }
+        let is_shown =
+            move |it: &Transfer| sees_all || own.contains(&it.from) || own.contains(&it.to);
+        let build = move |_: &History| {
+            Ok(Receipt::build(&block.body, &block.effects, index, finality, is_shown))
+        };
+        let receipt = self.look_up(key, height, build).await?;
+        Ok((&receipt.ok_or_else(|| not_found("request"))?).into())
+    }
+
+    pub(crate) async fn get_statement(
+        &self,
+        key: &MemberKey,
+        request: pb::GetStatementRequest,
+    ) -> Result<pb::GetStatementResponse, Problem> {
+        let look = move |view: View<'_>| Ok((view.account(request.account)?, view.height()));
+        let (account, height) = self.view(key, request.token, look).await?;
+        let limit = match request.limit {
+            0 => STATEMENT_ENTRIES,
+            limit => limit.min(STATEMENT_ENTRIES_MAX),
+        };
+        let read = move |history: &History| {
+            let (from, through) = period(history, &request, height)?;
+            let (known, limit) = ((height, account.balance), limit as usize);
+            history.statement(&StatementQuery { account: account.id, from, through, limit, known })
+        };
+        let page = self.look_up(key, height, read).await?;
+        Ok(pb::GetStatementResponse {
+            currency: account.currency.to_string(),
+            opening_balance: page.opening.0,
+            entries: page.entries.into_iter().map(|one| statement_entry(account.id, one)).collect(),
+            closing_balance: page.closing.0,
+            next: page.next.map(cursor),
+            height: height.0,
+        })
+    }
+
+    pub(crate) async fn read_log(
+        &self,
+        key: &MemberKey,
+        request: pb::ReadLogRequest,
+    ) -> Result<pb::ReadLogResponse, Problem> {
+        let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
+        let newest = self.view(key, request.to_height, look).await?;
+        let to = request.to_height.map_or(newest, Height);
+        self.look_up(key, to, move |history| log_page(history, request.from_height.max(1), to))
+            .await
+    }
+}
+
+/// The accounts whose owners are parties to an operation.
+fn accounts_named(operation: &Operation) -> Vec<AccountId> {
+    if let Operation::Admin(admin) = operation
+        && let Admin::Issue { account, .. } = **admin
+    {
+        return vec![account];
+    }
+    operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
+}
+
+/// The first place and the last height that satisfy all of a statement's bounds.
+fn period(
+    history: &History,
+    request: &pb::GetStatementRequest,
+    newest: Height,
+) -> Result<(Place, Height), Unavailable> {
+    let at = |time: Option<u64>| time.map(|time| history.height_at(Timestamp(time))).transpose();
+    let first = request.from_height.map(Height).max(at(request.from_time_us)?);
+    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(place));
+    let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
+    Ok((
+        from.unwrap_or(Place { height: history.extent().oldest, index: 0 }),
+        ends.into_iter().flatten().fold(newest, Height::min),
+    ))
+}
+
+fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {
+    let StatementEntry { place, time, movement, balance } = entry;
+    let (counterparty, change) = if movement.to == account {
+        (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
+    } else {
+        (Some(movement.to), 0i64.saturating_sub_unsigned(movement.amount.0))
+    };
+    pb::StatementEntry {
+        height: place.height.0,
+        index: place.index,
+        leg: movement.leg.into(),
+        time_us: time.0,
+        counterparty: counterparty.map(|account| account.0),
+        change,
+        balance: balance.0,
+        reference: movement.reference.map(String::from).unwrap_or_default(),
+    }
+}
+
+/// Reads past the history's cache, which a sweep of the log would empty for the feeds.
+fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
+    let mut page = pb::ReadLogResponse { blocks: Vec::new(), next_height: from, to_height: to.0 };
+    let (mut entries, mut bytes) = (0, 0);
+    for stored in history.stored((from..=to.0).take(LOG_BLOCKS_MAX)) {
+        let stored = stored?;
+        let block = stored.decode().ok_or(Unavailable::Missing(stored.header.height))?;
+        let Executed { header, body, effects, .. } = &*block.executed;
+        page.next_height = header.height.next().0;
+        if !effects.is_empty() {
+            let requests = body.requests().zip(effects);
+            page.blocks.push(pb::LogBlock {
+                height: header.height.0,
+                time_us: header.time.0,
+                entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
+            });
+        }
+        entries += effects.len();
+        bytes += stored.size();
+        if entries >= LOG_ENTRIES_MAX || bytes >= LOG_BYTES_MAX {
+            break;
+        }
+    }
+    Ok(page)
+}

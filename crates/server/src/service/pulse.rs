@@ -1,0 +1,111 @@
+//! One coarse tick for all long-lived streams.
+//!
+//! Blocks become final 500 times a second, and the replica renews its status about as often. If
+//! every stream woke for each, waking would be most of the replica's work. Instead two tasks watch
+//! on behalf of all: one passes on whether the replica is serving, when that changes; the other,
+//! a few times a second while the log grows, checks every stream's key in one look at the state.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use kestrel_api::Problem;
+use kestrel_types::{Height, Identity, MemberKey};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+
+use super::{Service, Use};
+use crate::Gateway;
+
+/// The least time between ticks: how late a feed's page or a stream's revocation can be.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(super) struct Pulse {
+    serving: watch::Receiver<bool>,
+    archived: watch::Receiver<Height>,
+    /// The height up to which every stream that is not marked as revoked may see the history.
+    cleared: watch::Receiver<Height>,
+    /// Marks the streams of each key as revoked.
+    keys: Mutex<HashMap<Identity, watch::Sender<bool>>>,
+}
+
+/// A stream's right to stay open.
+pub(super) struct Admission {
+    /// Turns true once its key is revoked.
+    pub(super) revoked: watch::Receiver<bool>,
+    _quota: OwnedSemaphorePermit,
+}
+
+impl Service {
+    pub(super) async fn admit_stream(&self, key: &MemberKey) -> Result<Admission, Problem> {
+        let quota = self.reserve(key, Use::Stream).await?;
+        let revoked = self.pulse.keys.lock().entry(key.identity).or_default().subscribe();
+        // Only now, because a tick may be under way without this key.
+        self.authenticate(key).await?;
+        Ok(Admission { revoked, _quota: quota })
+    }
+}
+
+impl Pulse {
+    pub(super) fn start(gateway: &Gateway) -> Arc<Self> {
+        let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
+        let pulse = Arc::new(Self {
+            serving: serving.subscribe(),
+            archived: gateway.archived(),
+            cleared: cleared.subscribe(),
+            keys: Mutex::default(),
+        });
+        tokio::spawn(follow_status(gateway.clone(), serving));
+        tokio::spawn(pulse.clone().tick(gateway.clone(), cleared));
+        pulse
+    }
+
+    pub(super) fn serving(&self) -> watch::Receiver<bool> {
+        self.serving.clone()
+    }
+
+    pub(super) fn cleared(&self) -> watch::Receiver<Height> {
+        self.cleared.clone()
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        *self.serving.borrow()
+    }
+
+    pub(super) fn archived(&self) -> Height {
+        *self.archived.borrow()
+    }
+
+    async fn tick(self: Arc<Self>, gateway: Gateway, cleared: watch::Sender<Height>) {
+        let mut archived = gateway.archived();
+        loop {
+            let height = *archived.borrow_and_update();
+            let pulse = self.clone();
+            let checked = gateway.inspect(move |state, _| {
+                pulse.keys.lock().retain(|identity, revoked| {
+                    if !state.is_in_force(*identity) {
+                        revoked.send_replace(true);
+                    }
+                    !revoked.is_closed()
+                });
+            });
+            if checked.await.is_err() {
+                return;
+            }
+            cleared.send_replace(height);
+            tokio::time::sleep(TICK).await;
+            if archived.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+async fn follow_status(gateway: Gateway, serving: watch::Sender<bool>) {
+    let mut status = gateway.status();
+    loop {
+        let now = status.borrow_and_update().serving;
+        serving.send_if_modified(|before| std::mem::replace(before, now) != now);
+        if status.changed().await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Reads of the final state.
+
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_types::{Account, AccountId, ClientId, HoldId, MemberKey};
+
+use super::{Service, access::View, not_found, retryable};
+
+/// Copying this many keeps the execution worker from its blocks for well under a millisecond.
+const BALANCES_PER_PAGE: usize = 16_384;
+
+impl View<'_> {
+    /// The account, if the caller may know that it exists.
+    pub(super) fn account(&self, id: u64) -> Result<Account, Problem> {
+        let account = self.state.account(AccountId(id));
+        account.filter(|it| self.caller.may_read(it.owner)).ok_or_else(|| not_found("account"))
+    }
+}
+
+impl Service {
+    pub(crate) async fn get_account(
+        &self,
+        key: &MemberKey,
+        request: pb::GetAccountRequest,
+    ) -> Result<pb::GetAccountResponse, Problem> {
+        let look = move |view: View<'_>| Ok((view.account(request.account)?, view.height()));
+        let (account, height) = self.view(key, request.token, look).await?;
+        Ok(pb::GetAccountResponse {
+            account: Some((&account).into()),
+            available: account.available().0,
+            height: height.0,
+        })
+    }
+
+    pub(crate) async fn get_balance_proof(
+        &self,
+        key: &MemberKey,
+        request: pb::GetBalanceProofRequest,
+    ) -> Result<pb::BalanceProof, Problem> {
+        let look = move |view: View<'_>| {
+            let id = view.account(request.account)?.id;
+            Ok(view.finality.and_then(|finality| view.state.prove_balance(id, finality)))
+        };
+        let proof = self.view(key, request.token, look).await?;
+        let unsigned = || retryable(ProblemCode::Stalled, "no block has been certified yet");
+        Ok((&proof.ok_or_else(unsigned)?).into())
+    }
+
+    pub(crate) async fn get_member(
+        &self,
+        key: &MemberKey,
+        request: pb::GetMemberRequest,
+    ) -> Result<pb::GetMemberResponse, Problem> {
+        let look = move |view: View<'_>| {
+            let member = view.state.member(view.caller.subject(request.member)?);
+            Ok((member.ok_or_else(|| not_found("member"))?, view.height()))
+        };
+        let (member, height) = self.view(key, request.token, look).await?;
+        let keys = |revoked| {
+            member.keys.iter().filter(|key| key.revoked == revoked).map(|key| key.id.0).collect()
+        };
+        let positions = member.positions.iter().map(|position| pb::Position {
+            currency: position.currency.to_string(),
+            net_debit: position.net_debit.0,
+            held: position.held.0,
+            cap: position.cap.map(|cap| cap.0),
+        });
+        let member = pb::Member {
+            id: member.id.0,
+            name: member.name.to_string(),
+            keys: keys(false),
+            revoked_keys: keys(true),
+            positions: positions.collect(),
+        };
+        Ok(pb::GetMemberResponse { member: Some(member), height: height.0 })
+    }
+
+    pub(crate) async fn get_hold(
+        &self,
+        key: &MemberKey,
+        request: pb::GetHoldRequest,
+    ) -> Result<pb::GetHoldResponse, Problem> {
+        self.view(key, request.token, move |view| {
+            let hold = view.state.hold(view.caller.subject(request.member)?, HoldId(request.id));
+            let hold = hold.ok_or_else(|| not_found("open hold"))?;
+            Ok(pb::GetHoldResponse {
+                id: request.id,
+                from: hold.from.0,
+                to: hold.to.0,
+                amount: hold.amount.0,
+                expires_us: hold.expires.0,
+                height: view.height().0,
+            })
+        })
+        .await
+    }
+
+    pub(crate) async fn get_client(
+        &self,
+        key: &MemberKey,
+        request: pb::GetClientRequest,
+    ) -> Result<pb::GetClientResponse, Problem> {
+        self.view(key, request.token, move |view| {
+            let member = view.caller.subject(request.member)?;
+            let used: Vec<_> =
+                (view.state.used(ClientId { member, number: request.client }).iter())
+                    .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
+                    .collect();
+            let next_seq = used.last().map_or(1, |range| range.last.saturating_add(1));
+            Ok(pb::GetClientResponse { next_seq, used, height: view.height().0 })
+        })
+        .await
+    }
+
+    pub(crate) async fn list_balances(
+        &self,
+        key: &MemberKey,
+        request: pb::ListBalancesRequest,
+    ) -> Result<pb::ListBalancesResponse, Problem> {
+        self.view(key, request.token, move |view| {
+            view.caller.must_be_operator()?;
+            let count = view.state.account_count();
+            let first = usize::try_from(request.cursor).map_or(count, |first| first.min(count));
+            let end = count.min(first + BALANCES_PER_PAGE);
+            let page =
+                view.state.accounts(first).take(end - first).map(|one| (one.id.0, one.balance.0));
+            let (accounts, balances) = page.unzip();
+            let next = (end < count).then_some(end as u64);
+            Ok(pb::ListBalancesResponse { accounts, balances, next, height: view.height().0 })
+        })
+        .await
+    }
+}

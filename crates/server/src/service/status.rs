@@ -1,0 +1,86 @@
+//! The replica's view of itself. These calls wait for no other replica, so they work in a stall.
+
+use std::time::Duration;
+
+use kestrel_api::{Problem, pb};
+use kestrel_replica::{PeerStatus, Standing};
+use kestrel_types::{MemberKey, Provenance};
+use tokio::sync::watch;
+
+use super::Service;
+
+impl Service {
+    /// Whether the replica is active and in touch with a majority.
+    pub(crate) fn serving(&self) -> watch::Receiver<bool> {
+        self.pulse.serving()
+    }
+
+    pub(crate) fn ping(&self) -> pb::PingResponse {
+        let status = self.gateway.status().borrow().clone();
+        pb::PingResponse {
+            replica: status.id.0.into(),
+            serving: status.serving,
+            cluster: self.gateway.keys().cluster.0.0.into(),
+            final_height: status.final_header.height.0,
+        }
+    }
+
+    pub(crate) async fn get_status(
+        &self,
+        key: &MemberKey,
+        _: pb::GetStatusRequest,
+    ) -> Result<pb::ReplicaStatus, Problem> {
+        self.authenticate_locally(key).await?.must_be_operator()?;
+        let status = self.gateway.status().borrow().clone();
+        let provenance = match status.provenance {
+            Provenance::Witnessed => pb::Provenance::Witnessed,
+            Provenance::Unknown => pb::Provenance::Unknown,
+            Provenance::WentBack => pb::Provenance::WentBack,
+        };
+        Ok(pb::ReplicaStatus {
+            replica: status.id.0.into(),
+            standing: standing(status.standing).into(),
+            provenance: provenance.into(),
+            serving: status.serving,
+            term: status.term.0,
+            leader: status.leader.map(|leader| leader.0.into()),
+            leader_placed: status.leader_placed,
+            ordered: status.ordered.0,
+            executed: status.executed.0,
+            durable: status.durable.0,
+            certified: status.certified.0,
+            final_header: Some((&status.final_header).into()),
+            archived: status.archived.0,
+            execute_wait_us: micros(status.execute_wait),
+            durable_wait_us: micros(status.durable_wait),
+            final_wait_us: micros(status.final_wait),
+            gateway_bytes: status.gateway_bytes as u64,
+            window_bytes: status.window_bytes as u64,
+            member_share_requests: status.member_share_requests,
+            waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
+            peers: status.peers.iter().map(peer).collect(),
+        })
+    }
+}
+
+fn peer(peer: &PeerStatus) -> pb::PeerStatus {
+    pb::PeerStatus {
+        replica: peer.id.0.into(),
+        standing: peer.standing.map(standing).unwrap_or_default().into(),
+        final_height: peer.final_height.0,
+        round_trip_us: peer.round_trip.map(micros),
+    }
+}
+
+fn standing(standing: Standing) -> pb::Standing {
+    match standing {
+        Standing::Suspect => pb::Standing::Suspect,
+        Standing::CatchingUp => pb::Standing::CatchingUp,
+        Standing::Active => pb::Standing::Active,
+        Standing::Draining => pb::Standing::Draining,
+    }
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,225 @@
+//! Batches in, answers out.
+//!
+//! A [`Session`] is the hot path. It has no task of its own and makes none for a batch: whoever
+//! polls it for the next response also drives its reading. So a client that stops reading stops
+//! being read, and what it can leave unread is bounded by what it had in flight.
+
+use std::{pin::Pin, sync::Arc, time::Duration};
+
+use futures_util::{Stream, StreamExt};
+use kestrel_api::{
+    Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, STREAM_REQUESTS_MAX, pb,
+};
+use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, Sleep, sleep, timeout},
+};
+
+use super::{Service, access::bad_key, pulse::Admission, retryable, turned_away};
+use crate::gateway::Submitted;
+
+/// How long a batch outside a stream waits for a majority.
+const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
+
+fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
+    let client = ClientId { member: identity.member, number };
+    Ok(Batch { client, key: identity.key, requests: kestrel_api::requests(requests)? })
+}
+
+impl Service {
+    /// Settles one batch. The transport holds a [`Use::Batch`](super::Use::Batch) for it.
+    pub(crate) async fn submit_batch(
+        &self,
+        key: &MemberKey,
+        request: pb::SubmitBatchRequest,
+    ) -> Result<pb::SubmitBatchResponse, Problem> {
+        let answers = self.settle(key, request.client, request.requests).await?;
+        Ok(pb::SubmitBatchResponse { answers: answers.into_iter().map(Into::into).collect() })
+    }
+
+    /// Settles one transfer, likewise.
+    pub(crate) async fn submit_transfer(
+        &self,
+        key: &MemberKey,
+        request: pb::SubmitTransferRequest,
+    ) -> Result<pb::Answer, Problem> {
+        let pb::SubmitTransferRequest { client, seq, from, to, amount, reference } = request;
+        let transfer =
+            pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
+        let request = pb::Request { seq, operation: Some(transfer) };
+        match self.settle(key, client, vec![request]).await?[0] {
+            answer @ Answer::Final(..) => Ok(answer.into()),
+            Answer::Conflict => Err(Problem::new(
+                ProblemCode::Conflict,
+                "the sequence number was already used for a different operation",
+            )),
+            Answer::TooOld => Err(Problem::new(
+                ProblemCode::TooOld,
+                "the sequence number was used so long ago that its outcome is past retention",
+            )),
+            Answer::HistoryMissing => Err(retryable(
+                ProblemCode::HistoryMissing,
+                "the sequence number was used, and this replica lacks its outcome: try another",
+            )),
+            Answer::OverBound => Err(retryable(
+                ProblemCode::Overloaded,
+                "too many clients, or gaps between used numbers: use the next number of a client",
+            )),
+            Answer::KeyRevoked => Err(bad_key()),
+        }
+    }
+
+    async fn settle(
+        &self,
+        key: &MemberKey,
+        client: u64,
+        requests: Vec<pb::Request>,
+    ) -> Result<Vec<Answer>, Problem> {
+        self.authenticate(key).await?;
+        let submitted = self.gateway.submit(&batch(key.identity, client, requests)?);
+        let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
+            let detail = "no majority answered in time, so the outcome is unknown: \
+                          send the same again, under the same numbers";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        };
+        submitted.map_err(turned_away)
+    }
+
+    /// Opens a `Submit` stream.
+    pub(crate) async fn submit<I>(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        inbound: I,
+    ) -> Result<Session<I>, Problem> {
+        let admission = self.admit_stream(key).await?;
+        let (done, finished) = mpsc::unbounded_channel();
+        let mut serving = self.pulse.serving();
+        if !*serving.borrow_and_update() {
+            serving.mark_changed();
+        }
+        Ok(Session {
+            identity: key.identity,
+            inbound,
+            ending: None,
+            owed: Owed::default(),
+            done,
+            finished,
+            keep_alive: Box::pin(sleep(KEEP_ALIVE)),
+            serving,
+            admission,
+            service: self.clone(),
+        })
+    }
+}
+
+/// One `Submit` stream.
+pub(crate) struct Session<I> {
+    service: Arc<Service>,
+    identity: Identity,
+    inbound: I,
+    /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
+    ending: Option<Result<(), Problem>>,
+    owed: Owed,
+    /// Never holds more than is owed.
+    done: mpsc::UnboundedSender<Finished>,
+    finished: mpsc::UnboundedReceiver<Finished>,
+    /// Runs from the last response, or from when something became owed.
+    keep_alive: Pin<Box<Sleep>>,
+    serving: watch::Receiver<bool>,
+    admission: Admission,
+}
+
+/// What was taken in and has not been handed to the transport as a reply.
+#[derive(Default)]
+struct Owed {
+    batches: usize,
+    requests: usize,
+}
+
+/// A batch that has come to its end.
+struct Finished {
+    id: u64,
+    requests: usize,
+    result: Result<Submitted, Invalid>,
+}
+
+impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
+    /// The next response, or `None` once the stream has ended.
+    pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
+        let pong = loop {
+            let Owed { batches, requests } = self.owed;
+            if let (0, Some(ending)) = (batches, &mut self.ending) {
+                return std::mem::replace(ending, Ok(())).err().map(Err);
+            }
+            let open = self.ending.is_none();
+            let has_room = batches < STREAM_BATCHES_MAX && requests < STREAM_REQUESTS_MAX;
+            tokio::select! {
+                biased;
+                Some(first) = self.finished.recv() => return Some(Ok(self.replies(first))),
+                _ = self.admission.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
+                Ok(()) = self.serving.changed() => break false,
+                () = &mut self.keep_alive, if batches > 0 => break false,
+                message = self.inbound.next(), if open && has_room => match message {
+                    Some(Ok(message)) if message.batches.is_empty() => break true,
+                    Some(Ok(message)) => self.take(message.batches),
+                    Some(Err(problem)) => self.ending = Some(Err(problem)),
+                    None => self.ending = Some(Ok(())),
+                },
+            }
+        };
+        Some(Ok(pb::SubmitResponse { pong, ..self.response() }))
+    }
+
+    fn take(&mut self, batches: Vec<pb::Batch>) {
+        if batches.len() > STREAM_BATCHES_MAX {
+            self.ending = Some(Err(Invalid("a message holds at most 16384 batches").into()));
+            return;
+        }
+        if self.owed.batches == 0 {
+            self.restart_keep_alive();
+        }
+        for pb::Batch { id, client, requests } in batches {
+            let (done, count) = (self.done.clone(), requests.len());
+            let finish = move |result| _ = done.send(Finished { id, requests: count, result });
+            self.owed.batches += 1;
+            self.owed.requests += count;
+            match batch(self.identity, client, requests) {
+                Ok(batch) => self.service.gateway.submit_with(&batch, move |end| finish(Ok(end))),
+                Err(invalid) => finish(Err(invalid)),
+            }
+        }
+    }
+
+    /// One response for `first` and whatever else has finished by now.
+    fn replies(&mut self, first: Finished) -> pb::SubmitResponse {
+        /// Keeps a response to a few hundred KiB.
+        const ANSWERS_MAX: usize = 8192;
+
+        let mut response = self.response();
+        let (mut next, mut answers) = (Some(first), 0);
+        while let Some(Finished { id, requests, result }) = next {
+            self.owed.batches -= 1;
+            self.owed.requests -= requests;
+            answers += requests.max(1);
+            let mut reply = pb::BatchReply { id, ..Default::default() };
+            match result {
+                Ok(Ok(answers)) => reply.answers = answers.into_iter().map(Into::into).collect(),
+                Ok(Err(retry)) => reply.problem = Some(turned_away(retry).into()),
+                Err(invalid) => reply.problem = Some(Problem::from(invalid).into()),
+            }
+            response.replies.push(reply);
+            next = if answers < ANSWERS_MAX { self.finished.try_recv().ok() } else { None };
+        }
+        response
+    }
+
+    fn response(&mut self) -> pb::SubmitResponse {
+        self.restart_keep_alive();
+        pb::SubmitResponse { not_serving: !*self.serving.borrow_and_update(), ..Default::default() }
+    }
+
+    fn restart_keep_alive(&mut self) {
+        self.keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
+    }
+}
