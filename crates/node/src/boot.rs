@@ -6,14 +6,15 @@
 //! - a snapshot is final, so it wins over a log that does not pass through it;
 //! - the log gives up no block until a snapshot above it is durable, so a log that begins above
 //!   every sound snapshot shows that the disk has lost something;
-//! - the history may end anywhere.
+//! - the history may lack anything that the log still holds.
 
 use std::sync::Arc;
 
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Divergence, Recovered, Replica};
 use kestrel_store::{
-    Disk, History, Life, Log, LogContents, Logged, Nonce, Owner, snapshot::SnapshotFile,
+    Disk, History, HistoryReader, Life, Log, LogContents, Logged, Nonce, Owner,
+    snapshot::SnapshotFile,
 };
 use kestrel_types::{
     Block, Claim, Executed, FinalBlock, Finality, Height, Promise, Provenance, Record,
@@ -44,8 +45,7 @@ pub fn boot<D: Disk>(
     let mut history = History::open(disk.clone(), options.history)?;
     let mut shelf = Shelf::open(disk.clone())?;
 
-    let archived = history.reader().newest();
-    let (ledger, finality) = load(&mut shelf, &mut contents, archived, &options, genesis)?;
+    let (ledger, finality) = load(&mut shelf, &mut contents, &history.reader(), &options, genesis)?;
     let start = *ledger.final_header();
     if start.cluster != options.cluster {
         let (found, expected) = (start.cluster.0, options.cluster.0);
@@ -104,12 +104,12 @@ fn life(config: &Config, options: &Options) -> Life {
 
 /// The state from which to replay the log.
 ///
-/// That is the newest snapshot, unless the history stops short of it and the log can fill the gap
-/// from an older state. Peers could fill it too, but not after a blackout left all with the same.
+/// That is the newest snapshot, unless the history lacks blocks below it that the log can supply
+/// from an older state. Peers could too, but not after a blackout left all with the same gap.
 fn load<D: Disk>(
     shelf: &mut Shelf<D>,
     log: &mut LogContents,
-    archived: Height,
+    history: &HistoryReader<D>,
     options: &Options,
     genesis: impl Fn() -> Result<Ledger, Fatal>,
 ) -> Result<(Ledger, Option<Finality>), Fatal> {
@@ -119,8 +119,8 @@ fn load<D: Disk>(
     };
     let newest = shelf.files().next_back().and_then(|file| file.summary().anchor.finality());
     if let Some(Finality { header, certificate, .. }) = newest
-        && archived < header.height
         && log.position(certificate.claim.block).is_some()
+        && log.start().is_some_and(|start| lacks_any(history, start, header.height))
     {
         // The replay must get as far as the snapshot, even if the log lost its own copy of this.
         log.apply(Record::Certificate(certificate.clone()));
@@ -139,6 +139,12 @@ fn load<D: Disk>(
             None => shelf.condemn(newest.summary().anchor.header().height)?,
         }
     }
+}
+
+/// Power loss can leave holes in what the history had not synced, and not only cut it short.
+fn lacks_any<D: Disk>(history: &HistoryReader<D>, after: Height, through: Height) -> bool {
+    history.newest() < through
+        || history.gaps().iter().any(|gap| *gap.start() <= through && *gap.end() > after)
 }
 
 /// Executes the log's blocks, checks them against all that it says of them, and finalises those

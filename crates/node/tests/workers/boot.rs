@@ -1,0 +1,179 @@
+use kestrel_node::Fatal;
+use kestrel_replica::{Command, Divergence, Event};
+use kestrel_store::{Disk, File, snapshot};
+use kestrel_types::{Provenance::*, *};
+
+use crate::rig::*;
+
+fn snapshots(host: &Host) -> Vec<u64> {
+    snapshot::heights(&host.disk).unwrap().into_iter().map(|height| height.0).collect()
+}
+
+fn damage(host: &Host, snapshot: u64) {
+    let name = snapshot::name(Height(snapshot));
+    host.disk.flip_bit(&name, 8 * (host.disk.open(&name).unwrap().size().unwrap() - 100));
+}
+
+#[test]
+fn a_restart_is_final_up_to_its_last_certificate_and_keeps_the_blocks_beyond() {
+    let status = Host::settled(0, 47).boot().status();
+    assert_eq!((status.provenance, status.final_header), (Witnessed, header(45)));
+    assert_eq!(status.ordered, Height(47));
+}
+
+#[test]
+fn two_snapshots_are_kept_and_the_log_reaches_back_to_the_older() {
+    let host = Host::settled(0, 95);
+    assert_eq!(snapshots(&host), [80, 90]);
+    assert!((77..=80).contains(&host.log().start().unwrap().0));
+}
+
+#[test]
+fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
+    let operations = Host::settled(0, 35).disk.operations();
+    for (operations, seed) in (0..operations).flat_map(|at| (0..6).map(move |seed| (at, seed))) {
+        let mut host = Host::new(0);
+        let mut rig = host.trusted();
+        host.disk.fail_after(operations);
+        if let Err(error) = rig.settle(1..=35) {
+            assert!(matches!(error, Fatal::Disk(_)));
+        }
+        let synced = rig.events.iter().filter(|it| matches!(it, Event::Synced(_))).count() - 1;
+        host.disk.heal();
+        let provenance = if seed == 0 { Witnessed } else { Unknown };
+        if provenance == Unknown {
+            host.lose_power(seed + 6 * operations);
+            // And once more, in the middle of recovering.
+            host.disk.fail_after(operations % 20);
+            drop(host.try_boot());
+            host.lose_power(seed);
+        }
+
+        let mut rig = host.boot();
+        let (status, context) = (rig.status(), format!("{operations} operations, seed {seed}"));
+        let height = status.final_header.height.0;
+        assert_eq!(
+            (status.provenance, status.final_header),
+            (provenance, header(height)),
+            "{context}"
+        );
+        assert!(status.ordered.0 >= synced as u64, "{context}");
+        rig.settle(height + 1..=48).unwrap();
+        for height in 1..=48 {
+            let archived = rig.node.history.block(Height(height)).map(|block| block.executed);
+            assert_eq!(archived.as_ref(), Ok(&chain(height).executed), "{context}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_snapshot_costs_nothing_while_the_log_follows_an_older_state() {
+    for (height, damaged) in [(47, 40), (47, 30), (17, 10)] {
+        let host = Host::settled(0, height);
+        damage(&host, damaged);
+        let status = host.boot().status();
+        assert_eq!((status.provenance, status.final_header), (Witnessed, header(height - 2)));
+    }
+}
+
+#[test]
+fn losing_every_snapshot_that_the_log_follows_is_going_back() {
+    let mut host = Host::settled(0, 47);
+    damage(&host, 40);
+    host.disk.remove(&snapshot::name(Height(30))).unwrap();
+    for seed in 0..2 {
+        let status = host.boot().status();
+        assert_eq!((status.provenance, status.final_header), (WentBack, header(0)));
+        assert_eq!((status.ordered, status.term), (Height(0), host.log().promise.term));
+        host.lose_power(seed);
+    }
+}
+
+#[test]
+fn a_snapshot_wins_over_a_log_that_is_shorter_or_stale_and_raises_the_term() {
+    let name = snapshot::name(Height(20));
+    let fetched = Host::settled(1, 21).disk.read(&name).unwrap().unwrap();
+    for stale_blocks in [5, 20, 25] {
+        let host = Host::new(0);
+        host.trusted().write((1..=stale_blocks).map(|at| Record::Block(block(1, at)))).unwrap();
+        host.disk.replace(&name, &fetched).unwrap();
+        let mut rig = host.boot();
+        let status = rig.status();
+        assert_eq!((status.provenance, status.final_header), (Witnessed, header(20)));
+        assert_eq!(status.ordered, Height(20));
+        assert_eq!(host.log().promise, Promise { term: Term(2), voted_for: Some(host.id) });
+        rig.settle(21..=25).unwrap();
+        assert_eq!(host.boot().status().final_header, header(24));
+    }
+}
+
+#[test]
+fn a_block_of_a_later_term_than_the_promise_spends_that_terms_vote() {
+    let host = Host::new(1);
+    let promise = |term, vote| Promise { term: Term(term), voted_for: Some(ReplicaId(vote)) };
+    host.trusted().write([Record::Promise(promise(3, 0)), Record::Block(block(3, 1))]).unwrap();
+    let mut rig = host.boot();
+    assert_eq!(host.log().promise, promise(3, 0));
+    rig.write([Record::Block(block(5, 2))]).unwrap();
+    assert_eq!((host.boot().status().term, host.log().promise), (Term(5), promise(5, 1)));
+}
+
+#[test]
+fn a_replica_that_diverged_stays_down() {
+    let wrong = Header { state: Digest([9; 32]), ..header(5) };
+    let divergence = Divergence { ours: wrong, theirs: certify(&header(5)) };
+    type Cause<'a> = &'a dyn Fn(&Host) -> Result<(), Fatal>;
+    let causes: [Cause<'_>; 3] = [
+        &|host| host.boot().command(Command::Halt(Box::new(divergence.clone()))),
+        &|host| host.boot().write([Record::Header(wrong)]).and(host.try_boot().map(drop)),
+        &|host| {
+            host.boot().write([Record::Certificate(certify(&wrong))]).and(host.try_boot().map(drop))
+        },
+    ];
+    for cause in causes {
+        let mut host = Host::settled(0, 5);
+        assert!(matches!(cause(&host), Err(Fatal::Diverged(_) | Fatal::Quarantined(_))));
+        host.lose_power(0);
+        host.files("log-").iter().for_each(|name| host.disk.remove(name).unwrap());
+        let message = host.try_boot().err().unwrap().to_string();
+        assert!(message.contains("height 5") && message.contains("To rebuild"), "{message}");
+    }
+}
+
+#[test]
+fn a_full_disk_stops_the_node_with_a_clear_message_and_loses_nothing() {
+    let base = Host::settled(0, 3);
+    for room in (0..12_000).step_by(97) {
+        let host = base.fork();
+        let mut rig = host.boot();
+        host.disk.limit_capacity(host.disk.used_bytes() + room);
+        let height = rig.status().final_header.height.0;
+        let message = rig.settle(height + 1..=99).unwrap_err().to_string();
+        assert!(message.contains("no storage space") && message.contains("Free some"), "{message}");
+        let synced = rig.events.iter().filter(|it| matches!(it, Event::Synced(_))).count() as u64;
+        host.disk.heal();
+        let status = host.boot().status();
+        assert_eq!(status.provenance, Witnessed);
+        assert!(status.ordered.0 >= height + synced);
+    }
+}
+
+#[test]
+fn any_flipped_bit_costs_time_but_never_a_right_answer() {
+    let sound = Host::settled(0, 47);
+    for seed in 0..500 {
+        let host = sound.fork();
+        let name = host.disk.flip_any_bit(seed).unwrap();
+        let status = host.boot().status();
+        assert_eq!(status.final_header, header(status.final_header.height.0), "{name}");
+        assert_eq!(status.provenance == WentBack, name.starts_with("log-"), "{name}");
+        assert!(status.provenance == WentBack || status.ordered == Height(47), "{name}");
+    }
+}
+
+#[test]
+fn another_clusters_genesis_is_refused() {
+    let mut host = Host::new(0);
+    host.options.cluster = ClusterId::default();
+    assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
+}

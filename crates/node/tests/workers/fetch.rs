@@ -1,0 +1,213 @@
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use kestrel_node::Fatal;
+use kestrel_replica::{
+    Command, Endpoint, Envelope, Event, ExecutionJob, Message, Route, SnapshotJob, Tick,
+};
+use kestrel_store::snapshot;
+use kestrel_types::{Header, Height, Incarnation, Provenance, ReplicaId};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::*;
+
+/// Every message takes this long, and a tick comes as often.
+const HOP: Duration = Duration::from_millis(50);
+
+/// Replica 0 fetches; the last of the others is the leader.
+struct Network {
+    hosts: Vec<Host>,
+    rigs: Vec<Rig>,
+    hops: u32,
+}
+
+impl Network {
+    /// Each replica has settled up to its height.
+    fn new(heights: &[u64]) -> Self {
+        Self::of((0..).zip(heights).map(|(id, &height)| Host::settled(id, height)).collect())
+    }
+
+    fn of(hosts: Vec<Host>) -> Self {
+        Self { rigs: hosts.iter().map(Host::boot).collect(), hosts, hops: 0 }
+    }
+
+    /// Runs one fetch to its end. `meddle` sees each hop's messages before they are delivered.
+    fn fetch(
+        &mut self,
+        above: u64,
+        mut meddle: impl FnMut(&mut Self, &mut Vec<Envelope>),
+    ) -> Result<Option<Header>, Fatal> {
+        let end = |id| Endpoint { replica: ReplicaId(id as u8), incarnation: Incarnation(0) };
+        let peers: Vec<_> =
+            (1..self.rigs.len()).map(|id| Route { from: end(0), to: end(id) }).collect();
+        self.rigs[0].command(Command::Snapshot(SnapshotJob::Fetch(Height(above))))?;
+        loop {
+            let mut flying = Vec::new();
+            for rig in &mut self.rigs {
+                rig.command(Command::Snapshot(SnapshotJob::Tick(Tick {
+                    now: rig.now,
+                    peers: peers.clone(),
+                })))?;
+                rig.now += HOP;
+                flying.append(&mut rig.sent);
+            }
+            meddle(self, &mut flying);
+            self.hops += 1;
+            assert!(self.hops < 10_000, "a fetch always ends");
+            for Envelope { route, message } in flying {
+                let Message::Snapshot(bytes) = message else { unreachable!() };
+                let job = SnapshotJob::Message(route.reversed(), bytes);
+                self.rigs[route.to.replica.index()].command(Command::Snapshot(job))?;
+            }
+            match &mem::take(&mut self.rigs[0].events)[..] {
+                [] => {}
+                [Event::SnapshotFetched(found)] => return Ok(found.as_ref().map(|it| it.header)),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    /// Installs what was fetched, and shows that the replica can carry on from it.
+    fn install(&mut self, height: u64) {
+        let rig = &mut self.rigs[0];
+        rig.command(Command::Execute(ExecutionJob::Install { wanted: true })).unwrap();
+        assert_eq!(*rig.node.execution.final_state().header(), header(height));
+        rig.command(Command::Execute(ExecutionJob::Execute(block(2, height + 1)))).unwrap();
+        assert!(
+            matches!(&rig.events[..], [Event::Executed(it)] if it.header == header(height + 1))
+        );
+    }
+}
+
+fn is_chunk(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::Snapshot(bytes) if bytes.starts_with(&[1, 1]))
+}
+
+#[test]
+fn the_newest_snapshot_comes_from_all_followers_that_hold_it_and_not_from_the_leader() {
+    let (mut network, mut sources) = (Network::new(&[5, 15, 24, 33, 24]), BTreeSet::new());
+    network.rigs[2].settle(22..=33).unwrap();
+    network.rigs[4].settle(22..=33).unwrap();
+    let found = network.fetch(3, |_, flying| {
+        sources.extend(flying.iter().filter(|it| is_chunk(it)).map(|it| it.route.from.replica.0));
+    });
+    assert_eq!(found.unwrap(), Some(header(30)));
+    assert!(sources.is_superset(&[2, 3].into()) && !sources.contains(&4), "{sources:?}");
+    network.install(30);
+}
+
+#[test]
+fn the_leader_serves_if_nobody_else_can() {
+    assert_eq!(Network::new(&[0, 5, 24]).fetch(0, |_, _| {}).unwrap(), Some(header(20)));
+}
+
+#[test]
+fn a_fetch_ends_at_once_if_nobody_has_a_snapshot_and_in_a_second_if_nobody_answers() {
+    let mut network = Network::new(&[0, 24, 5]);
+    assert_eq!((network.fetch(20, |_, _| {}).unwrap(), network.hops), (None, 2));
+    let mut network = Network::new(&[0, 24, 24]);
+    assert_eq!((network.fetch(0, |_, flying| flying.clear()).unwrap(), network.hops), (None, 21));
+}
+
+#[test]
+fn a_fetch_survives_the_death_of_all_sources_but_one_at_any_moment() {
+    for (survivor, death) in (1..=3).flat_map(|id| (0..6).map(move |hop| (id, hop))) {
+        let mut network = Network::new(&[0, 24, 24, 24]);
+        let found = network.fetch(0, |network, flying| {
+            flying.retain(|it| {
+                network.hops < death || [0, survivor].contains(&it.route.from.replica.0)
+            });
+        });
+        assert_eq!(found.unwrap(), Some(header(20)), "{survivor} {death}");
+    }
+}
+
+#[test]
+fn a_fetch_whose_sources_all_die_leaves_nothing_behind() {
+    let mut network = Network::new(&[0, 24, 24]);
+    let found = network.fetch(0, |network, flying| flying.retain(|_| network.hops < 4));
+    assert_eq!((found.unwrap(), network.hosts[0].files("snapshot")), (None, vec![]));
+}
+
+#[test]
+fn a_fetch_survives_loss_repeats_and_reordering() {
+    let hosts = Network::new(&[0, 24, 24, 15, 24]).hosts;
+    for seed in 0..100 {
+        let mut network = Network::of(hosts.iter().map(Host::fork).collect());
+        let (mut rng, mut delayed) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let found = network.fetch(10, |_, flying| {
+            flying.retain(|_| rng.random_bool(0.9));
+            delayed.extend(flying.iter().filter(|_| rng.random_bool(0.3)).cloned());
+            flying.extend(delayed.extract_if(.., |_| rng.random_bool(0.3)));
+            flying.shuffle(&mut rng);
+        });
+        assert_eq!(found.unwrap(), Some(header(20)), "{seed}");
+        network.install(20);
+    }
+}
+
+#[test]
+fn nothing_false_from_one_peer_is_believed_or_stops_the_fetch() {
+    let hosts = Network::new(&[0, 24, 24, 24]).hosts;
+    for seed in 0..300 {
+        let mut network = Network::of(hosts.iter().map(Host::fork).collect());
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let found = network.fetch(0, |_, flying| {
+            for envelope in flying.iter_mut().filter(|it| it.route.from.replica.0 == 1) {
+                if seed % 2 == 0 || is_chunk(envelope) {
+                    let Message::Snapshot(bytes) = &mut envelope.message else { unreachable!() };
+                    let mut false_bytes = bytes.to_vec();
+                    false_bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
+                    *bytes = false_bytes.into();
+                }
+            }
+        });
+        assert_eq!(found.unwrap(), Some(header(20)), "{seed}");
+        network.install(20);
+        assert_eq!(network.hosts[0].boot().status().final_header, header(20));
+    }
+}
+
+#[test]
+fn a_source_keeps_a_superseded_snapshot_while_it_is_being_read() {
+    let mut network = Network::new(&[0, 25]);
+    let found = network.fetch(0, |network, flying| {
+        // With no word of the newer ones, only the old snapshot can end this fetch.
+        flying.retain(|it| network.hops < 3 || it.route.from.replica.0 == 0 || is_chunk(it));
+        if network.hops == 3 {
+            network.rigs[1].settle(25..=54).unwrap();
+            assert_eq!(snapshot::heights(&network.hosts[1].disk).unwrap(), [40, 50].map(Height));
+        }
+    });
+    assert_eq!(found.unwrap(), Some(header(20)));
+}
+
+#[test]
+fn a_crash_during_a_fetch_leaves_the_old_state_or_the_new() {
+    let (hosts, mut outcomes) = (Network::new(&[8, 24, 24]).hosts, BTreeSet::new());
+    for (operations, seed) in (0..40).flat_map(|at| (0..8).map(move |seed| (at, seed))) {
+        let mut network = Network::of(hosts.iter().map(Host::fork).collect());
+        network.hosts[0].disk.fail_after(operations);
+        let reported = network.fetch(6, |_, _| {}).is_ok();
+        let host = &mut network.hosts[0];
+        host.lose_power(seed);
+        let status = host.boot().status();
+        assert_eq!(status.provenance, Provenance::Unknown);
+        let found = (status.final_header, status.ordered.0);
+        assert!(found == (header(20), 20) || (!reported && found == (header(6), 8)));
+        assert!(!host.files("snapshot").iter().any(|name| name.ends_with("draft")));
+        outcomes.insert((reported, found.1));
+    }
+    assert_eq!(outcomes, [(false, 8), (false, 20), (true, 20)].into());
+}
+
+#[test]
+fn a_fetched_snapshot_alone_never_compacts_the_log() {
+    let mut network = Network::new(&[8, 54, 54]);
+    let segments = network.hosts[0].files("log-");
+    assert_eq!(network.fetch(6, |_, _| {}).unwrap(), Some(header(50)));
+    let rig = &mut network.rigs[0];
+    rig.command(Command::Execute(ExecutionJob::Install { wanted: false })).unwrap();
+    assert_eq!(*rig.node.execution.final_state().header(), header(6));
+    assert_eq!(network.hosts[0].files("log-"), segments);
+}
