@@ -5,11 +5,11 @@
 //! deciding on one, with each account fetched a few transfers before it is needed. Nothing is ever
 //! executed twice, and a hot account is the cheapest of all.
 
-use kestrel_types::{AccountId, Body, Effect, Identity, Operation, Outcome};
+use kestrel_types::{AccountId, Body, Effect, Identity, MemberId, Operation, Outcome, Request};
 
 use crate::{
     lanes::Lanes,
-    rules::{Guess, Rules},
+    rules::{Guess, Rules, Verdict},
     state::State,
 };
 
@@ -21,32 +21,41 @@ const LOOKAHEAD: usize = 8;
 
 /// Applies `body`, and returns the effect of each request.
 pub(crate) fn execute(rules: &mut Rules<'_>, body: &Body, lanes: Lanes) -> Vec<Effect> {
-    rules.expire_holds();
     let guesses = guess(rules.state, body, lanes);
     guesses.iter().take(LOOKAHEAD).for_each(|guess| prefetch(rules, guess));
-    let mut upcoming = guesses.iter().skip(LOOKAHEAD);
-    let mut guesses = &guesses[..];
+    admit(rules, body, &guesses, |rules, sender, operation, guesses, _| {
+        let upcoming = guesses.iter().skip(LOOKAHEAD).take(operation.transfers().len());
+        upcoming.for_each(|guess| prefetch(rules, guess));
+        rules.apply(sender, operation, guesses)
+    })
+}
 
+/// Checks each request's key and uses up its number. Those that pass go to `decide`, with the
+/// guesses from their own on, and with their index.
+#[inline]
+pub(crate) fn admit<'a>(
+    rules: &mut Rules<'_>,
+    body: &'a Body,
+    mut guesses: &'a [Guess],
+    mut decide: impl FnMut(&mut Rules<'_>, MemberId, &'a Operation, &'a [Guess], usize) -> Verdict,
+) -> Vec<Effect> {
     let mut effects = Vec::with_capacity(guesses.len());
     for batch in &body.batches {
         let (client, sender) = (batch.client, batch.client.member);
         let identity = Identity { member: sender, key: batch.key };
         let mut is_in_force = rules.state.key_in_force(identity).is_some();
         let mut highest = rules.highest_range(client);
-        for request in &batch.requests {
-            let own;
-            (own, guesses) = guesses.split_at(request.operation.transfers().len());
-            upcoming.by_ref().take(own.len()).for_each(|guess| prefetch(rules, guess));
+        for Request { seq, operation } in &batch.requests {
             effects.push(if !is_in_force {
                 Effect::KeyRevoked
-            } else if let Err(effect) = rules.use_number(client, request.seq, &mut highest) {
+            } else if let Err(effect) = rules.use_number(client, *seq, &mut highest) {
                 effect
             } else {
-                let verdict = rules.apply(sender, &request.operation, own);
-                Effect::Recorded(verdict.map_or_else(Outcome::Refused, |()| Outcome::Settled))
+                recorded(decide(rules, sender, operation, guesses, effects.len()))
             });
+            guesses = &guesses[operation.transfers().len()..];
             // The operator may have revoked the very key that this batch came with.
-            if matches!(request.operation, Operation::Admin(_)) {
+            if matches!(operation, Operation::Admin(_)) {
                 is_in_force = rules.state.key_in_force(identity).is_some();
             }
         }
@@ -54,8 +63,12 @@ pub(crate) fn execute(rules: &mut Rules<'_>, body: &Body, lanes: Lanes) -> Vec<E
     effects
 }
 
+pub(crate) fn recorded(verdict: Verdict) -> Effect {
+    Effect::Recorded(verdict.map_or_else(Outcome::Refused, |()| Outcome::Settled))
+}
+
 /// A guess for each transfer that the block names, in order.
-fn guess(state: &State, body: &Body, lanes: Lanes) -> Vec<Guess> {
+pub(crate) fn guess(state: &State, body: &Body, lanes: Lanes) -> Vec<Guess> {
     let mut ids: Vec<[AccountId; 2]> = Vec::with_capacity(body.batches.len());
     body.requests().for_each(|(_, request)| {
         ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));

@@ -31,16 +31,16 @@ impl Pool {
 
 /// How many threads some work may use. With one, nothing leaves the calling thread.
 #[derive(Clone, Copy)]
-pub(crate) struct Lanes(usize);
+pub struct Lanes(usize);
 
 impl Lanes {
     /// The length of the pieces to cut `items` into: one for each lane, but none under `grain`.
-    pub(crate) fn piece(self, items: usize, grain: usize) -> usize {
+    pub fn piece(self, items: usize, grain: usize) -> usize {
         items.div_ceil(self.0.min(items / grain).max(1)).max(1)
     }
 
     /// Does `work` on each piece.
-    pub(crate) fn each<T: Send>(
+    pub fn each<T: Send>(
         self,
         pieces: impl ExactSizeIterator<Item = T>,
         work: impl Fn(T) + Send + Sync,

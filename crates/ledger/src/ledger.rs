@@ -18,7 +18,7 @@ use kestrel_types::{
 use parking_lot::RwLock;
 
 use crate::{
-    Checkpoint, FinalState, Limits,
+    Checkpoint, FinalState,
     digest::Forest,
     execute::execute,
     lanes::{Lanes, Pool},
@@ -89,6 +89,14 @@ impl Ledger {
     ///
     /// If their heights do not follow the [`tip`](Self::tip)'s one by one.
     pub fn execute(&mut self, blocks: &[Block]) -> Vec<Arc<Executed>> {
+        self.execute_by(blocks, execute)
+    }
+
+    pub(crate) fn execute_by(
+        &mut self,
+        blocks: &[Block],
+        executor: impl Fn(&mut Rules<'_>, &Body, Lanes) -> Vec<Effect> + Sync,
+    ) -> Vec<Arc<Executed>> {
         let mut parent = *self.tip();
         let heights = (parent.height.0 + 1..).map(Height).take(blocks.len());
         assert!(blocks.iter().map(|block| block.id.height).eq(heights), "blocks follow the tip");
@@ -105,7 +113,8 @@ impl Ledger {
                 let apply = || {
                     let (block, body): (Block, Body) = to_apply?;
                     time = time.max(body.time);
-                    Some(apply(&mut state.write(), openings, limits, block, body, time, lanes))
+                    let rules = Rules { state: &mut state.write(), limits, now: time, openings };
+                    Some(apply(rules, block, body, &executor, lanes))
                 };
                 let seal = || to_seal.map(|applied| seal(forest, &parent, applied, lanes));
                 let sealed;
@@ -175,17 +184,16 @@ impl Ledger {
 }
 
 fn apply(
-    state: &mut State,
-    openings: &mut Openings,
-    limits: Limits,
+    mut rules: Rules<'_>,
     block: Block,
     body: Body,
-    time: Timestamp,
+    executor: impl Fn(&mut Rules<'_>, &Body, Lanes) -> Vec<Effect>,
     lanes: Lanes,
 ) -> Applied {
-    let effects = execute(&mut Rules { state, limits, now: time, openings }, &body, lanes);
-    let changes = state.tables_mut().map(|table| table.commit(lanes));
-    Applied { block, body, time, effects, openings: openings.take(), changes }
+    rules.expire_holds();
+    let effects = executor(&mut rules, &body, lanes);
+    let changes = rules.state.tables_mut().map(|table| table.commit(lanes));
+    Applied { block, body, time: rules.now, effects, openings: rules.openings.take(), changes }
 }
 
 fn seal(forest: &mut Forest, parent: &Header, applied: Applied, lanes: Lanes) -> Executed {

@@ -14,6 +14,7 @@
 //! | `storage` | a table that can undo blocks, and the Merkle tree over it |
 //! | `digest` | from changed rows to a header's `state` |
 //! | `final_state`, `checkpoint`, `genesis` | the ways out and in |
+//! | [`rivals`] | where the executors in `experiments/` plug in; replicas never use it |
 
 mod checkpoint;
 mod digest;
@@ -22,6 +23,7 @@ mod final_state;
 mod genesis;
 mod lanes;
 mod ledger;
+pub mod rivals;
 mod rows;
 mod rules;
 mod state;

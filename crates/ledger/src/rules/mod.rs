@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Whether an operation took effect.
-type Verdict = Result<(), Refusal>;
+pub type Verdict = Result<(), Refusal>;
 
 /// Where the payer and the payee of a transfer probably are. A wrong guess costs only time.
 pub(crate) type Guess = [Slot; 2];
@@ -36,7 +36,7 @@ pub(crate) struct Rules<'a> {
 }
 
 impl Rules<'_> {
-    /// Applies an operation of `sender`, given a guess for each of its transfers.
+    /// Applies an operation of `sender`, given guesses that start with one for each of its transfers.
     #[inline]
     pub(crate) fn apply(
         &mut self,

@@ -29,7 +29,7 @@ impl Rules<'_> {
     }
 
     /// Each transfer sees those before it, so a later one may spend what an earlier one brought.
-    pub(super) fn link(
+    pub(crate) fn link(
         &mut self,
         sender: MemberId,
         link: &[Transfer],
@@ -62,15 +62,8 @@ impl Rules<'_> {
         transfer: &Transfer,
         guess: Guess,
     ) -> Result<Payment, Refusal> {
-        require(transfer.amount.0 != 0, Refusal::ZeroAmount)?;
-        require(transfer.from != transfer.to, Refusal::SameAccount)?;
-        let from = self.find(transfer.from, guess[0]).ok_or(Refusal::UnknownPayer)?;
-        let to = self.find(transfer.to, guess[1]).ok_or(Refusal::UnknownPayee)?;
+        let [from, to] = self.parties(sender, transfer, guess)?;
         let (payer, payee) = (&self.state.accounts[from], &self.state.accounts[to]);
-        require(payer.owner == sender, Refusal::NotOwner)?;
-        require_open([payer, payee])?;
-        require(payer.currency == payee.currency, Refusal::CurrencyMismatch)?;
-
         let amount = i64::try_from(transfer.amount.0).ok().filter(|sum| *sum <= payer.available());
         let amount = amount.ok_or(Refusal::InsufficientFunds)?;
         let position = &self.state.positions[payer.position];
@@ -79,6 +72,25 @@ impl Rules<'_> {
             require(i128::from(exposure) <= i128::from(cap.0), Refusal::DebitCapExceeded)?;
         }
         Ok(Payment { from, to, amount })
+    }
+
+    /// The payer and the payee, after every check that no payment can affect.
+    #[inline]
+    pub(crate) fn parties(
+        &self,
+        sender: MemberId,
+        transfer: &Transfer,
+        guess: Guess,
+    ) -> Result<[Slot; 2], Refusal> {
+        require(transfer.amount.0 != 0, Refusal::ZeroAmount)?;
+        require(transfer.from != transfer.to, Refusal::SameAccount)?;
+        let from = self.find(transfer.from, guess[0]).ok_or(Refusal::UnknownPayer)?;
+        let to = self.find(transfer.to, guess[1]).ok_or(Refusal::UnknownPayee)?;
+        let (payer, payee) = (&self.state.accounts[from], &self.state.accounts[to]);
+        require(payer.owner == sender, Refusal::NotOwner)?;
+        require_open([payer, payee])?;
+        require(payer.currency == payee.currency, Refusal::CurrencyMismatch)?;
+        Ok([from, to])
     }
 
     /// Moves the money.
@@ -93,7 +105,7 @@ impl Rules<'_> {
 
     /// The one place where a balance changes. Returns the slot of the owner's position.
     #[inline]
-    pub(super) fn credit(&mut self, slot: Slot, amount: i64) -> Slot {
+    pub(crate) fn credit(&mut self, slot: Slot, amount: i64) -> Slot {
         let account = self.state.accounts.edit(slot);
         if self.openings.listed.insert(slot) {
             let AccountRow { id, owner, balance, .. } = *account;

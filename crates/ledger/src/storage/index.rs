@@ -145,3 +145,22 @@ fn tag(id: AccountId) -> u32 {
     let mixed = (id.0 ^ (id.0 >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
     ((mixed ^ (mixed >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53) >> 32) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accounts_are_found_through_growth_and_removal() {
+        let (mut index, id) = (AccountIndex::default(), |slot| AccountId(u64::from(slot) << 20));
+        let mut len = 0;
+        for goal in [3, 0, 700, 450, 3000, 1] {
+            (len..goal).for_each(|slot| index.insert(id(slot), slot));
+            (goal..len).rev().for_each(|slot| index.remove(id(slot), slot));
+            len = goal;
+            for slot in 0..3000 {
+                assert_eq!(index.candidates(id(slot)).any(|found| found == slot), slot < len);
+            }
+        }
+    }
+}

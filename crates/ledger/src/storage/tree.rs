@@ -208,3 +208,38 @@ impl Piece<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::lanes::Pool;
+
+    proptest! {
+        /// `None` undoes a block; a length may jump by several levels either way.
+        #[test]
+        fn it_grows_and_shrinks(
+            steps in prop::collection::vec(prop::option::of((0..300usize, 0..8u8)), 0..30),
+        ) {
+            let (mut tree, mut history) = (Tree::default(), vec![Vec::<Node>::new()]);
+            for (step, mark) in steps.into_iter().zip(1..) {
+                let old = history[history.len() - 1].clone();
+                if let Some((len, shift)) = step {
+                    let mut new = old.clone();
+                    new.resize(len >> shift, [mark; 32]);
+                    new.iter_mut().skip(len % 7).step_by(61).for_each(|leaf| leaf[0] = mark);
+                    let slots = (0..old.len().max(new.len())).filter(|at| old.get(*at) != new.get(*at));
+                    let (slots, leaves) =
+                        slots.map(|at| (at as Slot, new.get(at).copied().unwrap_or_default())).unzip();
+                    Pool::new(1).run(1, |lanes| tree.update(new.len(), slots, leaves, lanes));
+                    history.push(new);
+                } else if history.len() > 1 {
+                    tree.undo();
+                    history.pop();
+                }
+                assert_eq!(tree.root(), merkle::root(history[history.len() - 1].clone()));
+            }
+        }
+    }
+}

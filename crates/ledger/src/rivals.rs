@@ -1,0 +1,161 @@
+//! Where another executor plugs in, to be measured and tested against the ledger's own.
+//!
+//! Between two operations of any other kind, transfers and links interact in one way only: each
+//! takes from a few [`Cell`]s, adds to a few others, and is refused if that would leave one below
+//! zero. A [`Rival`] solves that problem for such a [`Run`]. Decoding, deduplication, undo and
+//! hashing stay the ledger's, so that only the executors differ.
+
+use std::sync::Arc;
+
+use kestrel_types::{
+    Block, Body, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, Transfer,
+};
+
+use crate::{
+    Ledger,
+    execute::{admit, guess, recorded},
+    rules::{Guess, Rules},
+    storage::Slot,
+};
+pub use crate::{lanes::Lanes, rules::Verdict};
+
+/// A number that must not fall below zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Cell {
+    /// What an account has available.
+    Funds(Slot),
+    /// How far a member's position is from its cap.
+    Headroom(Slot),
+}
+
+/// A transfer that only a lack of funds or a cap can refuse.
+#[derive(Clone, Copy, Debug)]
+pub struct Leg {
+    /// How much.
+    pub amount: u64,
+    /// The payer's and the payee's.
+    pub funds: [Cell; 2],
+    /// Their members', if those differ.
+    pub headroom: Option<[Cell; 2]>,
+}
+
+/// Consecutive transfers and links that have been admitted. Any thread may read it.
+pub struct Run<'a> {
+    rules: &'a Rules<'a>,
+    requests: &'a [Waiting<'a>],
+}
+
+struct Waiting<'a> {
+    index: usize,
+    sender: MemberId,
+    transfers: &'a [Transfer],
+    guesses: &'a [Guess],
+}
+
+impl Run<'_> {
+    /// How many requests it has.
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// The transfers of one request, in order. Call it for rising `request`: it fetches ahead.
+    pub fn legs(&self, request: usize) -> impl Iterator<Item = Result<Leg, Refusal>> {
+        let accounts = &self.rules.state.accounts;
+        let ahead = self.requests.get(request + 8).map(|ahead| ahead.guesses[0]);
+        ahead.into_iter().flatten().for_each(|slot| accounts.prefetch(slot));
+
+        let Waiting { sender, transfers, guesses, .. } = self.requests[request];
+        transfers.iter().zip(guesses).map(move |(transfer, guess)| {
+            let slots = self.rules.parties(sender, transfer, *guess)?;
+            let positions = slots.map(|slot| accounts[slot].position);
+            let headroom = (positions[0] != positions[1]).then(|| positions.map(Cell::Headroom));
+            Ok(Leg { amount: transfer.amount.0, funds: slots.map(Cell::Funds), headroom })
+        })
+    }
+
+    /// A cell before the run.
+    pub fn value(&self, cell: Cell) -> i128 {
+        match cell {
+            Cell::Funds(slot) => self.rules.state.accounts[slot].available().into(),
+            Cell::Headroom(slot) => {
+                let position = &self.rules.state.positions[slot];
+                let exposure = i128::from(position.net_debit + position.held);
+                position.cap.map_or(i128::MAX / 2, |cap| i128::from(cap.0) - exposure)
+            }
+        }
+    }
+}
+
+/// What a run comes to.
+pub struct Solution {
+    /// One for each request.
+    pub verdicts: Vec<Verdict>,
+    /// Each cell that a settled request names, once, with its net change.
+    pub changes: Vec<(Cell, i64)>,
+}
+
+/// Another way to execute.
+pub trait Rival: Sync {
+    /// Gives the result of taking the run's requests one by one.
+    fn solve(&self, run: &Run<'_>, lanes: Lanes) -> Solution;
+}
+
+impl Ledger {
+    /// As [`execute`](Self::execute), with `rival` for runs of at least `requests_min`.
+    pub fn execute_with(
+        &mut self,
+        blocks: &[Block],
+        rival: &dyn Rival,
+        requests_min: usize,
+    ) -> Vec<Arc<Executed>> {
+        self.execute_by(blocks, |rules, body, lanes| {
+            execute(rules, body, rival, requests_min, lanes)
+        })
+    }
+}
+
+fn execute(
+    rules: &mut Rules<'_>,
+    body: &Body,
+    rival: &dyn Rival,
+    requests_min: usize,
+    lanes: Lanes,
+) -> Vec<Effect> {
+    let guesses = guess(rules.state, body, lanes);
+    let (mut waiting, mut verdicts) = (Vec::new(), Vec::new());
+    let mut flush = |rules: &mut Rules<'_>, waiting: &mut Vec<Waiting<'_>>| {
+        let solved = if waiting.len() < requests_min.max(1) {
+            waiting.iter().map(|one| rules.link(one.sender, one.transfers, one.guesses)).collect()
+        } else {
+            let solution = rival.solve(&Run { rules, requests: waiting }, lanes);
+            write(rules, &solution.changes);
+            solution.verdicts
+        };
+        verdicts.extend(waiting.drain(..).map(|one| one.index).zip(solved));
+    };
+    let mut effects = admit(rules, body, &guesses, |rules, sender, operation, guesses, index| {
+        let transfers = operation.payments();
+        let is_plain = matches!(operation, Operation::Transfer(_) | Operation::Linked(_));
+        if is_plain && (1..=LINKED_TRANSFERS_MAX).contains(&transfers.len()) {
+            waiting.push(Waiting { index, sender, transfers, guesses });
+            return Ok(());
+        }
+        flush(rules, &mut waiting);
+        rules.apply(sender, operation, guesses)
+    });
+    flush(rules, &mut waiting);
+    verdicts.into_iter().for_each(|(index, verdict)| effects[index] = recorded(verdict));
+    effects
+}
+
+fn write(rules: &mut Rules<'_>, changes: &[(Cell, i64)]) {
+    for (nth, (cell, change)) in changes.iter().enumerate() {
+        if let Some((Cell::Funds(ahead), _)) = changes.get(nth + 16) {
+            rules.state.accounts.prefetch(*ahead);
+        }
+        match *cell {
+            Cell::Funds(slot) => _ = rules.credit(slot, *change),
+            Cell::Headroom(slot) => rules.state.positions.edit(slot).net_debit -= change,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Checkpoints hold still, and restoring takes nothing on trust.
+
+use kestrel_ledger::{Manifest, Options, Restore, RestoreError};
+use kestrel_model::Shape;
+use kestrel_types::{ClusterId, Digest, Height, codec};
+
+use crate::{SMALL, begin_restore, chunks, extend, next_blocks, restore, start};
+
+/// Three chunks of accounts, the last one short.
+const WIDE: Shape = Shape { accounts: 40_000, batches_max: 300, others_share: 0.1 };
+
+#[test]
+fn a_checkpoint_can_be_read_while_blocks_come_and_go() {
+    let (mut traffic, mut ledger, _) = start(1, WIDE, 2);
+    let mut still = restore(&ledger.checkpoint(), 1);
+    let blocks = next_blocks(&mut traffic, &ledger, 9);
+    ledger.execute(&blocks);
+    still.execute(&blocks[..4]);
+    ledger.finalize(Height(4));
+    still.finalize(Height(4));
+    let (checkpoint, expected) = (ledger.checkpoint(), chunks(&still.checkpoint()));
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..20).for_each(|_| assert!(chunks(&checkpoint) == expected)));
+        for _ in 0..30 {
+            extend(&mut traffic, &mut ledger, 5);
+            ledger.rollback(Height(ledger.tip().height.0 - 2));
+            ledger.finalize(Height(ledger.tip().height.0 - 2));
+        }
+    });
+    drop(ledger);
+    assert!(restore(&checkpoint, 4).execute(&blocks[4..]) == still.execute(&blocks[4..]));
+}
+
+#[test]
+fn a_wrong_chunk_is_refused_and_can_be_replaced() {
+    let (mut traffic, mut ledger, _) = start(2, WIDE, 1);
+    let stale = chunks(&ledger.checkpoint());
+    extend(&mut traffic, &mut ledger, 5);
+    ledger.finalize(Height(5));
+    let checkpoint = ledger.checkpoint();
+    let chunks = chunks(&checkpoint);
+
+    let mut restore = begin_restore(&checkpoint, 2);
+    for wrong in [&stale[1], &chunks[0], &chunks[2], &vec![], &[&chunks[1][..], &[0]].concat()] {
+        assert_eq!(restore.add(1, wrong), Err(RestoreError::Chunk(1)));
+    }
+    assert_eq!(restore.add(chunks.len(), &[]), Err(RestoreError::Chunk(chunks.len())));
+    assert!(restore.missing().eq(0..chunks.len()));
+    chunks.iter().enumerate().for_each(|(index, chunk)| restore.add(index, chunk).unwrap());
+    restore.add(1, &stale[1]).unwrap();
+
+    let blocks = next_blocks(&mut traffic, &ledger, 3);
+    assert!(restore.finish().unwrap().execute(&blocks) == ledger.execute(&blocks));
+    assert_eq!(begin_restore(&checkpoint, 1).finish().err(), Some(RestoreError::Missing(0)));
+}
+
+#[test]
+fn no_flipped_bit_gets_through() {
+    let (mut traffic, mut ledger, _) = start(3, SMALL, 1);
+    while ledger.checkpoint().manifest().chunks() < 7 {
+        extend(&mut traffic, &mut ledger, 10);
+        ledger.finalize(ledger.tip().height);
+    }
+    let checkpoint = ledger.checkpoint();
+    let flips = |bytes: Vec<u8>| {
+        (0..8 * bytes.len()).map(move |bit| {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            flipped
+        })
+    };
+    for bytes in flips(codec::encode(checkpoint.manifest())) {
+        let Ok(manifest) = codec::decode::<Manifest>(&bytes) else { continue };
+        let restore = Restore::new(*checkpoint.header(), manifest, Options::default());
+        assert_eq!(restore.err(), Some(RestoreError::Manifest));
+    }
+    let mut restore = begin_restore(&checkpoint, 1);
+    for (index, chunk) in chunks(&checkpoint).into_iter().enumerate() {
+        flips(chunk).for_each(|bytes| assert!(restore.add(index, &bytes).is_err()));
+    }
+}
+
+#[test]
+fn a_new_cluster_starts_from_the_final_state_alone() {
+    let (mut traffic, mut old, _) = start(4, SMALL, 1);
+    let executed = extend(&mut traffic, &mut old, 12);
+    old.finalize(Height(10));
+    let last = *old.final_header();
+
+    let cluster = ClusterId(Digest([9; 32]));
+    let mut new = restore(&old.refound(cluster).checkpoint(), 1);
+    assert_eq!((new.tip().id(), new.tip().state), (last.id(), last.state));
+    assert_eq!((new.tip().cluster, new.tip().parent), (cluster, last.hash()));
+    let again = &new.execute(std::slice::from_ref(&executed[10].block))[0];
+    assert_eq!((again.header.cluster, again.header.state), (cluster, executed[10].header.state));
+}

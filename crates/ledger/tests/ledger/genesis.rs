@@ -1,0 +1,48 @@
+//! A genesis is loaded as written, or refused with the place of the mistake.
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisError, Ledger, Options};
+use kestrel_model::Traffic;
+use kestrel_types::{AccountId, Amount, Currency};
+
+use crate::SMALL;
+
+fn load(csv: &str) -> Result<Ledger, GenesisError> {
+    let accounts = GenesisAccount::from_csv(csv.as_bytes())?;
+    Ledger::genesis(Genesis { accounts, ..Traffic::new(0, SMALL).genesis() }, Options::default())
+}
+
+#[test]
+fn columns_come_in_any_order_and_ids_are_any_number() {
+    let csv =
+        "\u{feff}balance, currency ,account,member\r\n7,,18446744073709551615,1\r\n 9 ,USD,3,2\r\n";
+    let ledger = load(csv).unwrap();
+    let state = ledger.final_state();
+    let shown = |id| {
+        let account = state.account(AccountId(id)).unwrap();
+        format!("{} {} {}", account.owner, account.balance, account.currency)
+    };
+    assert_eq!([shown(u64::MAX), shown(3)], ["1 7 EUR", "2 9 USD"]);
+    assert_eq!((state.account_count(), state.supply(Currency::EUR)), (2, Amount(7)));
+}
+
+#[test]
+fn a_ledger_may_start_with_no_accounts() {
+    assert_eq!(load("account,member,balance\n").unwrap().final_state().account(AccountId(1)), None);
+}
+
+#[test]
+fn mistakes_are_named() {
+    for (rows, expected) in [
+        ("1,1,5\n2,1,-5", "line 3: `-5` is not a valid balance"),
+        ("1,one,5", "line 2: `one` is not a valid member"),
+        ("1,1", "found record with 2 fields"),
+        ("1,1,5\n2,1,5\n1,2,5", "account 1: The account id is taken"),
+        ("0,1,5", "account 0: The account id is taken, or is zero"),
+        ("1,99,5", "account 1: The member does not exist"),
+        ("1,1,9223372036854775807\n2,1,1", "account 2: The currency's money and credit"),
+    ] {
+        let error = load(&format!("account,member,balance\n{rows}")).err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    assert!(matches!(load("account,balance\n"), Err(GenesisError::MissingColumn("member"))));
+}

@@ -1,0 +1,54 @@
+//! The ledger, through its public interface.
+
+mod against_model;
+mod checkpoints;
+mod genesis;
+mod proofs;
+mod rollback;
+mod rules;
+
+use std::sync::Arc;
+
+use kestrel_ledger::{Checkpoint, Ledger, Options, Restore};
+use kestrel_model::{Model, Shape, Traffic};
+use kestrel_types::{Block, Executed, Height};
+
+/// So few accounts that nearly every request depends on the last.
+const SMALL: Shape = Shape { accounts: 14, batches_max: 8, others_share: 0.4 };
+
+/// Blocks large enough for every stage to be shared among threads.
+const LARGE: Shape = Shape { accounts: 5000, batches_max: 2500, others_share: 0.05 };
+
+fn start(seed: u64, shape: Shape, threads: usize) -> (Traffic, Ledger, Model) {
+    let mut traffic = Traffic::new(seed, shape);
+    let genesis = traffic.genesis();
+    let model = Model::new(&genesis);
+    let ledger = Ledger::genesis(genesis, Options { threads }).unwrap();
+    assert_eq!(*ledger.tip(), model.header);
+    (traffic, ledger, model)
+}
+
+fn next_blocks(traffic: &mut Traffic, ledger: &Ledger, count: u64) -> Vec<Block> {
+    (1..=count).map(|nth| traffic.block(Height(ledger.tip().height.0 + nth))).collect()
+}
+
+fn extend(traffic: &mut Traffic, ledger: &mut Ledger, count: u64) -> Vec<Arc<Executed>> {
+    ledger.execute(&next_blocks(traffic, ledger, count))
+}
+
+fn chunks(checkpoint: &Checkpoint) -> Vec<Vec<u8>> {
+    (0..checkpoint.manifest().chunks()).map(|index| checkpoint.chunk(index)).collect()
+}
+
+fn begin_restore(checkpoint: &Checkpoint, threads: usize) -> Restore {
+    Restore::new(*checkpoint.header(), checkpoint.manifest().clone(), Options { threads }).unwrap()
+}
+
+/// Restores the chunks last to first.
+fn restore(checkpoint: &Checkpoint, threads: usize) -> Ledger {
+    let mut restore = begin_restore(checkpoint, threads);
+    for (index, chunk) in chunks(checkpoint).iter().enumerate().rev() {
+        restore.add(index, chunk).unwrap();
+    }
+    restore.finish().unwrap()
+}

@@ -1,0 +1,124 @@
+//! Receipts and balance proofs verify, and nothing near them does.
+
+use kestrel_model::Shape;
+use kestrel_types::{
+    AccountId, BalanceProof, Certificate, Claim, ClusterKeys, Effect, Finality, Header, Height,
+    Leg, Operation, Receipt, ReplicaId, SigningKey, codec,
+};
+
+use crate::{SMALL, extend, start};
+
+fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
+    (0..3).map(|id| (ReplicaId(id), SigningKey::from_bytes(&[id; 32])))
+}
+
+fn cluster_keys(header: &Header) -> ClusterKeys {
+    let keys = signers().map(|(_, key)| key.verifying_key()).collect();
+    ClusterKeys { cluster: header.cluster, keys }
+}
+
+fn certify(header: Header) -> Finality {
+    let claim = Claim::of(&header);
+    let signatures = signers().take(2).map(|(id, key)| (id, claim.sign(header.cluster, &key)));
+    let certificate = Certificate { claim, signatures: signatures.collect() };
+    Finality { header, descendants: Vec::new(), certificate }
+}
+
+/// `bytes` with each byte altered in turn.
+fn alterations(bytes: Vec<u8>) -> impl Iterator<Item = Vec<u8>> {
+    (0..bytes.len()).map(move |at| {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1 << (at % 3);
+        altered
+    })
+}
+
+#[test]
+fn every_recorded_request_has_a_receipt_that_cannot_be_altered() {
+    let (mut traffic, mut ledger, _) = start(1, SMALL, 1);
+    let keys = cluster_keys(ledger.tip());
+    for executed in extend(&mut traffic, &mut ledger, 25) {
+        let finality = certify(executed.header);
+        for (index, effect) in (0..).zip(&executed.effects) {
+            let (body, effects) = (&executed.body, &executed.effects);
+            let receipt =
+                Receipt::build(body, effects, index, finality.clone(), |leg| leg.to.0 > 4);
+            assert_eq!(
+                receipt.as_ref().map(|one| Effect::Recorded(one.outcome)).unwrap_or(*effect),
+                *effect
+            );
+            assert_eq!(receipt.is_some(), matches!(effect, Effect::Recorded(_)));
+            let Some(receipt) = receipt else { continue };
+            assert_eq!(receipt.verify(&keys), Ok(()));
+            // Signatures are slow to check, so only one receipt's are altered.
+            let signatures =
+                if index == 0 { 0 } else { codec::encode(&finality.certificate).len() };
+            let bytes = codec::encode(&receipt);
+            for altered in alterations(bytes.clone()).take(bytes.len() - signatures) {
+                let Ok(altered) = codec::decode::<Receipt>(&altered) else { continue };
+                assert!(altered.verify(&keys).is_err(), "{altered:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_payee_of_a_link_sees_only_its_own_transfer() {
+    let (mut traffic, mut ledger, _) = start(2, SMALL, 1);
+    let mut links = 0;
+    for executed in extend(&mut traffic, &mut ledger, 40) {
+        for (index, (_, request)) in (0..).zip(executed.body.requests()) {
+            let Operation::Linked(link) = &request.operation else { continue };
+            let [own, other] = &link[..] else { continue };
+            let (body, effects, finality) =
+                (&executed.body, &executed.effects, certify(executed.header));
+            let receipt = Receipt::build(body, effects, index, finality, |leg| leg == own);
+            let Some(receipt) = receipt.filter(|_| own != other) else { continue };
+            assert_eq!(receipt.operation, Operation::Linked([own.clone()].into()));
+            assert!(matches!(receipt.legs[..], [Leg::Shown(..), Leg::Hidden(_)]));
+            assert_eq!(receipt.verify(&cluster_keys(&executed.header)), Ok(()));
+            links += 1;
+        }
+    }
+    assert!(links > 0);
+}
+
+#[test]
+fn a_balance_is_proven_from_beneath_speculation() {
+    let (mut traffic, mut ledger, mut model) = start(3, Shape { accounts: 16, ..SMALL }, 1);
+    let keys = cluster_keys(ledger.tip());
+    for executed in extend(&mut traffic, &mut ledger, 40) {
+        model.check(&executed);
+        let finality = certify(executed.header);
+        assert_eq!(ledger.final_state().prove_balance(AccountId(1), &finality), None);
+        ledger.finalize(executed.header.height);
+        for id in (0..20).map(AccountId) {
+            let proof = ledger.final_state().prove_balance(id, &finality);
+            assert_eq!(proof.as_ref().map(|proof| proof.account), model.account(id));
+            proof.inspect(|proof| assert_eq!(proof.verify(&keys), Ok(())));
+        }
+    }
+    assert_eq!(ledger.final_header().height, Height(40));
+    assert!(model.accounts.len() > 16, "the tree grew a level meanwhile");
+
+    let proof = ledger.final_state().prove_balance(AccountId(5), &certify(model.header)).unwrap();
+    for altered in alterations(codec::encode(&proof)) {
+        let Ok(altered) = codec::decode::<BalanceProof>(&altered) else { continue };
+        assert!(altered.verify(&keys).is_err(), "{altered:?}");
+    }
+}
+
+/// Two clusters that differ only in their secrets share no node, so no node can be computed from
+/// balances alone.
+#[test]
+fn a_proof_shows_no_hash_that_balances_alone_decide() {
+    let [first, second] = [1, 2].map(|secret| {
+        let mut genesis = kestrel_model::Traffic::new(4, SMALL).genesis();
+        genesis.secret = [secret; 32];
+        let ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
+        let proof =
+            ledger.final_state().prove_balance(AccountId(1), &certify(*ledger.tip())).unwrap();
+        proof.path.siblings.into_iter().flatten().chain([proof.rest]).collect::<Vec<_>>()
+    });
+    assert!(first.iter().all(|node| !second.contains(node)));
+}

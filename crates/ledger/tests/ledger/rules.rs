@@ -1,0 +1,316 @@
+//! The rules as tables. Each line is a block of one request, or a look at an account:
+//!
+//! ```text
+//! MEMBER[#SEQ][/KEY] OPERATION => EFFECT      a transfer is FROM>TO:AMOUNT
+//! account ID => BALANCE held HELD available AVAILABLE
+//! after MILLISECONDS
+//! ```
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options, Quota};
+use kestrel_model::{block, key};
+use kestrel_types::{
+    Admin, Batch, ClientId, Confirm, Currency, Effect, Hold, KeyId, MemberId, Operation, Request,
+    Timestamp, Transfer,
+};
+
+/// The tens of an account's id are its member.
+const ACCOUNTS: &str = "account,member,balance,currency
+    1,0,0,EUR
+    10,1,100,EUR
+    11,1,0,EUR
+    12,1,100,USD
+    20,2,100,EUR
+    22,2,0,USD
+    30,3,100,EUR";
+
+#[test]
+fn transfers() {
+    run("
+        1 pay 10>20:0    => refused:zero_amount
+        1 pay 10>10:5    => refused:same_account
+        1 pay 99>20:5    => refused:unknown_payer
+        1 pay 10>99:5    => refused:unknown_payee
+        2 pay 10>20:5    => refused:not_owner
+        0 pay 10>1:5     => refused:not_owner
+        1 pay 10>22:5    => refused:currency_mismatch
+        1 pay 10>20:101  => refused:insufficient_funds
+        1 pay 10>20:18446744073709551615 => refused:insufficient_funds
+        1 pay 10>20:100  => settled
+        1 pay 10>20:1    => refused:insufficient_funds
+        account 10       => 0 held 0 available 0
+        account 20       => 200 held 0 available 200
+    ");
+}
+
+#[test]
+fn the_first_broken_rule_is_the_one_given() {
+    run("
+        2 pay 99>99:0    => refused:zero_amount
+        2 pay 99>99:500  => refused:same_account
+        2 pay 99>98:500  => refused:unknown_payer
+        2 pay 10>98:500  => refused:unknown_payee
+        2 pay 10>22:500  => refused:not_owner
+    ");
+}
+
+#[test]
+fn links_settle_whole_or_not_at_all() {
+    run("
+        1 link                      => refused:invalid_link
+        1 link 10>20:100 10>1:1     => refused:insufficient_funds
+        1 link 10>20:1 20>10:1      => refused:not_owner
+        account 10                  => 100 held 0 available 100
+        account 20                  => 100 held 0 available 100
+        1 link 11>20:5 10>11:5      => refused:insufficient_funds
+        1 link 10>11:5 11>20:5      => settled
+        1 link 10>20:94 10>1:1 12>22:7 => settled
+        account 1                   => 1 held 0 available 1
+        account 22                  => 7 held 0 available 7
+    ");
+}
+
+#[test]
+fn holds_are_confirmed_released_or_expire() {
+    run("
+        1 hold 1 10>20:60 0     => refused:invalid_lifetime
+        1 hold 1 10>20:60 1000  => settled
+        1 hold 1 10>20:1 1000   => refused:hold_exists
+        account 10              => 100 held 60 available 40
+        1 pay 10>20:41          => refused:insufficient_funds
+        2 confirm 1 10>20:60    => refused:unknown_hold
+        1 confirm 1 10>30:60    => refused:hold_mismatch
+        1 confirm 1 10>20:61    => refused:exceeds_hold
+        1 confirm 1 10>20:25    => settled
+        1 confirm 1 10>20:25    => refused:unknown_hold
+        account 10              => 75 held 0 available 75
+
+        1 hold 1 10>20:10 1000  => settled
+        1 hold 2 10>20:20 2000  => settled
+        1 hold 3 10>20:30 1000  => refused:too_many_holds
+        after 999
+        account 10              => 75 held 30 available 45
+        after 1
+        account 10              => 75 held 20 available 55
+        1 confirm 1 10>20:10    => refused:unknown_hold
+        1 release 2             => settled
+        1 release 2             => refused:unknown_hold
+        account 10              => 75 held 0 available 75
+    ");
+}
+
+#[test]
+fn overdrafts() {
+    run("
+        1 overdraft 10 50   => refused:not_operator
+        0 overdraft 10 50   => settled
+        1 pay 10>20:151     => refused:insufficient_funds
+        1 pay 10>20:140     => settled
+        account 10          => -40 held 0 available 10
+        0 overdraft 10 39   => refused:overdraft_in_use
+        0 overdraft 10 40   => settled
+        1 pay 10>20:1       => refused:insufficient_funds
+    ");
+}
+
+#[test]
+fn a_cap_bounds_net_payments_and_holds_to_other_members_in_one_currency() {
+    run("
+        0 cap 9 30              => refused:unknown_member
+        0 cap 1 30              => settled
+        1 pay 10>20:31          => refused:debit_cap_exceeded
+        1 link 10>20:30 10>1:1  => refused:debit_cap_exceeded
+        1 pay 10>11:50          => settled
+        1 pay 12>22:50          => settled
+        1 pay 10>20:20          => settled
+        1 hold 1 11>30:10 1000  => settled
+        1 pay 11>30:1           => refused:debit_cap_exceeded
+        3 pay 30>10:5           => settled
+        1 pay 11>30:5           => settled
+        0 cap 1 0               => settled
+        1 confirm 1 11>30:10    => settled
+        1 pay 11>30:1           => refused:debit_cap_exceeded
+        0 cap 1                 => settled
+        1 pay 11>30:1           => settled
+    ");
+}
+
+#[test]
+fn accounts_open_freeze_and_close() {
+    run("
+        0 open 10 1             => refused:account_exists
+        0 open 0 1              => refused:account_exists
+        0 open 40 4             => refused:unknown_member
+        0 open 31 3             => settled
+        1 hold 1 10>31:5 1000   => settled
+        0 freeze 31             => settled
+        1 pay 10>31:5           => refused:account_frozen
+        1 confirm 1 10>31:5     => refused:account_frozen
+        0 issue 31 5            => refused:account_frozen
+        0 thaw 31               => settled
+        1 pay 10>31:5           => settled
+        0 close 31              => refused:account_not_empty
+        3 pay 31>30:5           => settled
+        0 close 31              => settled
+        1 confirm 1 10>31:5     => refused:account_closed
+        1 pay 10>31:5           => refused:account_closed
+        0 thaw 31               => refused:account_closed
+        0 open 31 3             => refused:account_exists
+        0 close 99              => refused:unknown_account
+    ");
+}
+
+#[test]
+fn money_and_credit_stop_short_of_overflow() {
+    run("
+        0 issue 1 0                     => refused:zero_amount
+        0 overdraft 11 9223372036854775000 => settled
+        0 issue 20 508                  => refused:supply_exceeded
+        0 issue 20 507                  => settled
+        0 overdraft 30 1                => refused:supply_exceeded
+        0 issue 22 1000                 => settled
+        1 link 11>20:9223372036854775000 10>20:100 => settled
+        3 pay 30>20:100                 => settled
+        account 20 => 9223372036854775807 held 0 available 9223372036854775807
+        2 pay 20>11:9223372036854775807 => settled
+        account 11 => 807 held 0 available 9223372036854775807
+    ");
+}
+
+#[test]
+fn members_and_keys() {
+    run("
+        4 pay 10>20:1   => KeyRevoked
+        0 member 1      => refused:member_exists
+        0 key 4 0       => refused:unknown_member
+        0 member 4      => settled
+        0 key 4 0       => settled
+        4 pay 10>20:1   => refused:not_owner
+        0 revoke 1 0    => settled
+        0 revoke 1 0    => refused:unknown_key
+        0 key 1 0       => refused:key_exists
+        0 key 1 1       => settled
+        1#7 pay 10>20:1 => KeyRevoked
+        1#7/1 pay 10>20:1 => settled
+        0 revoke 0 0    => refused:last_operator_key
+    ");
+}
+
+#[test]
+fn a_number_is_used_once_and_one_that_adjoins_a_range_is_always_admitted() {
+    run("
+        1#5 pay 10>20:500 => refused:insufficient_funds
+        1#5 pay 10>20:1   => Duplicate
+        2#5 pay 20>10:1   => settled
+        1#0 pay 10>20:1   => settled
+        1#18446744073709551615 pay 10>20:1 => settled
+        1#18446744073709551615 pay 10>20:1 => Duplicate
+        1#9 pay 10>20:1   => OverBound
+        1#4 pay 10>20:1   => settled
+        1#2 pay 10>20:1   => OverBound
+        1#1 pay 10>20:1   => settled
+        1#2 pay 10>20:1   => settled
+        1#3 pay 10>20:1   => settled
+        1#9 pay 10>20:1   => settled
+        1#0 pay 10>20:1   => Duplicate
+        1#4 pay 10>20:1   => Duplicate
+        account 10        => 94 held 0 available 94
+    ");
+}
+
+fn run(table: &str) {
+    let (mut ledger, mut now, mut next_seqs) = (genesis(), 0, [100; 5]);
+    for line in table.lines().map(str::trim).filter(|line| !line.is_empty()) {
+        let (action, expected) = line.split_once("=>").unwrap_or((line, ""));
+        let mut execute = |now, batches: &[Batch]| {
+            let height = ledger.tip().height.next();
+            let executed = ledger.execute(&[block(height, Timestamp(now), batches)]);
+            ledger.finalize(height);
+            executed[0].effects.first().map_or_else(String::new, |effect| match effect {
+                Effect::Recorded(outcome) => outcome.to_string(),
+                other => format!("{other:?}"),
+            })
+        };
+        let actual = match action.split_whitespace().collect::<Vec<_>>()[..] {
+            ["after", milliseconds] => {
+                now += 1000 * parse::<u64>(milliseconds);
+                execute(now, &[])
+            }
+            ["account", id] => {
+                let one = ledger.final_state().account(parse(id)).unwrap();
+                format!("{} held {} available {}", one.balance, one.held, one.available())
+            }
+            [sender, ref words @ ..] => execute(now, &[batch(sender, words, &mut next_seqs)]),
+            [] => unreachable!(),
+        };
+        assert_eq!(actual, expected.trim(), "{line}");
+    }
+}
+
+fn genesis() -> Ledger {
+    let members = (0..4).map(MemberId).map(|id| GenesisMember {
+        id,
+        name: "".into(),
+        keys: vec![(KeyId(0), key(id, KeyId(0)).hash())],
+    });
+    let at_most = |assured| Quota { assured, member_max: 0, total_max: 0 };
+    let genesis = Genesis {
+        limits: Limits { ranges: at_most(3), holds: at_most(2) },
+        members: members.collect(),
+        accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),
+        ..Genesis::default()
+    };
+    Ledger::genesis(genesis, Options::default()).unwrap()
+}
+
+fn batch(sender: &str, words: &[&str], next_seqs: &mut [u64]) -> Batch {
+    let (sender, key) = sender.split_once('/').unwrap_or((sender, "0"));
+    let (member, seq) = sender.split_once('#').unwrap_or((sender, ""));
+    let next_seq = &mut next_seqs[parse::<usize>(member)];
+    *next_seq += 1;
+    let seq = seq.parse().unwrap_or(kestrel_types::Seq(*next_seq));
+    let client = ClientId { member: parse(member), number: 0 };
+    Batch { client, key: parse(key), requests: vec![Request { seq, operation: operation(words) }] }
+}
+
+fn operation(words: &[&str]) -> Operation {
+    match *words {
+        ["pay", one] => Operation::Transfer(transfer(one)),
+        ["link", ref all @ ..] => Operation::Linked(all.iter().copied().map(transfer).collect()),
+        ["hold", id, one, lifetime] => {
+            let (id, transfer, lifetime_ms) = (parse(id), transfer(one), parse(lifetime));
+            Operation::Hold(Box::new(Hold { id, transfer, lifetime_ms }))
+        }
+        ["confirm", id, one] => {
+            Operation::Confirm(Box::new(Confirm { id: parse(id), transfer: transfer(one) }))
+        }
+        ["release", id] => Operation::Release(parse(id)),
+        _ => Operation::Admin(Box::new(admin(words))),
+    }
+}
+
+fn admin(words: &[&str]) -> Admin {
+    let (member, account, currency) = (parse(words[1]), parse(words[1]), Currency::EUR);
+    match (words[0], &words[2..]) {
+        ("member", []) => Admin::AddMember { member, name: "".into() },
+        ("key", [id]) => Admin::AddKey { member, key: parse(id), hash: Default::default() },
+        ("revoke", [id]) => Admin::RevokeKey { member, key: parse(id) },
+        ("open", [owner]) => Admin::OpenAccount { account, owner: parse(owner), currency },
+        (verb @ ("freeze" | "thaw"), []) => Admin::SetFrozen { account, frozen: verb == "freeze" },
+        ("close", []) => Admin::CloseAccount { account },
+        ("issue", [amount]) => Admin::Issue { account, amount: parse(amount) },
+        ("overdraft", [limit]) => Admin::SetOverdraft { account, limit: parse(limit) },
+        ("cap", cap) => {
+            Admin::SetDebitCap { member, currency, cap: cap.first().copied().map(parse) }
+        }
+        _ => panic!("no such operation: {words:?}"),
+    }
+}
+
+fn transfer(text: &str) -> Transfer {
+    let parts: Vec<_> = text.split(['>', ':']).collect();
+    Transfer::new(parse(parts[0]), parse(parts[1]), parse(parts[2]))
+}
+
+fn parse<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
+    text.parse().unwrap()
+}

@@ -1,0 +1,96 @@
+//! The state digest from scratch, as `docs/receipts.md` gives it.
+
+use kestrel_types::{AccountId, Digest, MemberId, codec};
+
+use crate::Model;
+
+type Hash = [u8; 32];
+
+impl Model {
+    pub(crate) fn digest(&self) -> Digest {
+        let tables = self.tables();
+        let mut rest = codec::encode(&(self.secret, self.limits, tables.each_ref().map(Vec::len)));
+        let [accounts, others @ ..] = tables.map(root);
+        rest.extend(others.concat());
+        Digest(hash("kestrel state v1", &[accounts, hash("kestrel rest v1", &rest)].concat()))
+    }
+
+    fn tables(&self) -> [Vec<Hash>; 7] {
+        let accounts = self.accounts.iter().map(|one| {
+            let balance = one.balance.0 as u64;
+            let numbers = [0, 0, one.id.0, one.owner.0, balance, one.held.0, one.overdraft.0];
+            let mut leaf =
+                padded(&numbers, &[&one.currency.letters()[..], &[one.status as u8]].concat());
+            let blind = blake3::keyed_hash(&self.secret, &leaf);
+            leaf[..16].copy_from_slice(&blind.as_bytes()[..16]);
+            hash("kestrel account v1", &leaf)
+        });
+        let members = self.members.iter().map(|(id, name)| {
+            let keys = count(*id, self.keys.iter().filter(|key| !key.3).map(|key| key.0));
+            let holds = count(*id, self.holds.iter().map(|hold| hold.member));
+            let ranges = count(*id, self.ranges.iter().map(|range| range.0.member));
+            row(&[id.0, keys, holds, ranges], blake3::hash(name.as_bytes()).as_bytes())
+        });
+        let keys = self.keys.iter().map(|(member, id, hash, revoked)| {
+            row(&[member.0, id.0.into(), u64::from(*revoked)], &hash.0)
+        });
+        let positions = self.positions.iter().map(|one| {
+            let held = self.held_for_others(one.member, one.currency) as u64;
+            let (has_cap, cap) = one.cap.map_or((0, 0), |cap| (1, cap.0));
+            row(&[one.member.0, one.net_debit as u64, held, has_cap, cap], &one.currency.letters())
+        });
+        let supplies = self.money.iter().map(|(currency, money)| {
+            let credit = self.total(*currency, |account| account.overdraft.0.into());
+            row(&[*money as u64, credit as u64], &currency.letters())
+        });
+        let slot =
+            |id: AccountId| self.accounts.iter().take_while(|one| one.id != id).count() as u64;
+        let holds = self.holds.iter().map(|one| {
+            row(
+                &[one.member.0, one.id.0, slot(one.from), slot(one.to), one.amount.0, one.expires],
+                &[],
+            )
+        });
+        let ranges = self.ranges.iter().map(|(client, first, last)| {
+            row(&[client.member.0, client.number, *first, *last], &[])
+        });
+        [
+            accounts.collect(),
+            members.collect(),
+            keys.collect(),
+            positions.collect(),
+            supplies.collect(),
+            holds.collect(),
+            ranges.collect(),
+        ]
+    }
+}
+
+fn count(member: MemberId, among: impl Iterator<Item = MemberId>) -> u64 {
+    among.filter(|one| *one == member).count() as u64
+}
+
+fn row(numbers: &[u64], bytes: &[u8]) -> Hash {
+    hash("kestrel row v1", &padded(numbers, bytes))
+}
+
+fn padded(numbers: &[u64], bytes: &[u8]) -> Vec<u8> {
+    let numbers = numbers.iter().flat_map(|number| number.to_le_bytes());
+    numbers.chain(bytes.iter().copied()).chain([0; 64]).take(64).collect()
+}
+
+fn root(level: Vec<Hash>) -> Hash {
+    let parent = |children: &[Hash]| {
+        hash("kestrel node v1", &[children, &[[0; 32]; 3]].concat().as_flattened()[..128])
+    };
+    match level[..] {
+        [] => [0; 32],
+        [only] => only,
+        _ => root(level.chunks(4).map(parent).collect()),
+    }
+}
+
+fn hash(domain: &str, message: &[u8]) -> Hash {
+    let key = std::array::from_fn(|nth| domain.as_bytes().get(nth).copied().unwrap_or(0));
+    blake3::keyed_hash(&key, message).into()
+}

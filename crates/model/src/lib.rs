@@ -1,0 +1,231 @@
+//! What the ledger must do, written as plainly as possible, for tests to hold it to.
+//!
+//! The model shares no logic with the ledger. It keeps lists and searches them, counts in `i128`,
+//! derives every total that the ledger maintains, undoes by copying, and hashes the whole state
+//! afresh with BLAKE3's ordinary functions.
+
+mod digest;
+mod rules;
+mod traffic;
+
+use std::collections::BTreeMap;
+
+use kestrel_ledger::{Genesis, Limits};
+use kestrel_types::{
+    Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currency, Digest, Effect,
+    Executed, Header, HoldId, KeyId, MemberId, Opening, Operation, Outcome, Request, requests_root,
+};
+pub use traffic::{Shape, Traffic, block, key};
+
+/// A whole ledger. Each list is in the order of its table's leaves.
+#[derive(Clone)]
+pub struct Model {
+    /// The header of the last block.
+    pub header: Header,
+    /// Every account.
+    pub accounts: Vec<Account>,
+    /// Every open hold.
+    pub holds: Vec<Hold>,
+    /// Each client's used numbers, from and to.
+    pub ranges: Vec<(ClientId, u64, u64)>,
+    /// Every position.
+    pub positions: Vec<Position>,
+    /// Every key, with its hash and whether it is revoked.
+    pub keys: Vec<(MemberId, KeyId, Digest, bool)>,
+    members: Vec<(MemberId, Box<str>)>,
+    /// What genesis and the operator have created. Balances must always add up to it.
+    money: Vec<(Currency, i128)>,
+    secret: [u8; 32],
+    limits: Limits,
+}
+
+/// An open hold.
+#[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "as in the ledger")]
+pub struct Hold {
+    pub member: MemberId,
+    pub id: HoldId,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub expires: u64,
+}
+
+/// A member's position in a currency.
+#[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "as in the ledger")]
+pub struct Position {
+    pub member: MemberId,
+    pub currency: Currency,
+    pub net_debit: i128,
+    pub cap: Option<Amount>,
+}
+
+impl Model {
+    /// The state that a valid `genesis` describes.
+    pub fn new(genesis: &Genesis) -> Self {
+        let keys = genesis.members.iter().flat_map(|member| {
+            member.keys.iter().map(|(key, hash)| (member.id, *key, *hash, false))
+        });
+        let mut model = Self {
+            header: Header { cluster: genesis.cluster, time: genesis.time, ..Header::default() },
+            accounts: Vec::new(),
+            holds: Vec::new(),
+            ranges: Vec::new(),
+            positions: Vec::new(),
+            keys: keys.collect(),
+            members: genesis.members.iter().map(|one| (one.id, one.name.clone())).collect(),
+            money: Vec::new(),
+            secret: genesis.secret,
+            limits: genesis.limits,
+        };
+        for account in &genesis.accounts {
+            model.open(account.id, account.owner, account.currency, account.balance);
+        }
+        model.header.state = model.digest();
+        model
+    }
+
+    /// Executes the next block. Its openings are sorted by account.
+    ///
+    /// # Panics
+    ///
+    /// If money is not conserved.
+    pub fn execute(&mut self, block: &Block) -> Executed {
+        let (parent, body) = (self.header, block.open());
+        let before: BTreeMap<_, _> =
+            self.accounts.iter().map(|one| (one.id, one.balance)).collect();
+        self.header.time = parent.time.max(body.time);
+        self.expire_holds();
+
+        let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
+        for batch in &body.batches {
+            for request in &batch.requests {
+                let effect = self.admit(batch.client, batch.key, request);
+                effects.push(effect);
+                if effect != Effect::Recorded(Outcome::Settled) {
+                    continue;
+                }
+                for account in credited_or_debited(&request.operation) {
+                    let owner = self.account(account).expect("it settled").owner;
+                    let balance = before.get(&account).copied().unwrap_or_default();
+                    openings.insert(account, Opening { account, owner, balance });
+                }
+            }
+        }
+        for (currency, money) in &self.money {
+            assert_eq!(self.total(*currency, |one| one.balance.0.into()), *money, "conservation");
+        }
+
+        self.header = Header {
+            term: block.id.term,
+            height: block.id.height,
+            requests_total: parent.requests_total + effects.len() as u64,
+            parent: parent.hash(),
+            requests_root: requests_root(&body, &effects),
+            state: self.digest(),
+            ..self.header
+        };
+        let openings = openings.into_values().collect();
+        Executed { block: block.clone(), body, header: self.header, effects, openings }
+    }
+
+    /// Executes the block of `executed`.
+    ///
+    /// # Panics
+    ///
+    /// If the results differ.
+    pub fn check(&mut self, executed: &Executed) {
+        let expected = self.execute(&executed.block);
+        for (index, (_, request)) in expected.body.requests().enumerate() {
+            assert_eq!(executed.effects[index], expected.effects[index], "{index}: {request:?}");
+        }
+        let mut executed = executed.clone();
+        executed.openings.sort_by_key(|opening| opening.account);
+        assert_eq!(executed.openings, expected.openings);
+        assert_eq!(executed.header, expected.header);
+        assert!(executed == expected);
+    }
+
+    /// An account.
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        self.accounts.iter().find(|account| account.id == id).copied()
+    }
+
+    /// What a member holds for other members.
+    pub fn held_for_others(&self, member: MemberId, currency: Currency) -> i128 {
+        let holds = self.holds.iter().filter(|hold| hold.member == member).filter(|hold| {
+            self.account(hold.to).is_some_and(|to| to.owner != member && to.currency == currency)
+        });
+        holds.map(|hold| i128::from(hold.amount.0)).sum()
+    }
+
+    fn admit(&mut self, client: ClientId, key: KeyId, request: &Request) -> Effect {
+        if !self.keys.iter().any(|one| (one.0, one.1, one.3) == (client.member, key, false)) {
+            return Effect::KeyRevoked;
+        }
+        let seq = request.seq.0;
+        let find = |number: Option<u64>| {
+            let number = number?;
+            self.ranges.iter().position(|one| one.0 == client && (one.1..=one.2).contains(&number))
+        };
+        match (find(seq.checked_sub(1)), find(Some(seq)), find(seq.checked_add(1))) {
+            (_, Some(_), _) => return Effect::Duplicate,
+            (Some(below), _, Some(above)) => {
+                self.ranges[below].2 = self.ranges[above].2;
+                self.ranges.swap_remove(above);
+            }
+            (Some(below), _, None) => self.ranges[below].2 = seq,
+            (None, _, Some(above)) => self.ranges[above].1 = seq,
+            (None, _, None) => {
+                let own = self.ranges.iter().filter(|one| one.0.member == client.member).count();
+                if rules::is_over(self.limits.ranges, own, self.ranges.len()) {
+                    return Effect::OverBound;
+                }
+                self.ranges.push((client, seq, seq));
+            }
+        }
+        Effect::Recorded(match self.apply(client.member, &request.operation) {
+            Ok(()) => Outcome::Settled,
+            Err(refusal) => Outcome::Refused(refusal),
+        })
+    }
+
+    fn open(&mut self, id: AccountId, owner: MemberId, currency: Currency, money: Amount) {
+        *self.money(currency) += i128::from(money.0);
+        self.position(owner, currency);
+        let (balance, status) = (Balance(money.0 as i64), AccountStatus::Open);
+        let (held, overdraft) = (Amount(0), Amount(0));
+        self.accounts.push(Account { id, owner, currency, balance, held, overdraft, status });
+    }
+
+    fn total(&self, currency: Currency, of: impl Fn(&Account) -> i128) -> i128 {
+        self.accounts.iter().filter(|account| account.currency == currency).map(of).sum()
+    }
+
+    fn money(&mut self, currency: Currency) -> &mut i128 {
+        &mut find_or_push(&mut self.money, |one| one.0 == currency, (currency, 0)).1
+    }
+
+    fn position(&mut self, member: MemberId, currency: Currency) -> &mut Position {
+        let is_it = |one: &Position| (one.member, one.currency) == (member, currency);
+        let even = Position { member, currency, net_debit: 0, cap: None };
+        find_or_push(&mut self.positions, is_it, even)
+    }
+}
+
+fn find_or_push<T>(list: &mut Vec<T>, is_it: impl Fn(&T) -> bool, new: T) -> &mut T {
+    if !list.iter().any(&is_it) {
+        list.push(new);
+    }
+    list.iter_mut().find(|one| is_it(one)).expect("it is there now")
+}
+
+fn credited_or_debited(operation: &Operation) -> Vec<AccountId> {
+    if let Operation::Admin(admin) = operation
+        && let kestrel_types::Admin::Issue { account, .. } = **admin
+    {
+        return vec![account];
+    }
+    operation.payments().iter().flat_map(|payment| [payment.from, payment.to]).collect()
+}

@@ -1,0 +1,209 @@
+//! The rules, each as a list of reasons to refuse followed by what it does.
+
+use kestrel_ledger::Quota;
+use kestrel_types::{
+    Account, AccountId,
+    AccountStatus::{Closed, Frozen, Open},
+    Admin, Amount, Confirm, Currency, HoldId, MemberId, Operation,
+    Refusal::{self, *},
+    Transfer,
+};
+
+use crate::{Hold, Model};
+
+type Verdict = Result<(), Refusal>;
+
+/// The first reason that applies.
+fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
+    reasons.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, refusal)| Err(refusal))
+}
+
+pub(crate) fn is_over(quota: Quota, own: usize, total: usize) -> bool {
+    own >= quota.assured as usize
+        && (own >= quota.member_max as usize || total >= quota.total_max as usize)
+}
+
+fn unreserved(account: &Account) -> i128 {
+    i128::from(account.balance.0) - i128::from(account.held.0)
+}
+
+impl Model {
+    pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
+        match operation {
+            Operation::Transfer(one) => self.may_pay(sender, one).map(|()| self.pay(one)),
+            Operation::Linked(transfers) => {
+                refuse_if([(transfers.is_empty() || transfers.len() > 16, InvalidLink)])?;
+                let mut trial = self.clone();
+                for transfer in transfers {
+                    trial.may_pay(sender, transfer)?;
+                    trial.pay(transfer);
+                }
+                *self = trial;
+                Ok(())
+            }
+            Operation::Hold(hold) => self.reserve(sender, hold),
+            Operation::Confirm(confirm) => self.confirm(sender, confirm),
+            Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
+            Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
+            Operation::Admin(admin) => self.administer(admin),
+        }
+    }
+
+    pub(crate) fn expire_holds(&mut self) {
+        let mut holds = self.holds.clone();
+        holds.retain(|hold| hold.expires <= self.header.time.0);
+        holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
+        for hold in holds {
+            self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
+        }
+    }
+
+    fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
+        let amount = i128::from(transfer.amount.0);
+        refuse_if([(amount == 0, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
+        let from = self.account(transfer.from).ok_or(UnknownPayer)?;
+        let to = self.account(transfer.to).ok_or(UnknownPayee)?;
+        let position = *self.position(from.owner, from.currency);
+        let passes_cap = position.cap.is_some_and(|cap| {
+            let held = self.held_for_others(from.owner, from.currency);
+            position.net_debit + held + amount > cap.0.into()
+        });
+        refuse_if([
+            (from.owner != sender, NotOwner),
+            (from.status == Closed || to.status == Closed, AccountClosed),
+            (from.status == Frozen || to.status == Frozen, AccountFrozen),
+            (from.currency != to.currency, CurrencyMismatch),
+            (unreserved(&from) - amount < -i128::from(from.overdraft.0), InsufficientFunds),
+            (from.owner != to.owner && passes_cap, DebitCapExceeded),
+        ])
+    }
+
+    fn pay(&mut self, transfer: &Transfer) {
+        for (id, sign) in [(transfer.from, -1), (transfer.to, 1)] {
+            let change = sign * i128::from(transfer.amount.0);
+            let account = self.edit(id);
+            account.balance.0 = (i128::from(account.balance.0) + change).try_into().expect("fits");
+            let Account { owner, currency, .. } = *account;
+            self.position(owner, currency).net_debit -= change;
+        }
+    }
+
+    fn reserve(&mut self, member: MemberId, hold: &kestrel_types::Hold) -> Verdict {
+        let &kestrel_types::Hold { id, ref transfer, lifetime_ms } = hold;
+        refuse_if([
+            (lifetime_ms == 0 || lifetime_ms > 366 * 86_400_000, InvalidLifetime),
+            (self.hold(member, id).is_ok(), HoldExists),
+        ])?;
+        self.may_pay(member, transfer)?;
+        let own = self.holds.iter().filter(|hold| hold.member == member).count();
+        refuse_if([(is_over(self.limits.holds, own, self.holds.len()), TooManyHolds)])?;
+        let Transfer { from, to, amount, .. } = *transfer;
+        let expires = self.header.time.0.saturating_add(lifetime_ms * 1000);
+        self.holds.push(Hold { member, id, from, to, amount, expires });
+        self.edit(from).held.0 += amount.0;
+        Ok(())
+    }
+
+    fn confirm(&mut self, member: MemberId, Confirm { id, transfer }: &Confirm) -> Verdict {
+        refuse_if([(transfer.amount.0 == 0, ZeroAmount)])?;
+        let nth = self.hold(member, *id)?;
+        let hold = self.holds[nth];
+        let statuses = [hold.from, hold.to].map(|id| self.edit(id).status);
+        refuse_if([
+            (hold.from != transfer.from || hold.to != transfer.to, HoldMismatch),
+            (transfer.amount > hold.amount, ExceedsHold),
+            (statuses.contains(&Closed), AccountClosed),
+            (statuses.contains(&Frozen), AccountFrozen),
+        ])?;
+        self.end_hold(nth);
+        self.pay(transfer);
+        Ok(())
+    }
+
+    fn administer(&mut self, admin: &Admin) -> Verdict {
+        match *admin {
+            Admin::AddMember { member, ref name } => {
+                let exists = self.member(member).is_ok();
+                refuse_if([(exists, MemberExists), (name.len() > 64, InvalidName)])?;
+                self.members.push((member, name.clone()));
+            }
+            Admin::AddKey { member, key, hash } => {
+                self.member(member)?;
+                let exists = self.keys.iter().any(|one| (one.0, one.1) == (member, key));
+                refuse_if([(exists, KeyExists)])?;
+                self.keys.push((member, key, hash, false));
+            }
+            Admin::RevokeKey { member, key } => {
+                self.member(member)?;
+                let in_force = self.keys.iter_mut().filter(|one| one.0 == member && !one.3);
+                let (named, others): (Vec<_>, Vec<_>) = in_force.partition(|one| one.1 == key);
+                let named = named.into_iter().next().ok_or(UnknownKey)?;
+                refuse_if([(member.0 == 0 && others.is_empty(), LastOperatorKey)])?;
+                named.3 = true;
+            }
+            Admin::OpenAccount { account, owner, currency } => {
+                refuse_if([(account.0 == 0 || self.account(account).is_some(), AccountExists)])?;
+                self.member(owner)?;
+                self.open(account, owner, currency, Amount(0));
+            }
+            Admin::SetFrozen { account, frozen } => {
+                self.unclosed(account)?;
+                self.edit(account).status = if frozen { Frozen } else { Open };
+            }
+            Admin::CloseAccount { account } => {
+                let old = self.unclosed(account)?;
+                refuse_if([(old.balance.0 != 0 || old.held.0 != 0, AccountNotEmpty)])?;
+                *self.edit(account) = Account { status: Closed, overdraft: Amount(0), ..old };
+            }
+            Admin::Issue { account, amount } => {
+                refuse_if([(amount.0 == 0, ZeroAmount)])?;
+                let old = self.unclosed(account)?;
+                let overflows = self.would_overflow(old.currency, amount.0.into());
+                refuse_if([(old.status == Frozen, AccountFrozen), (overflows, SupplyExceeded)])?;
+                self.edit(account).balance.0 += amount.0 as i64;
+                *self.money(old.currency) += i128::from(amount.0);
+            }
+            Admin::SetOverdraft { account, limit } => {
+                let old = self.unclosed(account)?;
+                let more = i128::from(limit.0) - i128::from(old.overdraft.0);
+                refuse_if([
+                    (self.would_overflow(old.currency, more), SupplyExceeded),
+                    (unreserved(&old) < -i128::from(limit.0), OverdraftInUse),
+                ])?;
+                self.edit(account).overdraft = limit;
+            }
+            Admin::SetDebitCap { member, currency, cap } => {
+                self.member(member)?;
+                self.position(member, currency).cap = cap;
+            }
+        }
+        Ok(())
+    }
+
+    fn would_overflow(&self, currency: Currency, more: i128) -> bool {
+        let funds = |one: &Account| i128::from(one.balance.0) + i128::from(one.overdraft.0);
+        self.total(currency, funds) + more > i64::MAX.into()
+    }
+
+    fn member(&self, id: MemberId) -> Verdict {
+        refuse_if([(self.members.iter().all(|member| member.0 != id), UnknownMember)])
+    }
+
+    fn unclosed(&self, id: AccountId) -> Result<Account, Refusal> {
+        let account = self.account(id).ok_or(UnknownAccount)?;
+        refuse_if([(account.status == Closed, AccountClosed)]).map(|()| account)
+    }
+
+    fn hold(&self, member: MemberId, id: HoldId) -> Result<usize, Refusal> {
+        self.holds.iter().position(|hold| (hold.member, hold.id) == (member, id)).ok_or(UnknownHold)
+    }
+
+    fn end_hold(&mut self, nth: usize) {
+        let hold = self.holds.swap_remove(nth);
+        self.edit(hold.from).held.0 -= hold.amount.0;
+    }
+
+    fn edit(&mut self, id: AccountId) -> &mut Account {
+        self.accounts.iter_mut().find(|account| account.id == id).expect("the account exists")
+    }
+}

@@ -1,0 +1,210 @@
+//! Seeded traffic that is mostly sensible, often wrong and sometimes absurd.
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits, Quota};
+use kestrel_types::{
+    AccountId, Admin, Amount, Batch, Block, BlockId, ClientId, Confirm, Currency, Height, Hold,
+    HoldId, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Parcel, ReplicaId,
+    Request, Seq, Term, Ticket, Timestamp, Transfer, codec,
+};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+/// Members at genesis, the operator among them. Account `n` belongs to member `n % MEMBERS`.
+const MEMBERS: u64 = 4;
+const CLIENTS: usize = 3;
+
+/// The secret of a member's key.
+pub fn key(member: MemberId, key: KeyId) -> MemberKey {
+    let secret = blake3::hash(&codec::encode(&(member, key))).into();
+    MemberKey { identity: Identity { member, key }, secret }
+}
+
+/// A block of term 1 that holds `batches`.
+pub fn block(height: Height, time: Timestamp, batches: &[Batch]) -> Block {
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: height.0 };
+    let parcel = Parcel { ticket, bytes: batches.iter().flat_map(codec::encode).collect() };
+    let salt = blake3::hash(&height.0.to_le_bytes()).into();
+    Block { id: BlockId { term: Term(1), height }, bytes: Block::pack(time, &salt, &[parcel]) }
+}
+
+/// How large and how varied some traffic is.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Accounts at genesis.
+    pub accounts: u64,
+    /// The most batches in a block. Each has up to six requests.
+    pub batches_max: usize,
+    /// The share of requests that are neither transfers nor links.
+    pub others_share: f64,
+}
+
+/// Makes a genesis and blocks for it.
+pub struct Traffic {
+    random: ChaCha8Rng,
+    shape: Shape,
+    now: u64,
+    /// The highest number that each client has sent in order.
+    seqs: [[u64; CLIENTS]; MEMBERS as usize + 2],
+    /// Holds that were asked for lately, to be confirmed or released.
+    holds: Vec<(MemberId, Hold)>,
+}
+
+impl Traffic {
+    /// The same seed and shape give the same traffic.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        Self { random, shape, now: 0, seqs: Default::default(), holds: Vec::new() }
+    }
+
+    /// Few members, little money, and limits low enough to reach.
+    pub fn genesis(&mut self) -> Genesis {
+        let members = (0..MEMBERS).map(MemberId).map(|id| GenesisMember {
+            id,
+            name: format!("Bank {id}").into(),
+            keys: vec![(KeyId(0), key(id, KeyId(0)).hash())],
+        });
+        let accounts = (1..=self.shape.accounts).map(|id| GenesisAccount {
+            id: AccountId(id),
+            owner: MemberId(id % MEMBERS),
+            currency: self.currency(),
+            balance: Amount(self.random.random_range(0..4) * 40),
+        });
+        let accounts = accounts.collect();
+        let ranges = Quota { assured: 6, member_max: 14, total_max: 40 };
+        let limits = Limits { ranges, holds: Quota { assured: 1, member_max: 4, total_max: 7 } };
+        let secret = self.random.random();
+        Genesis { secret, limits, members: members.collect(), accounts, ..Genesis::default() }
+    }
+
+    /// A block for this height. A few are empty, damaged, or stamped by a mad clock.
+    pub fn block(&mut self, height: Height) -> Block {
+        self.now += self.random.random_range(0..3) * 1000;
+        let time = match self.random.random_range(0..2000) {
+            0 => u64::MAX - 1500,
+            1..100 => self.now / 2,
+            _ => self.now,
+        };
+        let batches = self.random.random_range(0..=self.shape.batches_max);
+        let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
+        let Block { id, bytes } = block(height, Timestamp(time), &batches);
+        let mut bytes = bytes.to_vec();
+        match self.random.random_range(0..30) {
+            0 => bytes.clear(),
+            1 => {
+                *bytes[32..].choose_mut(&mut self.random).expect("not empty") = self.random.random()
+            }
+            _ => {}
+        }
+        Block { id, bytes: bytes.into() }
+    }
+
+    fn batch(&mut self) -> Batch {
+        let (member, number) = (self.member(), self.random.random_range(0..CLIENTS));
+        let requests = (0..self.random.random_range(0..=6))
+            .map(|_| Request { seq: self.seq(member, number), operation: self.operation(member) });
+        let requests = requests.collect();
+        let key = KeyId(self.random.random_bool(0.05).into());
+        Batch { client: ClientId { member, number: number as u64 }, key, requests }
+    }
+
+    fn seq(&mut self, member: MemberId, client: usize) -> Seq {
+        let highest = &mut self.seqs[member.0 as usize][client];
+        Seq(match self.random.random_range(0..100) {
+            0 => u64::MAX - self.random.random_range(0..4),
+            1..6 => highest.saturating_sub(self.random.random_range(0..10)),
+            6..12 => *highest + self.random.random_range(2..8),
+            _ => {
+                *highest += 1;
+                *highest
+            }
+        })
+    }
+
+    fn operation(&mut self, member: MemberId) -> Operation {
+        if !self.random.random_bool(self.shape.others_share) {
+            let legs = match self.random.random_range(0..100) {
+                0 => *[0, 16, 17].choose(&mut self.random).expect("not empty"),
+                1..15 => self.random.random_range(1..4),
+                _ => return Operation::Transfer(self.transfer(member)),
+            };
+            return Operation::Linked((0..legs).map(|_| self.transfer(member)).collect());
+        }
+        if self.random.random_bool(if member == MemberId::OPERATOR { 0.9 } else { 0.02 }) {
+            return Operation::Admin(Box::new(self.admin()));
+        }
+        let asked = self.holds.iter().rposition(|(owner, _)| *owner == member);
+        if let Some(nth) = asked.filter(|_| self.random.random_bool(0.4)) {
+            let (_, Hold { id, mut transfer, .. }) = self.holds.remove(nth);
+            match self.random.random_range(0..6) {
+                0 => return Operation::Release(id),
+                1 => transfer.to = self.account(),
+                2..4 => transfer.amount = self.amount(),
+                _ => {}
+            }
+            return Operation::Confirm(Box::new(Confirm { id, transfer }));
+        }
+        let lifetime_ms = [0, 1, 2, 3, 8, 20, 50, u64::MAX][self.random.random_range(0..8)];
+        let id = HoldId(self.random.random_range(0..8));
+        let hold = Hold { id, transfer: self.transfer(member), lifetime_ms };
+        self.holds.push((member, hold.clone()));
+        Operation::Hold(Box::new(hold))
+    }
+
+    fn admin(&mut self) -> Admin {
+        let (member, account, amount) = (self.member(), self.account(), self.amount());
+        let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
+        match self.random.random_range(0..24) {
+            0..2 => {
+                let name = "x".repeat(self.random.random_range(63..67)).into();
+                Admin::AddMember { member: MemberId(member.0 + 1), name }
+            }
+            2..4 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
+            4 => Admin::RevokeKey { member, key: id },
+            5..9 => Admin::OpenAccount { account, owner: MemberId(account.0 % MEMBERS), currency },
+            9..13 => Admin::SetFrozen { account, frozen: self.random.random_bool(0.3) },
+            13 => Admin::CloseAccount { account },
+            14..17 => Admin::Issue { account, amount },
+            17..21 => Admin::SetOverdraft { account, limit: amount },
+            _ => {
+                let cap = self.random.random_bool(0.8).then_some(amount);
+                Admin::SetDebitCap { member, currency, cap }
+            }
+        }
+    }
+
+    fn transfer(&mut self, member: MemberId) -> Transfer {
+        let mut from = self.account();
+        if self.random.random_bool(0.97) {
+            from.0 = from.0 / MEMBERS * MEMBERS + member.0 % MEMBERS;
+        }
+        let length = self.random.random_range(0..640);
+        let reference = (length <= 64).then(|| "r".repeat(length).into());
+        Transfer { from, to: self.account(), amount: self.amount(), reference }
+    }
+
+    /// Often one of a few hot ones, and now and then one that genesis did not open.
+    fn account(&mut self) -> AccountId {
+        let end = if self.random.random_bool(0.3) { 8 } else { self.shape.accounts + 4 };
+        AccountId(self.random.random_range(0..end))
+    }
+
+    fn amount(&mut self) -> Amount {
+        let jitter = self.random.random_range(0..4);
+        Amount(match self.random.random_range(0..100) {
+            0 => u64::MAX - jitter,
+            1 => i64::MAX as u64 - 1 + jitter,
+            2..5 => (1 << 62) - jitter,
+            _ => self.random.random_range(0..12) * 5,
+        })
+    }
+
+    fn member(&mut self) -> MemberId {
+        let strangers = if self.random.random_bool(0.1) { 2 } else { 0 };
+        MemberId(self.random.random_range(0..MEMBERS + strangers))
+    }
+
+    fn currency(&mut self) -> Currency {
+        let is_rare = self.random.random_bool(0.1);
+        if is_rare { "USD".parse().expect("three capitals") } else { Currency::EUR }
+    }
+}
