@@ -5,6 +5,7 @@ mod certificate;
 mod dev;
 mod init;
 mod layout;
+mod member;
 mod start;
 mod status;
 mod vouch;
@@ -35,6 +36,8 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine, with demo members and funded accounts.
     Dev(dev::Args),
+    #[command(flatten)]
+    Member(member::Command),
     /// Found a cluster: its genesis, keys, certificates and one directory for each replica.
     Init(init::Args),
     /// Run one replica.
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
     let ended = match command {
         Command::Dev(args) => block_on(dev::run(args, json)),
+        Command::Member(command) => block_on(member::run(command, json)),
         Command::Init(args) => init::run(&args, json),
         Command::Start(args) => start::run(&args, json),
         Command::Status(args) => status::run(&args, json),

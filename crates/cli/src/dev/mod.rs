@@ -136,7 +136,10 @@ impl Welcome<'_> {
         let (dir, key) = (layout.0.display(), layout.key(MemberId(1)));
         let (profile, status_dir) = match layout.0.as_os_str() == DEV_DIR {
             true => Default::default(),
-            false => (format!(" KESTREL_PROFILE={dir}/cluster.toml"), format!(" --dir {dir}")),
+            false => (
+                format!("export KESTREL_PROFILE={dir}/cluster.toml\n    "),
+                format!(" --dir {dir}"),
+            ),
         };
         let gateway = &Profile::load(layout.profile())?.replicas[0].address;
         println!(
@@ -144,11 +147,11 @@ impl Welcome<'_> {
              Watch it:   {console}\n\n\
              Members 1 to {members} each own funded accounts: member 1 has 101 to 105, member 2 \
              has 201 to 205.\nIn another terminal:\n\n    \
-             export KESTREL_KEY_FILE={key}{profile}\n    \
-             {program} transfer --from 101 --to 201 --amount 2500\n    \
+             {profile}{program} transfer --from 101 --to 201 --amount 2500\n    \
              {program} balance 101\n    \
+             {program} feed --as 2\n    \
              {program} status{status_dir}\n    \
-             curl --cacert {dir}/authority/ca.pem -H \"Authorization: Bearer $(cat $KESTREL_KEY_FILE)\" \\\n        \
+             curl --cacert {dir}/authority/ca.pem -H \"Authorization: Bearer $(cat {key})\" \\\n        \
              https://{gateway}/v1/accounts/101\n\n\
              Kill any replica, and it is started again a little later. Their processes are \
              {pids:?}:\n\n    kill -9 {leader_pid}\n\n\

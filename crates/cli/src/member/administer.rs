@@ -1,0 +1,230 @@
+//! `kestrel account` and `kestrel member`: the operator's commands.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use kestrel_client::{Error, Freshness, Member};
+use kestrel_types::{
+    AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation,
+};
+use serde_json::json;
+
+use super::{
+    number::Numbering,
+    session::{Connection, Session, read_key},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct AccountArgs {
+    #[command(subcommand)]
+    command: AccountCommand,
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum AccountCommand {
+    /// Open an empty account.
+    Open {
+        account: AccountId,
+        /// The member that may debit and read it.
+        #[arg(long, value_name = "MEMBER")]
+        owner: MemberId,
+        /// An ISO 4217 code.
+        #[arg(long, default_value = "EUR")]
+        currency: Currency,
+    },
+    /// Create money in an account.
+    Issue {
+        account: AccountId,
+        /// In minor units, such as cents.
+        #[arg(long)]
+        amount: Amount,
+    },
+    /// Let an account go below zero.
+    Overdraft {
+        account: AccountId,
+        /// How far, in minor units.
+        #[arg(long)]
+        limit: Amount,
+    },
+    /// Stop an account from paying or being paid.
+    Freeze { account: AccountId },
+    /// Let a frozen account pay and be paid again.
+    Unfreeze { account: AccountId },
+    /// Close an empty account for ever.
+    Close { account: AccountId },
+}
+
+fn operation(admin: Admin) -> Operation {
+    Operation::Admin(Box::new(admin))
+}
+
+pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
+    let session = args.connection.open(MemberId::OPERATOR, json)?;
+    let admin = match args.command {
+        AccountCommand::Open { account, owner, currency } => {
+            Admin::OpenAccount { account, owner, currency }
+        }
+        AccountCommand::Issue { account, amount } => Admin::Issue { account, amount },
+        AccountCommand::Overdraft { account, limit } => Admin::SetOverdraft { account, limit },
+        AccountCommand::Freeze { account } => Admin::SetFrozen { account, frozen: true },
+        AccountCommand::Unfreeze { account } => Admin::SetFrozen { account, frozen: false },
+        AccountCommand::Close { account } => Admin::CloseAccount { account },
+    };
+    args.numbering.submit(&session, operation(admin)).await?.report(&session, &[])
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MemberArgs {
+    #[command(subcommand)]
+    command: MemberCommand,
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum MemberCommand {
+    /// Admit a member, and make its first key.
+    Add {
+        member: MemberId,
+        /// Its name, up to 64 bytes.
+        #[arg(long)]
+        name: Box<str>,
+        #[command(flatten)]
+        out: KeyFile,
+    },
+    /// Show a member's keys, caps and net debits.
+    Show { member: MemberId },
+    /// Add or revoke a member's keys.
+    #[command(subcommand, alias = "key")]
+    Keys(KeyCommand),
+    /// Bound what a member may pay other members, net of what they pay it.
+    Cap {
+        member: MemberId,
+        /// The bound, in minor units.
+        #[arg(long, required_unless_present = "lift")]
+        limit: Option<Amount>,
+        /// Remove the bound.
+        #[arg(long, conflicts_with = "limit")]
+        lift: bool,
+        /// An ISO 4217 code.
+        #[arg(long, default_value = "EUR")]
+        currency: Currency,
+    },
+}
+
+#[derive(Subcommand)]
+enum KeyCommand {
+    /// Make a further key. The ledger gets only its hash.
+    Add {
+        member: MemberId,
+        #[command(flatten)]
+        out: KeyFile,
+    },
+    /// Withdraw a key for ever.
+    Revoke { member: MemberId, key_id: KeyId },
+}
+
+#[derive(clap::Args)]
+struct KeyFile {
+    /// Where to write the key. If the file exists, the key in it is added instead [default: in
+    /// keys/ beside the profile]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
+    let MemberArgs { command, numbering, connection } = args;
+    let session = connection.open(MemberId::OPERATOR, json)?;
+    let admin = match command {
+        MemberCommand::Add { member, name, out } => {
+            let admit = operation(Admin::AddMember { member, name });
+            let admitted = numbering.submit(&session, admit).await?;
+            if !admitted.is_settled() {
+                return admitted.report(&session, &[]);
+            }
+            let added = add_key(&session, &connection, &Numbering::FRESH, member, out).await;
+            return added.context("the member was admitted: make its key with `member keys add`");
+        }
+        MemberCommand::Show { member } => {
+            let member = session.client.member(member, Freshness::Linearizable);
+            let member = session.wait("the member", member).await?;
+            return session.show(&json!(member), describe(&member));
+        }
+        MemberCommand::Keys(KeyCommand::Add { member, out }) => {
+            return add_key(&session, &connection, &numbering, member, out).await;
+        }
+        MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
+            Admin::RevokeKey { member, key: key_id }
+        }
+        MemberCommand::Cap { member, limit, currency, .. } => {
+            Admin::SetDebitCap { member, currency, cap: limit }
+        }
+    };
+    numbering.submit(&session, operation(admin)).await?.report(&session, &[])
+}
+
+/// The secret is on disk before its hash is sent, so no key can be in force and lost.
+async fn add_key(
+    session: &Session,
+    connection: &Connection,
+    numbering: &Numbering,
+    member: MemberId,
+    KeyFile { out }: KeyFile,
+) -> Result<ExitCode> {
+    let known =
+        session.wait("the member", session.client.member(member, Freshness::Session)).await?;
+    let highest = known.keys.iter().chain(&known.revoked_keys).max();
+    let id = highest.map_or(Some(1), |id| id.0.checked_add(1)).context("no key id is left")?;
+    let first = connection.layout().key(member);
+    let default = if id == 1 { first } else { first.with_extension(format!("{id}.key")) };
+    let path = out.unwrap_or(default);
+
+    let is_new = !path.exists();
+    if is_new {
+        let key =
+            MemberKey { identity: Identity { member, key: KeyId(id) }, secret: rand::random() };
+        write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let key = read_key(&path)?;
+    ensure!(key.identity.member == member, "{} holds another member's key", path.display());
+    let add = Admin::AddKey { member, key: key.identity.key, hash: key.hash() };
+    let submitted = numbering.submit(session, operation(add)).await?;
+    if is_new && !submitted.is_settled() && matches!(submitted.result, Ok(_) | Err(Error::Conflict))
+    {
+        fs::remove_file(&path)?;
+        return submitted.report(session, &[]);
+    }
+    submitted.report(session, &[("key_file", path.display().to_string())])
+}
+
+fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", key.reveal())?;
+    Ok(file.sync_all()?)
+}
+
+fn describe(member: &Member) -> String {
+    let ids = |keys: &[KeyId]| keys.iter().map(|key| key.0).collect::<Vec<_>>();
+    let mut lines = vec![
+        format!("member {} {:?}", member.id, member.name),
+        format!("keys in force {:?}, revoked {:?}", ids(&member.keys), ids(&member.revoked_keys)),
+    ];
+    lines.extend(member.positions.iter().map(|position| {
+        let cap = position.cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
+        format!("{}: net debit {}, {cap}", position.currency, position.net_debit)
+    }));
+    lines.join("\n  ")
+}

@@ -1,0 +1,189 @@
+//! `kestrel statement` and `kestrel feed`.
+
+use std::{io, process::ExitCode};
+
+use anyhow::{Context, Result};
+use kestrel_client::{Decision, Entry, FeedEntry, Freshness, Period, Statement};
+use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
+use serde_json::{Value, json};
+
+use super::{
+    number,
+    read::describe_request,
+    session::{Connection, FIRST_MEMBER},
+};
+
+pub(super) fn place(text: &str) -> Result<Place> {
+    let (height, index) = text.split_once(':').context("a place is HEIGHT:INDEX, such as 12:0")?;
+    Ok(Place { height: height.parse()?, index: index.parse()? })
+}
+
+fn place_text(place: Place) -> String {
+    format!("{}:{}", place.height, place.index)
+}
+
+fn parse_time(text: &str) -> Result<Timestamp> {
+    Ok(Timestamp(text.parse::<jiff::Timestamp>()?.as_microsecond().try_into()?))
+}
+
+/// RFC 3339, or the bare microseconds of a time that it cannot express.
+pub(super) fn time(time: Timestamp) -> String {
+    let known =
+        i64::try_from(time.0).ok().and_then(|us| jiff::Timestamp::from_microsecond(us).ok());
+    known.map_or_else(|| time.to_string(), |known| format!("{known:.3}"))
+}
+
+#[derive(clap::Args)]
+pub(crate) struct StatementArgs {
+    /// The account.
+    account: AccountId,
+    /// The first block.
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<Height>,
+    /// The last block, included.
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    /// The earliest time, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Timestamp>,
+    /// The end, excluded.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Timestamp>,
+    /// Where the last page said that the next one starts.
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
+    cursor: Option<Place>,
+    /// About how many entries a page holds, up to 1,000.
+    #[arg(long, default_value_t = 100)]
+    limit: u32,
+    /// Write every page, as CSV.
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+const COLUMNS: [&str; 7] =
+    ["place", "leg", "time", "counterparty", "change", "balance", "reference"];
+
+fn row(entry: &Entry) -> [String; COLUMNS.len()] {
+    [
+        place_text(entry.place),
+        entry.leg.to_string(),
+        time(entry.time),
+        entry.counterparty.map_or("issued".into(), |account| account.to_string()),
+        entry.change.to_string(),
+        entry.balance.to_string(),
+        entry.reference.clone().unwrap_or_default(),
+    ]
+}
+
+pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCode> {
+    let session = args.connection.open(MemberId::OPERATOR, json)?;
+    let mut period = Period {
+        from_height: args.from_height,
+        to_height: args.to_height,
+        from_time: args.since,
+        to_time: args.until,
+        cursor: args.cursor,
+        limit: Some(if args.csv { 1_000 } else { args.limit }),
+    };
+    let read = |period| {
+        let page = session.client.statement(args.account, period, Freshness::Session);
+        session.wait("the statement", page)
+    };
+    let mut page = read(period).await?;
+    if !args.csv {
+        return session.show(&json!(page), table(&page));
+    }
+    // A busy account would otherwise never reach its last page.
+    period.to_height.get_or_insert(page.height);
+    let mut csv = csv::Writer::from_writer(io::stdout());
+    csv.write_record(COLUMNS)?;
+    loop {
+        for mut row in page.entries.iter().map(row) {
+            // The payer chose the reference, and a spreadsheet would run it as a formula.
+            let [.., reference] = &mut row;
+            if reference.starts_with(['=', '+', '-', '@', '\t', '\r']) {
+                reference.insert(0, '\'');
+            }
+            csv.write_record(row)?;
+        }
+        if page.next.is_none() {
+            csv.flush()?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        page = read(Period { cursor: page.next, ..period }).await?;
+    }
+}
+
+fn table(page: &Statement) -> String {
+    let line = |[place, _, time, other, change, balance, reference]: [String; COLUMNS.len()]| {
+        let reference = reference.escape_debug();
+        let line =
+            format!("{place:<14} {time:<24} {other:>12} {change:>14} {balance:>15}  {reference}");
+        line.trim_end().to_owned()
+    };
+    let total =
+        |name: &str, balance| format!("{:<68}{balance:>15}", format!("{name} ({})", page.currency));
+    let mut lines = vec![line(COLUMNS.map(Into::into)), total("opening", page.opening_balance)];
+    lines.extend(page.entries.iter().map(row).map(line));
+    lines.push(total("closing", page.closing_balance));
+    lines.extend(page.next.map(|next| format!("more: --cursor {}", place_text(next))));
+    lines.join("\n")
+}
+
+#[derive(clap::Args)]
+pub(crate) struct FeedArgs {
+    /// Where to resume [default: the start of the log, or now with --follow]
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
+    cursor: Option<Place>,
+    /// Keep writing entries as they become final. With --json, each page is one line.
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Without `--follow`, shows one page.
+pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
+    let session = args.connection.open(FIRST_MEMBER, json)?;
+    let (newest, _) = session.wait("the feed", session.client.header(None)).await?;
+    let now = Place { height: newest.height.next(), index: 0 };
+    let start = if args.follow { now } else { Place::default() };
+    let mut feed = session.client.feed(args.cursor.unwrap_or(start));
+    loop {
+        let entries = session.wait("the feed", feed.next()).await?;
+        if entries.is_empty() && (args.follow || feed.cursor() < now) {
+            continue;
+        }
+        let (entries, mut lines): (Vec<_>, Vec<_>) = entries.iter().map(describe_entry).unzip();
+        let cursor = place_text(feed.cursor());
+        lines.push(format!("  resume with --cursor {cursor}"));
+        let code =
+            session.show(&json!({ "entries": entries, "next": cursor }), lines.join("\n"))?;
+        if !args.follow {
+            return Ok(code);
+        }
+    }
+}
+
+fn describe_entry(entry: &FeedEntry) -> (Value, String) {
+    let FeedEntry { place, time: at, sent, received } = entry;
+    let mut json = json!({
+        "height": place.height, "index": place.index, "time_us": at, "received": received,
+    });
+    let mut lines = Vec::new();
+    if let Some(sent) = sent {
+        let (request, text) = describe_request(&sent.request);
+        json["sent"] = number::describe(Decision { outcome: sent.outcome, place: *place }).0;
+        (json["sent"]["client"], json["sent"]["request"]) = (json!(sent.client), request);
+        lines.push(format!("sent {text}: {}", sent.outcome));
+    }
+    lines.extend(received.iter().map(|credit| {
+        let from = credit.from.map_or("the issuer".into(), |account| account.to_string());
+        let reference = credit.reference.as_ref().map(|text| format!(" {text:?}"));
+        let reference = reference.unwrap_or_default();
+        format!("received {} from {from} in {}{reference}", credit.amount, credit.to)
+    }));
+    (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
+}

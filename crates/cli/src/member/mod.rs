@@ -1,0 +1,57 @@
+//! The commands that speak to a running cluster as a member or as the operator.
+//!
+//! Those that change the ledger exit with 0 if the request settled, 3 if it was refused, 4 if its
+//! number belongs to another request, and 5 if its outcome is not yet known. Any command exits
+//! with 1 if it could not do its work.
+
+mod administer;
+mod history;
+mod number;
+mod pay;
+mod proof;
+mod read;
+mod session;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Move money, and wait for the final answer.
+    Transfer(pay::TransferArgs),
+    /// Reserve money, then confirm or release it.
+    Hold(pay::HoldArgs),
+    /// Show an account's balance.
+    Balance(read::BalanceArgs),
+    /// Say what became of the request that was sent under a number.
+    Request(read::RequestArgs),
+    /// List an account's entries, with opening and closing balances.
+    Statement(history::StatementArgs),
+    /// List a member's requests and incoming payments, or follow them live.
+    Feed(history::FeedArgs),
+    /// Fetch the proof of a request's outcome.
+    Receipt(proof::ReceiptArgs),
+    /// Check a receipt or a proof of a balance, offline.
+    Verify(proof::VerifyArgs),
+    /// Open, fund, freeze and close accounts, as the operator.
+    Account(administer::AccountArgs),
+    /// Admit members and manage their keys and caps, as the operator.
+    Member(administer::MemberArgs),
+}
+
+pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
+    match command {
+        Command::Transfer(args) => pay::transfer(args, json).await,
+        Command::Hold(args) => pay::hold(args, json).await,
+        Command::Balance(args) => read::balance(args, json).await,
+        Command::Request(args) => read::request(args, json).await,
+        Command::Statement(args) => history::statement(args, json).await,
+        Command::Feed(args) => history::feed(args, json).await,
+        Command::Receipt(args) => proof::receipt(args, json).await,
+        Command::Verify(args) => proof::verify(&args, json),
+        Command::Account(args) => administer::account(args, json).await,
+        Command::Member(args) => administer::member(args, json).await,
+    }
+}

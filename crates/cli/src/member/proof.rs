@@ -1,0 +1,99 @@
+//! `kestrel receipt` and `kestrel verify`. A proof is written as the HTTP API writes it, so it does
+//! not matter which of the two fetched it.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_api::{json, pb};
+use kestrel_client::Decision;
+use kestrel_types::{BalanceProof, ClusterKeys, Finality, Place, Receipt, Request};
+use serde_json::{Value, json};
+
+use super::{
+    history::{place, time},
+    number,
+    read::{describe_account, describe_request},
+    session::{self, Cluster, Connection, FIRST_MEMBER},
+};
+
+/// Far more than any proof needs.
+const PROOF_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(clap::Args)]
+pub(crate) struct ReceiptArgs {
+    /// The request's place, from its answer, a statement or the feed.
+    #[arg(value_name = "HEIGHT:INDEX", value_parser = place)]
+    place: Place,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
+    let session = args.connection.open(FIRST_MEMBER, json)?;
+    let receipt = session.wait("the receipt", session.client.receipt(args.place)).await?;
+    write_proof(&json::encode(&pb::Receipt::from(&receipt)))
+}
+
+/// A proof is JSON with or without `--json`.
+pub(super) fn write_proof(proof: &Value) -> Result<ExitCode> {
+    session::show(false, proof, format_args!("{proof:#}"))
+}
+
+#[derive(clap::Args)]
+pub(crate) struct VerifyArgs {
+    /// A receipt or a proof of a balance [default: standard input]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Exits with 0 if the proof holds, whatever it proves: a refusal has a receipt too.
+pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
+    let keys = args.cluster.load()?.keys();
+    let input: Box<dyn Read> = match &args.file {
+        Some(path) => Box::new(File::open(path).with_context(|| path.display().to_string())?),
+        None => Box::new(io::stdin()),
+    };
+    match check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys) {
+        Ok((mut json, text, Finality { header, certificate, .. })) => {
+            let signers: Vec<_> = certificate.signatures.iter().map(|(id, _)| id.0).collect();
+            let signed = format!("final at {}, signed by replicas {signers:?}", time(header.time));
+            (json["valid"], json["signers"]) = (json!(true), json!(signers));
+            json["time_us"] = json!(header.time);
+            session::show(as_json, &json, format_args!("valid: {text}\n  {signed}"))
+        }
+        Err(error) => {
+            let json = json!({ "valid": false, "detail": format!("{error:#}") });
+            session::show(as_json, &json, format_args!("NOT VALID: {error:#}"))?;
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}
+
+/// What the proof in `text` proves, for programs and for people.
+fn check(text: &str, keys: &ClusterKeys) -> Result<(Value, String, Finality)> {
+    let proof: Value = serde_json::from_str(text).context("it is not JSON")?;
+    if proof.get("account").is_some() {
+        let proof = BalanceProof::try_from(json::decode::<pb::BalanceProof>(&proof)?)?;
+        proof.verify(keys)?;
+        let (json, text) = describe_account(&proof.account, proof.finality.header.height);
+        return Ok((json, text, proof.finality));
+    }
+    let stated = json::decode::<pb::Receipt>(&proof)?;
+    let receipt = Receipt::try_from(stated.clone())?;
+    ensure!(pb::Receipt::from(&receipt) == stated, "it states more than its signatures cover");
+    receipt.verify(keys)?;
+    let decision = Decision { outcome: receipt.outcome, place: receipt.place() };
+    let Receipt { client, seq, operation, finality, .. } = receipt;
+    let (mut json, outcome) = number::describe(decision);
+    let (request, text) = describe_request(&Request { seq, operation });
+    (json["member"], json["client"]) = (json!(client.member), json!(client.number));
+    json["request"] = request;
+    let sender = format!("sent by member {}, client {}, seq {seq}", client.member, client.number);
+    Ok((json, format!("{outcome}\n  {text}\n  {sender}"), finality))
+}

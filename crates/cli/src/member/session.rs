@@ -1,0 +1,116 @@
+//! Which cluster a command speaks to, with whose key, and how it reports.
+
+use std::{
+    fmt::Display,
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    pin::pin,
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use kestrel_client::{Client, Options, Profile};
+use kestrel_types::{MemberId, MemberKey};
+use serde_json::Value;
+
+use crate::layout::{DEV_DIR, Layout};
+
+/// A wait longer than this is explained while it lasts.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+/// Whose key pays if the command names none: the first member of `kestrel dev`.
+pub(super) const FIRST_MEMBER: MemberId = MemberId(1);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub(super) struct Cluster {
+    /// The cluster's profile [default: kestrel-dev/cluster.toml]
+    #[arg(long, global = true, env = "KESTREL_PROFILE", value_name = "FILE")]
+    profile: Option<PathBuf>,
+}
+
+impl Cluster {
+    fn path(&self) -> PathBuf {
+        self.profile.clone().unwrap_or_else(|| Layout(DEV_DIR.into()).profile())
+    }
+
+    pub(super) fn load(&self) -> Result<Profile> {
+        let hint = "no cluster: start one with `kestrel dev`, or name one with --profile";
+        Profile::load(self.path()).context(hint)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub(super) struct Connection {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// The file that holds your key.
+    #[arg(long, global = true, env = "KESTREL_KEY_FILE", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Use this member's key from keys/ beside the profile. With neither this nor --key, what is
+    /// about payments uses member 1's, and what is about accounts the operator's.
+    #[arg(long = "as", global = true, value_name = "MEMBER")]
+    acting_as: Option<MemberId>,
+    /// Give up after this long.
+    #[arg(long, global = true, default_value_t = 10_000, value_name = "MS")]
+    deadline_ms: u32,
+}
+
+impl Connection {
+    /// The directory of the profile.
+    pub(super) fn layout(&self) -> Layout {
+        Layout(self.cluster.path().parent().map(Path::to_owned).unwrap_or_default())
+    }
+
+    /// Connects with the key that was named, or else with that of `default`.
+    pub(super) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
+        let profile = self.cluster.load()?;
+        let path = match (self.acting_as, &self.key) {
+            (None, Some(path)) => path.clone(),
+            (member, _) => self.layout().key(member.unwrap_or(default)),
+        };
+        let key = read_key(&path).context("no key: name one with --key or --as")?;
+        let deadline = Duration::from_millis(self.deadline_ms.into());
+        let client = Client::new(&profile, key, Options { deadline, ..Options::default() })?;
+        Ok(Session { client, json })
+    }
+}
+
+pub(super) fn read_key(path: &Path) -> Result<MemberKey> {
+    let key = || anyhow::Ok(fs::read_to_string(path)?.trim().parse()?);
+    key().with_context(|| path.display().to_string())
+}
+
+/// A command's client.
+pub(super) struct Session {
+    pub(super) client: Client,
+    pub(super) json: bool,
+}
+
+impl Session {
+    /// Waits for `call`, and says on standard error why, if that takes long.
+    pub(super) async fn wait<T>(&self, what: impl Display, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let Ok(result) = tokio::time::timeout(EXPLAIN_AFTER, &mut call).await {
+            return result;
+        }
+        match self.client.stats().replica {
+            Some(replica) => eprintln!("waiting for {what} from replica {replica}"),
+            None => eprintln!("waiting for {what}: {}", self.client.troubles()),
+        }
+        call.await
+    }
+
+    pub(super) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {
+        show(self.json, json, text)
+    }
+}
+
+/// Writes a result in the form that was asked for. Unlike `println!` it does not panic when the
+/// reader of a pipe has gone.
+pub(super) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<ExitCode> {
+    writeln!(io::stdout(), "{}", if as_json { json } else { &text as &dyn Display })?;
+    Ok(ExitCode::SUCCESS)
+}
