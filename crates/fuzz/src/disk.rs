@@ -1,0 +1,65 @@
+//! What a replica finds on its disk.
+
+use kestrel_store::{Disk, SimDisk, frame::HEADER_BYTES};
+
+use crate::{host::Host, recording::RECORDING};
+
+/// Which file to replace, then its replacement. The replica boots and reads its history.
+pub(crate) fn boot(bytes: &[u8]) {
+    let Some((&nth, replacement)) = bytes.split_first() else { return };
+    let disks = RECORDING.disks.each_ref().map(SimDisk::copy);
+    if let Some((disk, name, original)) = list(&disks).nth(nth.into()) {
+        let mut replacement = replacement.to_vec();
+        mend_checksums(&original, &mut replacement);
+        disk.replace(&name, &replacement).expect("the disk is well");
+    }
+    let [disk, witness] = disks;
+    if let Ok(host) = Host::boot(0, 2, disk, witness) {
+        host.browse();
+    }
+}
+
+pub(crate) fn files() -> Vec<Vec<u8>> {
+    (0..)
+        .zip(list(&RECORDING.disks))
+        .map(|(nth, (.., bytes))| [vec![nth], bytes].concat())
+        .collect()
+}
+
+fn list(disks: &[SimDisk]) -> impl Iterator<Item = (&SimDisk, String, Vec<u8>)> {
+    disks.iter().flat_map(|disk| {
+        let file = move |name: String| Some((disk, name.clone(), disk.read(&name).ok()??));
+        disk.list().into_iter().flatten().filter_map(file)
+    })
+}
+
+/// Makes each frame that has kept its place and length sound again. A CRC is linear, so the change
+/// in a checksum follows from the change in the payload alone, whatever the salt.
+fn mend_checksums(mut original: &[u8], mut changed: &mut [u8]) -> Option<()> {
+    loop {
+        let (length, rest) = original.split_first_chunk()?;
+        let (sum, rest) = rest.split_first_chunk()?;
+        let (before, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        let (frame, changed_rest) = changed.split_at_mut_checked(HEADER_BYTES + before.len())?;
+        let (header, after) = frame.split_at_mut(HEADER_BYTES);
+        let sum = u32::from_le_bytes(*sum) ^ crc32fast::hash(before) ^ crc32fast::hash(after);
+        header[length.len()..].copy_from_slice(&sum.to_le_bytes());
+        (original, changed) = (rest, changed_rest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::frame;
+
+    #[test]
+    fn a_mended_frame_is_sound() {
+        let mut original = Vec::new();
+        (0..2).for_each(|salt| frame::append(&mut original, salt + 77, b"payload"));
+        let mut changed = original.clone();
+        *changed.last_mut().unwrap() = b'n';
+        super::mend_checksums(&original, &mut changed);
+        let (_, rest) = frame::split(&changed, 77).unwrap();
+        assert_eq!(frame::split(rest, 78).unwrap().0, b"payloan");
+    }
+}

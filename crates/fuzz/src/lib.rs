@@ -1,0 +1,44 @@
+//! Entry points and seeds for fuzzing all that Kestrel reads from a network or a disk.
+//!
+//! Decoding is the easy half, so each target goes on to *use* what it decoded. The seeds are what a
+//! small real cluster sent and stored, and the guards that would stop nearly every mutation at the
+//! door are lifted: any signature passes, and checksums are mended.
+//!
+//! `fuzz/` runs the targets under libFuzzer; this crate's test runs them on seeded mutations.
+
+mod client;
+mod disk;
+mod host;
+mod peer;
+mod recording;
+
+/// One way in.
+pub struct Target {
+    /// Its name on the command line.
+    pub name: &'static str,
+    /// Takes any bytes. It must not panic, hang or run out of memory.
+    pub run: fn(&[u8]),
+    /// Valid inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every way in.
+pub const TARGETS: [Target; 8] = [
+    Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
+    Target { name: "block", run: peer::block, seeds: peer::blocks },
+    Target { name: "chunk", run: peer::chunk, seeds: peer::chunks },
+    Target { name: "workers", run: peer::workers, seeds: peer::worker_messages },
+    Target { name: "disk", run: disk::boot, seeds: disk::files },
+    Target { name: "submit", run: client::submit, seeds: client::submissions },
+    Target { name: "response", run: client::response, seeds: client::responses },
+    Target { name: "text", run: client::text, seeds: client::texts },
+];
+
+/// The target of this name.
+///
+/// # Panics
+///
+/// If there is none.
+pub fn target(name: &str) -> &'static Target {
+    TARGETS.iter().find(|target| target.name == name).expect("a known target")
+}
