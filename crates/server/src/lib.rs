@@ -14,6 +14,7 @@ mod admin;
 mod api;
 mod clients;
 mod config;
+mod diagnosis;
 mod failure;
 mod gateway;
 mod grpc;
@@ -32,6 +33,7 @@ mod tls;
 
 pub use admin::token_path;
 pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};
+pub use diagnosis::{Diagnosis, Health};
 pub use failure::Failure;
 pub use gateway::{Gateway, Submitted};
 pub use host::{DirectoryLock, write_secret};

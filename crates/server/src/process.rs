@@ -74,14 +74,15 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     });
     let clients = client_runtime()?;
     let stopped = clients.block_on(async {
+        let api = crate::api::routes(gateway);
         let port = ClientPort {
             tls: tls.accept_client.clone(),
-            routes: crate::api::routes(gateway),
+            routes: api.clone(),
             connections: board.metrics.connections.clone(),
         };
         tokio::spawn(port.serve(for_clients, files_max));
         tokio::spawn(admin.clone().keep_reporting());
-        tokio::spawn(admin.serve(for_admin));
+        tokio::spawn(admin.serve(for_admin, api));
         drain_on_signal(&board).await
     });
     clients.shutdown_background();

@@ -10,7 +10,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result};
 use kestrel_client::Profile;
-use kestrel_server::Config;
+use kestrel_server::{Config, Diagnosis, Report};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 use tokio::{
@@ -23,7 +23,7 @@ use self::{network::Network, supervisor::Supervisor};
 use crate::{
     admin, init,
     layout::{DEV_DIR, Layout},
-    status::{self, Diagnosis},
+    status,
 };
 
 /// After this long, it says why the cluster is not up yet.
@@ -98,9 +98,8 @@ async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
         let Ok(overview) = spawn_blocking(move || status::survey(&addresses)).await? else {
             continue;
         };
-        let leader_of = |report: &Option<kestrel_server::Report>| {
-            report.as_ref().filter(|report| report.serving)?.leader
-        };
+        let leader_of =
+            |report: &Option<Report>| report.as_ref().filter(|report| report.serving)?.leader;
         let leader = leader_of(&overview.reports[0]);
         if let Some(leader) =
             leader.filter(|_| overview.reports.iter().all(|one| leader_of(one) == leader))
@@ -109,7 +108,7 @@ async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
         }
         if Instant::now() >= explain_at {
             let Diagnosis { summary, advice, .. } = Diagnosis::of(&overview.reports);
-            eprintln!("Still waiting; the cluster is {summary}\n{}", advice.join("\n"));
+            eprintln!("Still waiting. {summary}\n{}", advice.join("\n"));
             explain_at += PATIENCE;
         }
     }

@@ -7,9 +7,11 @@
 //! | `/metrics` | anyone | for Prometheus |
 //! | `/status` | anyone | this replica in full, and a [`Report`] from each that it reaches |
 //! | `POST /vouch` | the process's owner | see [`token_path`] |
+//! | `/` | the operator | the [`console`] |
 //!
 //! Nothing that anyone may read here says anything about a member.
 
+mod console;
 mod gauges;
 
 use std::{
@@ -82,8 +84,8 @@ impl Admin {
         Ok(Self { board, gateway, registry, token: blake3::hash(token.as_bytes()) })
     }
 
-    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let routes = Router::new()
+    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener, api: Router) {
+        let routes = console::routes(&self, api)
             .route("/healthz", get(health))
             .route("/readyz", get(readiness))
             .route("/metrics", get(metrics))
@@ -110,6 +112,14 @@ impl Admin {
 
     fn status(&self) -> Arc<Status> {
         self.board.status.borrow().clone()
+    }
+
+    /// The peers' reports and a fresh one of this replica's, by id.
+    fn reports(&self) -> Vec<Option<Report>> {
+        let mut reports = self.board.peers.reports();
+        let own = &mut reports[self.status().id.index()];
+        *own = Some(self.report(own.as_ref().and_then(|report| report.wait_ms)));
+        reports
     }
 
     fn report(&self, wait_ms: Option<[f64; 2]>) -> Report {
@@ -176,14 +186,11 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
-    let (status, mut reports) = (admin.status(), admin.board.peers.reports());
-    let own = &mut reports[status.id.index()];
-    *own = Some(Arc::new(admin.report(own.as_ref().and_then(|report| report.wait_ms))));
     Json(json!({
         "cluster": admin.gateway.keys().cluster.0.to_string(),
-        "replica": status,
+        "replica": admin.status(),
         "counters": admin.board.metrics.counters(),
-        "reports": reports,
+        "reports": admin.reports(),
     }))
 }
 

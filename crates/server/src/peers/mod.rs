@@ -67,7 +67,7 @@ struct Peer {
     replaced: [Notify; 2],
     /// Why the urgent link to it is down.
     trouble: Mutex<Option<String>>,
-    report: Mutex<Option<(Instant, Arc<Report>)>>,
+    report: Mutex<Option<(Instant, Report)>>,
 }
 
 /// The state of the links to one peer.
@@ -116,11 +116,11 @@ impl Peers {
 
     /// Keeps a replica's latest report. This replica's own is passed on to its peers.
     pub(crate) fn file_report(&self, replica: ReplicaId, report: Report) {
-        *self.peers[replica.index()].report.lock() = Some((Instant::now(), Arc::new(report)));
+        *self.peers[replica.index()].report.lock() = Some((Instant::now(), report));
     }
 
     /// Each replica's report, by id, if it is recent.
-    pub(crate) fn reports(&self) -> Vec<Option<Arc<Report>>> {
+    pub(crate) fn reports(&self) -> Vec<Option<Report>> {
         self.peers.iter().map(Peer::recent_report).collect()
     }
 
@@ -154,7 +154,7 @@ impl Peers {
 }
 
 impl Peer {
-    fn recent_report(&self) -> Option<Arc<Report>> {
+    fn recent_report(&self) -> Option<Report> {
         let (filed, report) = self.report.lock().clone()?;
         (filed.elapsed() < REPORT_AGE_MAX).then_some(report)
     }

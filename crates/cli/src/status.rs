@@ -1,15 +1,12 @@
 //! `kestrel status`: each replica at a glance, and a [`Diagnosis`] of the whole.
 
-mod diagnosis;
-
 use std::{path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
-use kestrel_server::{Config, Report};
+use kestrel_server::{Config, Diagnosis, Health, Report};
 use serde_json::json;
 
-pub(crate) use self::diagnosis::{Diagnosis, Health};
 use crate::{
     admin::{self, Overview},
     layout::{DEV_DIR, Layout},
@@ -46,7 +43,12 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         });
         println!("{status}");
     } else {
-        println!("Cluster {cluster:.12}: {}\n", diagnosis.summary);
+        let health = match diagnosis.health {
+            Health::Healthy => "healthy",
+            Health::Degraded => "settling transfers, but degraded",
+            Health::Stalled => "stalled",
+        };
+        println!("Cluster {cluster:.12} is {health}. {}\n", diagnosis.summary);
         print_table(&reports);
         diagnosis.advice.iter().for_each(|advice| println!("\n{advice}"));
     }

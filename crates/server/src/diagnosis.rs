@@ -1,16 +1,18 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
 use kestrel_replica::Standing;
-use kestrel_server::Report;
 use kestrel_types::{Provenance, ReplicaId, quorum};
 use serde::Serialize;
+
+use crate::Report;
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;
 
+/// How a cluster is, in a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Health {
+pub enum Health {
     /// Every replica takes full part.
     Healthy,
     /// Transfers settle, with less to spare than there should be.
@@ -19,19 +21,22 @@ pub(crate) enum Health {
     Stalled,
 }
 
-#[derive(Debug)]
-pub(crate) struct Diagnosis {
-    pub(crate) health: Health,
-    pub(crate) summary: String,
+/// How a cluster is, and what to do about it.
+#[derive(Debug, Serialize)]
+pub struct Diagnosis {
+    /// In a word.
+    pub health: Health,
+    /// In a sentence or two.
+    pub summary: String,
     /// One paragraph for each thing that is wrong.
-    pub(crate) advice: Vec<String>,
+    pub advice: Vec<String>,
 }
 
-/// The reports by id, with `None` for a replica that nobody reached.
 struct Cluster<'a>(&'a [Option<Report>]);
 
 impl Diagnosis {
-    pub(crate) fn of(reports: &[Option<Report>]) -> Self {
+    /// `reports` are by id, with `None` for a replica that nobody reached.
+    pub fn of(reports: &[Option<Report>]) -> Self {
         let cluster = Cluster(reports);
         let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
         let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
@@ -40,20 +45,16 @@ impl Diagnosis {
             Some(leader) if voters >= quorum(replicas) => {
                 let sound = cluster.those(|one| is_voter(one) && one.history_missing_blocks == 0);
                 let spare = sound.len().saturating_sub(quorum(replicas));
-                let (health, word) = match advice.is_empty() {
-                    true => (Health::Healthy, "healthy"),
-                    false => (Health::Degraded, "settling, but degraded"),
-                };
+                let health = if advice.is_empty() { Health::Healthy } else { Health::Degraded };
                 let summary = format!(
-                    "{word}. Replica {leader} leads, {voters} of {replicas} vote, and {spare} \
-                     more may fail."
+                    "Replica {leader} leads, {voters} of {replicas} vote, and {spare} more may fail."
                 );
                 (health, summary)
             }
             _ => {
                 let (why, way_out) = cluster.stall();
                 advice.insert(0, way_out);
-                (Health::Stalled, format!("stalled. {why} Nothing acknowledged is lost."))
+                (Health::Stalled, format!("{why} Nothing acknowledged is lost."))
             }
         };
         Self { health, summary, advice }

@@ -1,0 +1,94 @@
+//! The operator's console: a page compiled into the binary, and what it asks for.
+//!
+//! The page itself is public and empty. All that fills it takes the operator's key, and only GET
+//! is let through, so the console cannot change anything.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::{Request, State},
+    http::{Method, StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use kestrel_types::{MemberId, MemberKey};
+use serde_json::json;
+use tokio::task::spawn_blocking;
+
+use super::{Admin, bearer};
+use crate::{Diagnosis, Report};
+
+macro_rules! assets {
+    ($($path:literal $file:literal $kind:literal;)*) => {
+        [$(($path, concat!("text/", $kind, "; charset=utf-8"), include_str!(concat!("../../console/", $file)))),*]
+    };
+}
+
+const ASSETS: [(&str, &str, &str); 8] = assets! {
+    "/"                          "index.html"               "html";
+    "/console/console.css"       "console.css"              "css";
+    "/console/console.js"        "console.js"               "javascript";
+    "/console/charts.js"         "charts.js"                "javascript";
+    "/console/dom.js"            "dom.js"                   "javascript";
+    "/console/receipt.js"        "receipt.js"               "javascript";
+    "/console/uPlot.min.css"     "vendor/uPlot.min.css"     "css";
+    "/console/uPlot.iife.min.js" "vendor/uPlot.iife.min.js" "javascript";
+};
+
+/// The browser itself refuses to load anything from elsewhere, or to send the key there.
+const POLICY: &str =
+    "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+/// `api` is what the client port serves.
+pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {
+    let guarded = Router::new()
+        .route("/console/overview", get(overview))
+        .route_service("/v1/{*call}", api)
+        .route_layer(middleware::from_fn_with_state(admin.clone(), only_the_operator_reading));
+    ASSETS.into_iter().fold(guarded, |router, (path, kind, text)| {
+        let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
+        router.route(path, get((headers, text)))
+    })
+}
+
+/// The key is checked against this replica's own final state, however old that is: the console is
+/// needed most when the cluster is stalled. The API checks it again before it shows any member's data.
+async fn only_the_operator_reading(
+    State(admin): State<Arc<Admin>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let refuse = |status, detail| (status, Json(json!({ "detail": detail }))).into_response();
+    if request.method() != Method::GET {
+        return refuse(StatusCode::METHOD_NOT_ALLOWED, "The console only reads.");
+    }
+    let key = bearer(request.headers()).and_then(|text| text.parse::<MemberKey>().ok());
+    let caller = admin.gateway.inspect(move |state, _| state.authenticate(&key?)).await;
+    match caller {
+        Ok(Some(caller)) if caller.member == MemberId::OPERATOR => next.run(request).await,
+        _ => refuse(StatusCode::UNAUTHORIZED, "That is not a key of the operator's."),
+    }
+}
+
+async fn overview(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
+    let (status, reports) = (admin.status(), admin.reports());
+    let (history, compared) = (admin.gateway.history().clone(), reports.clone());
+    let own = status.final_header;
+    // Each replica's digest against this one's at the same height, if it has got that far.
+    let agrees = move |report: Option<Report>| {
+        let Report { final_height, final_digest, .. } = report?;
+        let header =
+            if final_height == own.height { own } else { history.header(final_height).ok()? };
+        Some(header.state.to_string() == final_digest)
+    };
+    let agreement = spawn_blocking(|| Vec::from_iter(compared.into_iter().map(agrees))).await;
+    Json(json!({
+        "cluster": admin.gateway.keys().cluster.0.to_string(),
+        "replica": status.id,
+        "diagnosis": Diagnosis::of(&reports),
+        "reports": reports,
+        "agreement": agreement.unwrap_or_default(),
+    }))
+}

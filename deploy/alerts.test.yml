@@ -1,0 +1,69 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a cluster of three loses one replica at 10m, and stalls at 20m
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel", instance="a"}', values: 1x30 }
+      - { series: 'up{job="kestrel", instance="b"}', values: 1x30 }
+      - { series: 'up{job="kestrel", instance="c"}', values: 1x9 0x20 }
+      - { series: 'kestrel_serving{job="kestrel", instance="a"}', values: 1x19 0x10 }
+      - { series: 'kestrel_serving{job="kestrel", instance="b"}', values: 1x19 0x10 }
+      - { series: 'kestrel_serving{job="kestrel", instance="c"}', values: 1x9 stale }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="a"}', values: 0x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="b"}', values: 0x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="c"}', values: 0x9 stale }
+      - { series: 'kestrel_replicas{job="kestrel", instance="a"}', values: 3x30 }
+    promql_expr_test:
+      - { eval_time: 9m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})' }
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelReplicaDown"}', value: 1 }
+          - { labels: '{alertname="KestrelNothingToSpare"}', value: 1 }
+      - eval_time: 26m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelReplicaDown"}', value: 1 }
+          - { labels: '{alertname="KestrelStalled"}', value: 1 }
+          - { labels: '{alertname="KestrelReplicaNotServing"}', value: 2 }
+
+  - name: replica a has every ailment, and replica b none
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_wait_seconds_bucket{instance="a", le="0.25"}', values: 0+90x90 }
+      - { series: 'kestrel_wait_seconds_bucket{instance="a", le="0.5"}', values: 0+100x90 }
+      - { series: 'kestrel_wait_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x90 }
+      - { series: 'kestrel_wait_seconds_bucket{instance="b", le="0.25"}', values: 0+100x90 }
+      - { series: 'kestrel_wait_seconds_bucket{instance="b", le="+Inf"}', values: 0+100x90 }
+      - { series: 'kestrel_retries_total{instance="a", reason="overloaded"}', values: 0+5x90 }
+      - { series: 'kestrel_retries_total{instance="b", reason="overloaded"}', values: 7x90 }
+      - { series: 'kestrel_worker_round_seconds_bucket{instance="a", worker="log", le="0.128"}', values: 0+9x90 }
+      - { series: 'kestrel_worker_round_seconds_bucket{instance="a", worker="log", le="+Inf"}', values: 0+9x90 }
+      - { series: 'kestrel_worker_round_seconds_bucket{instance="b", worker="log", le="0.004"}', values: 0+9x90 }
+      - { series: 'kestrel_worker_round_seconds_bucket{instance="b", worker="log", le="+Inf"}', values: 0+9x90 }
+      - { series: 'kestrel_disk_free_bytes{instance="a"}', values: 900-1x90 }
+      - { series: 'kestrel_disk_size_bytes{instance="a"}', values: 1000x90 }
+      - { series: 'kestrel_disk_free_bytes{instance="b"}', values: 500x90 }
+      - { series: 'kestrel_disk_size_bytes{instance="b"}', values: 1000x90 }
+      - { series: 'kestrel_term{instance="a"}', values: 0+2x90 }
+      - { series: 'kestrel_peer_link_up{instance="a", peer="1"}', values: 0x90 }
+      - { series: 'kestrel_peer_link_up{instance="b", peer="0"}', values: 1x90 }
+      - { series: 'kestrel_history_missing_blocks{instance="a"}', values: 500x90 }
+      - { series: 'kestrel_history_missing_blocks{instance="b"}', values: 500-1x90 }
+      - { series: 'kestrel_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x90 }
+      - { series: 'kestrel_certificate_expiry_timestamp_seconds{instance="b"}', values: 8640000x90 }
+    promql_expr_test:
+      - eval_time: 80m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KestrelSlowAnswers", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelOverloaded", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelSlowDisk", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelDiskFilling", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelLeaderFlapping"}', value: 1 }
+          - { labels: '{alertname="KestrelLinkDown", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelHistoryIncomplete", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelCertificateExpiring", instance="a"}', value: 1 }

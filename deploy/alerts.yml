@@ -1,0 +1,92 @@
+# Prometheus alert rules for one cluster, whose admin ports are scraped as the job `kestrel`.
+# Each alert has a runbook of its own name in docs/operating.md.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelStalled
+        expr: sum by (job) (kestrel_serving) == 0 or sum by (job) (up{job="kestrel"}) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "No replica is settling transfers."
+
+      - alert: KestrelNothingToSpare
+        expr: |
+          sum by (job) (kestrel_serving == 1 and kestrel_history_missing_blocks == 0)
+            <= floor(max by (job) (kestrel_replicas > 1) / 2) + 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "One more failure would stall the cluster."
+
+      - alert: KestrelReplicaDown
+        expr: up{job="kestrel"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is down. It may have diverged, or its disk may have failed."
+
+      - alert: KestrelReplicaNotServing
+        expr: kestrel_serving == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but serves no members."
+
+      - alert: KestrelSlowAnswers
+        expr: histogram_quantile(0.99, rate(kestrel_wait_seconds_bucket[2m])) > 0.25
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Members at {{ $labels.instance }} wait more than 250 ms."
+
+      - alert: KestrelOverloaded
+        expr: rate(kestrel_retries_total{reason="overloaded"}[2m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps turning members away."
+
+      - alert: KestrelSlowDisk
+        expr: histogram_quantile(0.99, rate(kestrel_worker_round_seconds_bucket{worker="log"}[2m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "An fsync takes more than 50 ms on {{ $labels.instance }}."
+
+      - alert: KestrelDiskFilling
+        expr: |
+          kestrel_disk_free_bytes / kestrel_disk_size_bytes < 0.1
+            or predict_linear(kestrel_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is nearly full, or will be within a day."
+
+      - alert: KestrelLeaderFlapping
+        expr: max by (job) (delta(kestrel_term[10m])) > 10
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster keeps holding elections."
+
+      - alert: KestrelLinkDown
+        expr: kestrel_peer_link_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot dial replica {{ $labels.peer }}."
+
+      - alert: KestrelHistoryIncomplete
+        expr: kestrel_history_missing_blocks > 0 and delta(kestrel_history_missing_blocks[10m]) >= 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks history and is not filling it in."
+
+      - alert: KestrelCertificateExpiring
+        expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days."
