@@ -1,0 +1,137 @@
+//! Receipts, proofs, statements and feeds.
+
+use kestrel_api::{json::decode, pb};
+use kestrel_types::{Balance, BalanceProof, Receipt};
+use serde_json::{Value, json};
+
+use crate::{caller::*, launch};
+
+#[tokio::test]
+async fn a_receipt_verifies_and_shows_each_party_only_its_own_legs() {
+    let cluster = launch(3).await;
+    let keys = cluster.profile().keys();
+    let verify = |json: &Value| {
+        let receipt = Receipt::try_from(decode::<pb::Receipt>(json).ok()?).ok()?;
+        receipt.verify(&keys).ok()
+    };
+    let legs = [transfer(10, 20, 111), transfer(10, 30, 222)];
+    let payer = Caller::new(&cluster, 0, 1);
+    let path = receipt_path(&payer.operate(1, json!({ "linked": { "transfers": legs } })).await);
+
+    for (replica, member, shown) in [(0, 1, &legs[..]), (1, 2, &legs[..1]), (2, 3, &legs[1..])] {
+        let receipt = Caller::new(&cluster, replica, member).get(&path).await.ok();
+        assert_eq!(receipt["request"]["linked"]["transfers"], json!(shown));
+        assert!(verify(&receipt).is_some());
+        for (pointer, forged) in [
+            ("/request/linked/transfers/0/amount", json!("333")),
+            ("/request/seq", json!("2")),
+            ("/member", json!("2")),
+            ("/verdict", json!("refused")),
+            ("/finality/header/time_us", json!("1")),
+            ("/finality/votes", json!([receipt["finality"]["votes"][0]])),
+        ] {
+            let mut altered = receipt.clone();
+            *altered.pointer_mut(pointer).unwrap() = forged;
+            assert!(verify(&altered).is_none(), "{pointer}");
+        }
+    }
+    assert_eq!(Caller::new(&cluster, 0, 4).get(&path).await.status, 404);
+
+    let proof = decode::<pb::BalanceProof>(&payer.get("/v1/accounts/10/proof").await.ok());
+    let proof = BalanceProof::try_from(proof.unwrap()).unwrap();
+    assert_eq!((proof.verify(&keys), proof.account.balance), (Ok(()), Balance(667)));
+}
+
+#[tokio::test]
+async fn a_statement_adds_up_page_by_page_in_json_and_csv() {
+    let cluster = launch(1).await;
+    let [operator, one, two] = [0, 1, 2].map(|member| Caller::new(&cluster, 0, member));
+    one.pay(1, 10, 20, 100).await;
+    let second = two.pay(1, 20, 10, 30).await;
+    assert_eq!(one.pay(2, 10, 20, 5000).await["iso20022"], "AM04");
+    one.pay(1, 10, 20, 100).await;
+    operator.operate(1, json!({ "admin": { "issue": { "account": "10", "amount": "7" } } })).await;
+    one.pay(3, 10, 30, 1).await;
+
+    let (mut entries, mut balance, mut cursor) = (Vec::new(), 1000, String::new());
+    loop {
+        let page = one.get(&format!("/v1/accounts/10/statement?limit=3{cursor}")).await.ok();
+        assert_eq!(number(&page["opening_balance"]), balance);
+        for entry in page["entries"].as_array().unwrap() {
+            balance += number(&entry["change"]);
+            assert_eq!(number(&entry["balance"]), balance);
+            entries.push(entry.clone());
+        }
+        assert_eq!(number(&page["closing_balance"]), balance);
+        let Some(next) = page.get("next") else { break };
+        cursor =
+            format!("&cursor.height={}&cursor.index={}", number(&next["height"]), next["index"]);
+    }
+    assert_eq!(
+        entries.iter().map(|it| number(&it["change"])).collect::<Vec<_>>(),
+        [-100, 30, 7, -1]
+    );
+    assert_eq!((balance, cursor.is_empty()), (one.balance(10).await, false));
+
+    let (height, time) = (number(&second["height"]), number(&entries[1]["time_us"]));
+    for period in [
+        format!("from_height={height}&to_height={height}"),
+        format!("from_time_us={time}&to_time_us={}", time + 1),
+    ] {
+        let page = one.get(&format!("/v1/accounts/10/statement?{period}")).await.ok();
+        assert_eq!([&page["opening_balance"], &page["closing_balance"]], ["900", "930"]);
+        assert_eq!(page["entries"], json!([entries[1]]));
+    }
+
+    let first = one.get("/v1/accounts/10/statement.csv?limit=3").await;
+    let link = first.headers["link"].to_str().unwrap();
+    let last = one.get(&link[1..link.find('>').unwrap()]).await;
+    let rows = |reply: &Reply| {
+        let cells = reply.text.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
+        cells.map(|cells| format!("{} {}", cells[0], cells[7])).collect::<Vec<_>>().join(", ")
+    };
+    assert_eq!(rows(&first), "opening 1000, entry 900, entry 930, entry 937, closing 937");
+    assert_eq!(rows(&last), "opening 937, entry 936, closing 936");
+    assert!(!last.headers.contains_key("link"));
+}
+
+#[tokio::test]
+async fn a_feed_resumes_on_any_replica_with_no_gap_and_no_repeat() {
+    const PAYMENTS: u64 = 3000;
+    let cluster = launch(3).await;
+    let operator = Caller::new(&cluster, 0, 0);
+    let issue = json!({ "issue": { "account": "10", "amount": "9000000" } });
+    operator.operate(1, json!({ "admin": issue })).await;
+
+    // Opened and never read.
+    let _stuck = Caller::new(&cluster, 0, 2).feed(None).await;
+    let readers = [0, 1, 2].map(|replica| Caller::new(&cluster, replica, 2));
+    let mut cursor = next(&mut readers[0].feed(None).await).await.unwrap().unwrap().next;
+
+    let payer = Caller::new(&cluster, 1, 1);
+    let paying = async {
+        for first in (1..=PAYMENTS).step_by(300) {
+            let pay =
+                |seq: u64| json!({ "seq": seq.to_string(), "transfer": transfer(10, 20, seq) });
+            let requests: Value = (first..first + 300).map(pay).collect();
+            payer.post("/v1/batches", json!({ "client": "1", "requests": requests })).await.ok();
+        }
+    };
+    let mut amounts = Vec::new();
+    let reading = async {
+        for reader in readers.iter().cycle() {
+            let request = reader.sign(pb::FeedRequest { cursor, member: None });
+            let Ok(feed) = reader.ledger().feed(request).await else { continue };
+            let Ok(Some(page)) = next(&mut feed.into_inner()).await else { continue };
+            assert!(page.entries.iter().all(|entry| entry.sent.is_none()));
+            amounts.extend(page.entries.iter().flat_map(|it| &it.received).map(|it| it.amount));
+            cursor = page.next;
+            if amounts.last() == Some(&PAYMENTS) {
+                break;
+            }
+        }
+    };
+    let both = async { tokio::join!(paying, reading) };
+    tokio::time::timeout(kestrel_lab::cluster::PATIENCE, both).await.unwrap();
+    assert_eq!(amounts, (1..=PAYMENTS).collect::<Vec<_>>());
+}

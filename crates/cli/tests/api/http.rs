@@ -1,0 +1,46 @@
+//! What HTTP adds to the meaning that it shares with gRPC.
+
+use kestrel_types::ReplicaId;
+use serde_json::json;
+
+use crate::{caller::*, launch};
+
+#[tokio::test]
+async fn a_transfer_settles_once_however_often_it_is_posted() {
+    let cluster = launch(3).await;
+    let [here, there] = [0, 2].map(|replica| Caller::new(&cluster, replica, 1));
+    let mut payment = json!({
+        "client": "18446744073709551615", "seq": "1", "from": "10", "to": "20", "amount": "25",
+        "reference": "eb6305c9-1f7f-49de-aed0-16487c27b42d",
+    });
+    let answer = here.post("/v1/transfers", payment.clone()).await.ok();
+    assert_eq!(answer["verdict"], "settled");
+    assert_eq!(there.post("/v1/transfers", payment.clone()).await.ok(), answer);
+
+    let status = there.get("/v1/clients/18446744073709551615/requests/1").await.ok();
+    assert_eq!(status["answer"], answer);
+    assert_eq!(status["request"]["transfer"]["reference"], payment["reference"]);
+    assert_eq!(there.get("/v1/clients/18446744073709551615").await.ok()["next_seq"], "2");
+
+    payment["amount"] = "26".into();
+    let conflict = here.post("/v1/transfers", payment).await;
+    assert_eq!(conflict.headers["content-type"], "application/problem+json");
+    let problem = conflict.json();
+    assert_eq!((conflict.status, &problem["status"]), (409, &json!(409)));
+    assert_eq!([&problem["code"], &problem["type"]], ["conflict", "urn:kestrel:problem:conflict"]);
+    assert_eq!(there.balance(10).await, 975);
+}
+
+#[tokio::test]
+async fn without_a_majority_a_read_is_retryable_and_the_status_still_answers() {
+    let cluster = launch(3).await;
+    let [operator, member] = [0, 1].map(|member| Caller::new(&cluster, 0, member));
+    member.balance(10).await;
+    cluster.kill(ReplicaId(1));
+    cluster.kill(ReplicaId(2));
+
+    let reply = member.send("GET", "/v1/accounts/10", Vec::new()).await;
+    assert_eq!((reply.status, reply.headers["retry-after"].to_str().unwrap()), (503, "1"));
+    assert_eq!(operator.get("/v1/operator/status").await.ok()["serving"], false);
+    assert_eq!(member.get("/v1/ping").await.ok()["serving"], false);
+}

@@ -1,0 +1,17 @@
+//! The public API on real processes, through bare gRPC and HTTP rather than Kestrel's own client,
+//! which would never send what these tests do.
+
+mod access;
+mod caller;
+mod history;
+mod hostile;
+mod http;
+mod stream;
+
+use kestrel_lab::cluster::{Cluster, Spec};
+
+/// Member `m` owns account `10 * m`, which holds 1,000.
+async fn launch(replicas: usize) -> Cluster {
+    let accounts = [(10, 1, 1000), (20, 2, 1000), (30, 3, 1000), (40, 4, 1000)];
+    Cluster::launch(Spec::with_accounts(replicas, &accounts)).await.unwrap()
+}

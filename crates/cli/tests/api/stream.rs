@@ -1,0 +1,79 @@
+//! The `Submit` stream, and gRPC's standard services.
+
+use futures_util::stream;
+use kestrel_api::{ProblemCode, pb};
+use kestrel_types::ReplicaId;
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
+
+use crate::{caller::*, launch};
+
+#[tokio::test]
+async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
+    let cluster = launch(1).await;
+    let member = Caller::new(&cluster, 0, 1);
+    let (sender, mut responses) = member.submit().await.unwrap();
+    let empty = pb::Batch { requests: Vec::new(), ..batch(2, 10, 20, 1) };
+    let batches = vec![batch(1, 10, 20, 1), empty, batch(3, 10, 20, 5000)];
+    sender.send(pb::SubmitRequest { batches }).await.unwrap();
+    sender.send(pb::SubmitRequest::default()).await.unwrap();
+    drop(sender);
+
+    let (mut replies, mut pongs) = (Vec::new(), 0);
+    while let Some(response) = next(&mut responses).await.unwrap() {
+        pongs += usize::from(response.pong);
+        replies.extend(response.replies);
+    }
+    replies.sort_by_key(|reply| reply.id);
+    let [settled, invalid, refused] = &replies[..] else { panic!("{replies:?}") };
+    assert_eq!(settled.answers[0].verdict(), pb::Verdict::Settled);
+    assert_eq!(invalid.problem.as_ref().unwrap().code(), ProblemCode::Invalid);
+    assert_eq!(refused.answers[0].refusal(), pb::Refusal::InsufficientFunds);
+    assert_eq!(pongs, 1);
+}
+
+#[tokio::test]
+async fn a_replica_without_a_majority_says_so_keeps_talking_and_answers_later() {
+    let cluster = launch(3).await;
+    let member = Caller::new(&cluster, 0, 1);
+    let (sender, mut responses) = member.submit().await.unwrap();
+    let others = [ReplicaId(1), ReplicaId(2)];
+    others.into_iter().for_each(|id| cluster.pause(id));
+    while !next(&mut responses).await.unwrap().unwrap().not_serving {}
+
+    let mut health = HealthClient::new(member.channel.clone());
+    let mut health = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    while next(&mut health).await.unwrap().unwrap().status() != ServingStatus::NotServing {}
+
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)] }).await.unwrap();
+    for _ in 0..5 {
+        let keep_alive = next(&mut responses).await.unwrap().unwrap();
+        assert_eq!(keep_alive, pb::SubmitResponse { not_serving: true, ..Default::default() });
+    }
+    others.into_iter().for_each(|id| cluster.resume(id));
+    let reply = loop {
+        if let Some(reply) = next(&mut responses).await.unwrap().unwrap().replies.pop() {
+            break reply;
+        }
+    };
+    assert_eq!(reply.answers[0].verdict(), pb::Verdict::Settled);
+    while next(&mut health).await.unwrap().unwrap().status() != ServingStatus::Serving {}
+}
+
+#[tokio::test]
+async fn reflection_lists_the_services() {
+    let cluster = launch(1).await;
+    let mut reflection = ServerReflectionClient::new(Caller::new(&cluster, 0, 1).channel);
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let request = ServerReflectionRequest { host: String::new(), message_request };
+    let responses = reflection.server_reflection_info(stream::iter([request])).await.unwrap();
+    let listed = format!("{:?}", next(&mut responses.into_inner()).await.unwrap());
+    for service in ["kestrel.v1.Ledger", "kestrel.v1.Operator", "grpc.health.v1.Health"] {
+        assert!(listed.contains(service), "{listed}");
+    }
+}
