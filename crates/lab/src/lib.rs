@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod floor;
 pub mod history;
 mod progress;
+pub mod sim;
 
 use std::fmt::Display;
 

@@ -29,6 +29,8 @@ enum Command {
     Floor(kestrel_lab::floor::Args),
     /// Measure what one replica's history costs to write, and how fast it answers
     History(kestrel_lab::history::Args),
+    /// Run whole clusters under a seeded network, disk and clock, and check every promise
+    Sim(kestrel_lab::sim::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -40,6 +42,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Catchup(args) => print(&bench::catchup::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),
         Command::History(args) => print(&kestrel_lab::history::run(&args)?, json),
+        Command::Sim(args) => print(&kestrel_lab::sim::run(&args)?, json),
     }
 }
 

@@ -185,6 +185,12 @@ impl SimDisk {
         Self(Arc::new(Mutex::new(state)))
     }
 
+    /// Whether some file is sure to hold these bytes, side by side, after a power loss.
+    pub fn holds_durably(&self, bytes: &[u8]) -> bool {
+        let (state, finder) = (self.0.lock(), memchr::memmem::FinderRev::new(bytes));
+        state.durable_names.values().rev().any(|file| finder.rfind(&file.lock().durable).is_some())
+    }
+
     /// Loses some, all or none of what was not synced. Faults stay until [`SimDisk::heal`].
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

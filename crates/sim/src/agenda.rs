@@ -1,0 +1,42 @@
+//! Simulated time: what is going to happen, and when.
+
+use std::{collections::BTreeMap, time::Duration};
+
+/// A moment of a run, counted from its start.
+pub(crate) type Moment = Duration;
+
+/// Later than any run lasts.
+pub(crate) const NEVER: Moment = Duration::from_secs(1 << 20);
+
+/// A queue of happenings. Those of one moment come out in the order they went in.
+pub(crate) struct Agenda<T> {
+    now: Moment,
+    added: u64,
+    planned: BTreeMap<(Moment, u64), T>,
+}
+
+impl<T> Agenda<T> {
+    pub(crate) fn new() -> Self {
+        Self { now: Moment::ZERO, added: 0, planned: BTreeMap::new() }
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.now
+    }
+
+    pub(crate) fn at(&mut self, moment: Moment, happening: T) {
+        self.added += 1;
+        self.planned.insert((moment.max(self.now), self.added), happening);
+    }
+
+    pub(crate) fn after(&mut self, delay: Duration, happening: T) {
+        self.at(self.now + delay, happening);
+    }
+
+    /// Moves time on to the next happening.
+    pub(crate) fn advance(&mut self) -> Option<T> {
+        let ((moment, _), happening) = self.planned.pop_first()?;
+        self.now = moment;
+        Some(happening)
+    }
+}

@@ -1,0 +1,260 @@
+//! Members' programs: impatient, repetitive, and now and then wrong about a sequence number.
+//!
+//! Calls and replies take no time. That is the hardest case for reads, which then follow an
+//! acknowledgement faster than any message between replicas can.
+
+use std::collections::BTreeMap;
+
+use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Submission};
+use kestrel_types::{Answer, Batch, ClientId, Height, MemberId, ReplicaId, Request, Seq};
+
+use crate::{
+    Mark,
+    dice::{ms, us},
+    violation::{Checked, Promise, ensure},
+    workload::{self, LASTING_KEY, MEMBERS},
+    world::{Happening, World},
+};
+
+/// A client with this many errands open starts no more.
+const ERRANDS_MAX: usize = 12;
+
+/// Numbers errands in the order they began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ErrandId(u64);
+
+/// What a client tries, at one replica after another, until it succeeds.
+#[derive(Debug)]
+enum Errand {
+    /// The requests that still lack a final answer.
+    Settle(Vec<Request>),
+    Read(Freshness),
+}
+
+/// One attempt at an errand, which its replica owes exactly one reply.
+pub(crate) struct Call {
+    client: usize,
+    errand: ErrandId,
+    asked: Asked,
+}
+
+enum Asked {
+    Batch(Batch),
+    /// The answer must be at least this recent. `ahead` says that the replica was not, yet.
+    Read {
+        floor: Height,
+        ahead: bool,
+    },
+}
+
+struct Client {
+    id: ClientId,
+    home: ReplicaId,
+    /// Every request that it has made, to repeat some.
+    made: Vec<Request>,
+    /// The highest block that it has been told of.
+    token: Height,
+    errands: BTreeMap<ErrandId, Errand>,
+}
+
+/// All clients.
+pub(crate) struct Clients {
+    all: Vec<Client>,
+    last_errand: ErrandId,
+    last_call: u64,
+    /// The replicas that they try.
+    pub(crate) gateways: Vec<ReplicaId>,
+    /// Whether they begin errands of their own accord.
+    pub(crate) restless: bool,
+}
+
+impl Clients {
+    pub(crate) fn new(count: usize, gateways: Vec<ReplicaId>) -> Self {
+        let client = |index: usize| Client {
+            id: ClientId {
+                member: MemberId((index as u64 + 1) % (MEMBERS + 1)),
+                number: index as u64,
+            },
+            home: gateways[index * 3 % gateways.len()],
+            made: Vec::new(),
+            token: Height(0),
+            errands: BTreeMap::new(),
+        };
+        let all = (0..count).map(client).collect();
+        Self { all, last_errand: ErrandId(0), last_call: 0, gateways, restless: true }
+    }
+
+    pub(crate) fn last_errand(&self) -> ErrandId {
+        self.last_errand
+    }
+
+    /// The highest number that a client has used.
+    pub(crate) fn last_seq(&self, client: ClientId) -> Seq {
+        self.all[client.number as usize].made.last().map_or(Seq(0), |last| last.seq)
+    }
+
+    /// Describes an errand up to `last` that is still open.
+    pub(crate) fn unfinished(&self, last: ErrandId) -> Option<String> {
+        self.all.iter().find_map(|client| {
+            let (_, errand) = client.errands.range(..=last).next()?;
+            Some(format!("{:?} still waits for {errand:?}", client.id))
+        })
+    }
+}
+
+impl World {
+    /// One client does something new, and the next such step is planned.
+    pub(crate) fn stir_clients(&mut self) {
+        if !self.clients.restless {
+            return;
+        }
+        let pause = self.dice.spread(us(200), self.scenario.client_pause_max);
+        self.agenda.after(pause, Happening::StirClients);
+        let client = self.dice.index(self.clients.all.len());
+        let Client { home, errands, .. } = &self.clients.all[client];
+        if errands.len() < ERRANDS_MAX {
+            let home = Some(*home).filter(|home| self.clients.gateways.contains(home));
+            let replica = home.unwrap_or_else(|| self.dice.pick(&self.clients.gateways));
+            if self.dice.chance(0.1) {
+                self.begin_read(client, replica, Freshness::Linearizable);
+            } else {
+                self.begin_batch(client, replica);
+            }
+        }
+    }
+
+    /// Has the first client send a batch to this replica, however busy that client is.
+    pub(crate) fn press(&mut self, replica: ReplicaId) {
+        self.begin_batch(0, replica);
+    }
+
+    /// Has each client send a batch and make a linearizable read.
+    pub(crate) fn demand_service(&mut self) {
+        for client in 0..self.clients.all.len() {
+            let replica = self.dice.pick(&self.clients.gateways);
+            self.begin_batch(client, replica);
+            self.begin_read(client, replica, Freshness::Linearizable);
+        }
+    }
+
+    fn begin_batch(&mut self, client: usize, replica: ReplicaId) {
+        let Client { id, made, .. } = &mut self.clients.all[client];
+        let dice = &mut self.dice;
+        let size = dice.within(1..=self.scenario.batch_requests_max);
+        let request = |_| {
+            let operation = workload::operation(id.member, dice);
+            if !made.is_empty() && dice.chance(0.08) {
+                let old = made[dice.index(made.len())].clone();
+                return if dice.chance(0.7) { old } else { Request { operation, ..old } };
+            }
+            let gap = u64::from(dice.chance(0.02));
+            let seq = Seq(made.last().map_or(0, |last| last.seq.0 + 1) + gap);
+            made.push(Request { seq, operation: operation.clone() });
+            Request { seq, operation }
+        };
+        let requests = (0..size).map(request).collect();
+        self.begin(client, replica, Errand::Settle(requests));
+    }
+
+    fn begin_read(&mut self, client: usize, replica: ReplicaId, freshness: Freshness) {
+        self.begin(client, replica, Errand::Read(freshness));
+    }
+
+    fn begin(&mut self, client: usize, replica: ReplicaId, errand: Errand) {
+        self.clients.last_errand.0 += 1;
+        let id = self.clients.last_errand;
+        self.clients.all[client].errands.insert(id, errand);
+        self.attempt(client, id, replica);
+    }
+
+    /// A client's patience ran out. It tries again and leaves the earlier call open.
+    pub(crate) fn retry(&mut self, client: usize, errand: ErrandId) {
+        if self.clients.all[client].errands.contains_key(&errand) {
+            let replica = self.dice.pick(&self.clients.gateways);
+            self.clients.all[client].home = replica;
+            self.attempt(client, errand, replica);
+        }
+    }
+
+    fn attempt(&mut self, client: usize, errand: ErrandId, replica: ReplicaId) {
+        let patience = self.dice.spread(self.scenario.client_patience_min, ms(1500));
+        self.agenda.after(patience, Happening::Retry { client, errand });
+        let Some(process) = &mut self.machines[replica.index()].process else { return };
+        self.clients.last_call += 1;
+        let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);
+        let (event, asked) = match &sender.errands[&errand] {
+            Errand::Settle(requests) => {
+                let passing = self.dice.chance(0.03);
+                let key = if passing { workload::passing_key(&mut self.dice) } else { LASTING_KEY };
+                let batch = Batch { client: sender.id, key, requests: requests.clone() };
+                (Event::Submit(Submission::new(call, &batch)), Asked::Batch(batch))
+            }
+            Errand::Read(freshness) => {
+                let floor = match freshness {
+                    Freshness::Linearizable => self.answers.revealed(),
+                    Freshness::AtLeast(token) => *token,
+                };
+                let ahead = *freshness == Freshness::Linearizable && floor > process.final_height;
+                (Event::Read(call, *freshness), Asked::Read { floor, ahead })
+            }
+        };
+        process.calls.insert(call, Call { client, errand, asked });
+        self.tell(replica, event);
+    }
+
+    /// Checks a reply, and lets its client act on it.
+    pub(crate) fn receive_reply(&mut self, replica: ReplicaId, reply: Reply) -> Checked {
+        let (Reply::Answered(id, _) | Reply::Readable(id, _) | Reply::Retry(id, _)) = reply;
+        let process = self.process(replica);
+        let (call, trusted) = (process.calls.remove(&id), process.trusted);
+        let Some(Call { client, errand, asked }) = call else {
+            return Promise::NeverLost.broken(format!("{reply:?} answers no open call"));
+        };
+        let refusal = matches!(reply, Reply::Retry(..));
+        ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
+        match (reply, asked) {
+            (Reply::Answered(_, answers), Asked::Batch(batch)) => {
+                self.answers.check_batch(&self.chain, &batch, &answers, &mut self.marks)?;
+                self.take_answers(client, errand, &batch, &answers);
+            }
+            (Reply::Readable(_, height), Asked::Read { floor, ahead }) => {
+                self.answers.check_readable(&self.chain, floor, height)?;
+                if ahead {
+                    self.marks.hit(Mark::ReadWaited);
+                }
+                self.clients.all[client].errands.remove(&errand);
+                self.read_at(replica, height, self.clients.all[client].id)?;
+            }
+            (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
+            (Reply::Retry(..), _) => {}
+            (reply, _) => return Promise::NeverLost.broken(format!("{reply:?} is the wrong kind")),
+        }
+        Ok(())
+    }
+
+    fn take_answers(&mut self, client: usize, errand: ErrandId, batch: &Batch, answers: &[Answer]) {
+        let Client { errands, token, .. } = &mut self.clients.all[client];
+        let Some(Errand::Settle(open)) = errands.get_mut(&errand) else { return };
+        for (request, answer) in batch.requests.iter().zip(answers) {
+            match answer {
+                Answer::Final(_, place) => *token = place.height.max(*token),
+                // The number is recorded. That history gets filled in is demanded separately.
+                Answer::Conflict | Answer::TooOld | Answer::HistoryMissing => {}
+                // Only filling the gaps would help, and these clients never do.
+                Answer::OverBound => {}
+                Answer::KeyRevoked => continue,
+            }
+            open.retain(|other| other != request);
+        }
+        if open.is_empty() {
+            errands.remove(&errand);
+        }
+        let freshness = [Freshness::Linearizable, Freshness::AtLeast(*token)];
+        if self.clients.restless && self.dice.chance(self.scenario.read_back) {
+            let leader = self.nemesis.leader().filter(|_| self.dice.chance(0.5));
+            let replica = leader.unwrap_or_else(|| self.dice.pick(&self.clients.gateways));
+            let freshness = self.dice.pick(&freshness);
+            self.begin_read(client, replica, freshness);
+        }
+    }
+}

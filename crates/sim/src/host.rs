@@ -1,0 +1,202 @@
+//! Does for each node what the server does in production: starts it, runs its lanes, carries its
+//! work from one to another, and stops it. All of that passes under the eyes of the oracle.
+
+use std::sync::{Arc, mpsc};
+
+use kestrel_node::{Fatal, Work};
+use kestrel_replica::{Config, Event};
+use kestrel_store::SimDisk;
+use kestrel_types::{Executed, Incarnation, ReplicaId};
+
+use crate::{
+    Mark,
+    agenda::{Moment, NEVER},
+    dice::{ms, us},
+    machine::{Death, Loss},
+    nemesis::Fault,
+    process::{Lane, Process, Transfer},
+    trace::Summary,
+    violation::{Checked, Promise},
+    world::{Happening, World},
+};
+
+impl World {
+    /// Starts a replica's process on whatever its disk holds.
+    pub(crate) fn start(&mut self, replica: ReplicaId) -> Checked {
+        let clock = self.clock(replica, self.now());
+        let machine = &mut self.machines[replica.index()];
+        if machine.process.is_some() || machine.abandoned {
+            return Ok(());
+        }
+        let (keys, (sign, signed)) = (self.keys.clone(), mpsc::channel());
+        let config = Config {
+            id: replica,
+            incarnation: Incarnation(self.dice.any()),
+            entropy: self.dice.bytes(),
+            signer: Box::new(move |claim| {
+                sign.send(*claim).expect("the process outlives its signer");
+                keys.sign(claim, replica)
+            }),
+            verifier: self.keys.clone(),
+            tuning: self.scenario.tuning.clone(),
+        };
+        let options = self.scenario.options(machine.boots);
+        let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
+        let genesis = || Ok(self.scenario.genesis_ledger());
+        let node = match kestrel_node::boot(config, options, disk, witness, genesis, clock) {
+            Ok(node) => node,
+            Err(fatal) => return self.fail(replica, None, &fatal),
+        };
+        let latencies = self.scenario.latencies_max.map(|limit| self.dice.up_to(limit));
+        let process = Process::new(node, signed, latencies, (self.now(), clock));
+        self.trace.note(self.now(), format_args!("r{replica} START {:?}", process.provenance));
+        self.machines[replica.index()].process = Some(process);
+        self.check_start(replica)?;
+        self.wake_all(replica);
+        for (from, to) in self.links().filter(|(from, to)| [*from, *to].contains(&replica)) {
+            self.agenda.after(self.dice.up_to(ms(100)), Happening::Reconnect { from, to });
+        }
+        Ok(())
+    }
+
+    /// Stops a replica at once, and plans its next start.
+    pub(crate) fn kill(&mut self, replica: ReplicaId, death: Death) {
+        self.trace.note(self.now(), format_args!("r{replica} DEATH of its {death:?}"));
+        let outage = self.outage();
+        let machine = &mut self.machines[replica.index()];
+        match machine.process.take().and_then(|process| process.transfer) {
+            Some(Transfer::Fetching) => self.marks.hit(Mark::CrashInSnapshotFetch),
+            Some(Transfer::Installing) => self.marks.hit(Mark::CrashInSnapshotInstall),
+            None => {}
+        }
+        machine.mend_disks();
+        machine.lives += 1;
+        if death == Death::Machine {
+            machine.boots += 1;
+            machine.disk.lose_power(self.dice.any());
+            // A witness that was put on a real disk by mistake survives, in part.
+            machine.witness.lose_power(self.dice.any());
+            if self.dice.chance(0.8) {
+                machine.witness = SimDisk::new();
+            }
+        }
+        let life = machine.lives;
+        self.agenda.after(outage, Happening::Start { replica, life });
+        if self.dice.chance(self.scenario.ambush) {
+            self.agenda.after(outage / 2, Happening::Strike(replica, Fault::CrashInJob));
+        }
+    }
+
+    /// A worker, or a start, has failed. That needs a reason.
+    fn fail(&mut self, replica: ReplicaId, lane: Option<Lane>, fatal: &Fatal) -> Checked {
+        self.trace.note(self.now(), format_args!("r{replica} FATAL in {lane:?}: {fatal}"));
+        let machine = &mut self.machines[replica.index()];
+        let death = match (fatal, machine.failing) {
+            (Fatal::Disk(_), Some((fault, death))) => {
+                self.marks.hit(match (fault, lane) {
+                    (Fault::CrashInJob, Some(_)) => Mark::CrashInJob,
+                    (Fault::CrashInJob, None) => Mark::CrashInBoot,
+                    _ => Mark::StoppedByDisk,
+                });
+                death
+            }
+            (Fatal::Diverged(_), _) if machine.taint.wrong_headers => {
+                self.marks.hit(Mark::StoppedByDivergence);
+                Death::Process
+            }
+            (Fatal::Quarantined(_), _) if machine.taint.wrong_headers && lane.is_none() => {
+                machine.replace_disk(SimDisk::new(), Loss::Emptied);
+                Death::Process
+            }
+            _ => {
+                return Promise::KeepsRunning.broken(format!("replica {replica} stopped: {fatal}"));
+            }
+        };
+        // The other threads take a moment to notice, and act on what this one had reported.
+        let life = machine.lives;
+        if let Some((process, lane)) = machine.process.as_mut().zip(lane) {
+            process.pace(lane).failed = true;
+        }
+        self.agenda.after(self.dice.spread(us(10), ms(5)), Happening::Die { replica, life, death });
+        Ok(())
+    }
+
+    pub(crate) fn run_lane(&mut self, replica: ReplicaId, lane: Lane) -> Checked {
+        let (now, started) = (self.now(), self.process(replica).started);
+        let pace = self.process(replica).pace(lane);
+        if pace.due.take_if(|due| *due == now).is_none() || pace.failed {
+            return Ok(());
+        }
+        let until = pace.stalled_until;
+        if now < until {
+            self.wake_at(replica, lane, until);
+            return Ok(());
+        }
+        let (clock, mut out) = (self.clock(replica, started), Vec::new());
+        let process = self.machines[replica.index()].process.as_mut().expect("it is running");
+        let term = process.term;
+        let again = process.run(lane, clock, &mut self.dice, &mut out);
+        self.trace.absorb(u64::from(replica.0) << 32 | (lane as u64) << 24 | out.len() as u64);
+        self.check_signatures(replica, term, &out)?;
+        self.check_sightings(replica)?;
+        for work in out {
+            self.observe(replica, &work)?;
+            self.route(replica, work)?;
+        }
+        match again {
+            Ok(again) => self.wake_at(replica, lane, again.max(now + us(1))),
+            Err(fatal) => return self.fail(replica, Some(lane), &fatal),
+        }
+        if self.process(replica).queued(lane) > 0 {
+            self.wake(replica, lane);
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, replica: ReplicaId, work: Work) -> Checked {
+        match work {
+            Work::Send(envelope) => self.send(envelope),
+            Work::Reply(reply) => {
+                self.trace.note(self.now(), format_args!("r{replica} {reply:?}"));
+                self.receive_reply(replica, reply)?;
+            }
+            Work::Notice(notice) => {
+                self.trace.note(self.now(), format_args!("r{replica} {notice:?}"))
+            }
+            Work::Replica(Event::Executed(mut executed)) if self.process(replica).miscomputes => {
+                Arc::<Executed>::make_mut(&mut executed).header.state.0[replica.index()] ^= 1;
+                self.enqueue(replica, Work::Replica(Event::Executed(executed)));
+            }
+            work => self.enqueue(replica, work),
+        }
+        Ok(())
+    }
+
+    /// Puts work in the queue of the lane that it is for.
+    pub(crate) fn enqueue(&mut self, replica: ReplicaId, work: Work) {
+        self.trace.note(self.now(), format_args!("r{replica} {}", Summary(&work)));
+        let lane = self.process(replica).queues.push(work);
+        if self.process(replica).queued(lane) == 1 {
+            self.wake(replica, lane);
+        }
+    }
+
+    pub(crate) fn wake_all(&mut self, replica: ReplicaId) {
+        Lane::ALL.into_iter().for_each(|lane| self.wake(replica, lane));
+    }
+
+    fn wake(&mut self, replica: ReplicaId, lane: Lane) {
+        let (now, pace) = (self.now(), *self.process(replica).pace(lane));
+        let moment = now + pace.delay(now, &mut self.dice);
+        self.wake_at(replica, lane, moment);
+    }
+
+    fn wake_at(&mut self, replica: ReplicaId, lane: Lane, moment: Moment) {
+        let life = self.machines[replica.index()].lives;
+        let pace = self.process(replica).pace(lane);
+        if moment < pace.due.unwrap_or(NEVER) {
+            pace.due = Some(moment);
+            self.agenda.at(moment, Happening::Run { replica, life, lane });
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The deterministic simulator: whole clusters of production replicas, with their ledgers, logs,
+//! snapshots and histories, on one thread and under a seeded network, disk and clock.
+//!
+//! A seed chooses a `scenario`. The `world` then runs it in three `phases`: `clients` keep the
+//! cluster busy while the `nemesis` breaks things, and the `oracle` holds everything that happens
+//! against the six promises. Equal seeds give equal runs, to the last message.
+//!
+//! Left out: threads, sockets, TLS and the API. `kestrel-lab chaos` covers those.
+
+mod agenda;
+mod clients;
+mod dice;
+mod host;
+mod keys;
+mod machine;
+mod marks;
+mod nemesis;
+mod network;
+mod oracle;
+mod phases;
+mod process;
+mod scenario;
+mod trace;
+mod violation;
+mod workload;
+mod world;
+
+use std::{
+    ops::Range,
+    panic::{self, AssertUnwindSafe},
+    time::Duration,
+};
+
+pub use marks::{Mark, Marks};
+use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
+use serde::Serialize;
+pub use violation::{Promise, Violation};
+
+use crate::{trace::Trace, world::World};
+
+/// What some seeds did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// How many there were.
+    pub seeds: u64,
+    /// Those that broke a promise, in order.
+    pub failures: Vec<Failure>,
+    /// Depends on every step of every seed.
+    pub trace_hash: u64,
+    /// The rare paths that they reached.
+    pub marks: Marks,
+    /// Entries of the agenda.
+    pub steps: u64,
+    /// Time on the simulated clock.
+    pub simulated: Duration,
+    /// Blocks that became final.
+    pub blocks: u64,
+    /// Final answers that were checked.
+    pub acknowledged: u64,
+    /// Reads that were checked.
+    pub reads: u64,
+}
+
+/// A seed that broke a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Failure {
+    /// The seed.
+    pub seed: u64,
+    /// What went wrong.
+    #[serde(flatten)]
+    pub violation: Violation,
+}
+
+impl Tally {
+    /// The tally of these seeds and later ones. The hash does not depend on how seeds are grouped.
+    #[must_use]
+    pub fn and(mut self, later: Self) -> Self {
+        self.seeds += later.seeds;
+        self.failures.extend(later.failures);
+        self.trace_hash = self.trace_hash.wrapping_add(later.trace_hash);
+        self.marks.add(&later.marks);
+        self.steps += later.steps;
+        self.simulated += later.simulated;
+        self.blocks += later.blocks;
+        self.acknowledged += later.acknowledged;
+        self.reads += later.reads;
+        self
+    }
+}
+
+/// Runs one seed. If `verbose`, it tells all that happens on standard error.
+pub fn run_seed(seed: u64, verbose: bool) -> Tally {
+    let mut world = World::new(seed, Trace::new(verbose));
+    let verdict = panic::catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Promise::KeepsRunning.broken(format!("panic: {text}"))
+    });
+    world.trace.absorb(world.chain.fingerprint());
+    Tally {
+        seeds: 1,
+        failures: verdict.err().map(|violation| Failure { seed, violation }).into_iter().collect(),
+        trace_hash: world.trace.hash(),
+        steps: world.steps,
+        simulated: world.now(),
+        blocks: world.chain.height().0,
+        acknowledged: world.answers.acknowledged,
+        reads: world.answers.reads,
+        marks: world.marks,
+    }
+}
+
+/// Runs seeds on all cores, and calls `done` after each.
+pub fn run_seeds(seeds: Range<u64>, done: impl Fn(&Tally) + Sync) -> Tally {
+    let offsets =
+        (0..seeds.end.saturating_sub(seeds.start) as usize).into_par_iter().with_max_len(1);
+    let tallies = offsets.map(|offset| run_seed(seeds.start + offset as u64, false));
+    tallies.inspect(&done).reduce(Tally::default, Tally::and)
+}

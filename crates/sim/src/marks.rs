@@ -1,0 +1,121 @@
+//! Counts of the rare paths. A simulator that never reaches them passes without proving anything.
+
+use serde::{Serialize, Serializer};
+
+macro_rules! marks {
+    ($($(#[$doc:meta])* $mark:ident,)*) => {
+        /// A rare path.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Mark {
+            $($(#[$doc])* $mark,)*
+        }
+
+        impl Mark {
+            /// Every mark, in the order of their discriminants.
+            pub const ALL: &[Self] = &[$(Self::$mark),*];
+        }
+    };
+}
+
+marks! {
+    /// Speculative blocks were undone.
+    Rollback,
+    /// Thirty or more at once.
+    DeepRollback,
+    /// A block that a majority had executed was replaced: Figure 8 of the Raft paper.
+    FigureEight,
+    /// Blocks of an older term became final through a descendant.
+    InheritedFinal,
+    /// A leader handed over.
+    Handover,
+    /// A leader that heard from no majority stepped down.
+    SteppedDown,
+    /// A replica left Raft, pulled final blocks and came back.
+    CaughtUp,
+    /// A fetched snapshot replaced a replica's state.
+    SnapshotInstalled,
+    /// A replica died between asking for a snapshot and having fetched it.
+    CrashInSnapshotFetch,
+    /// A replica died between having fetched a snapshot and having logged its installation.
+    CrashInSnapshotInstall,
+    /// A disk stopped in the middle of a worker's job.
+    CrashInJob,
+    /// A disk stopped in the middle of a start.
+    CrashInBoot,
+    /// A replica stopped because its disk was full or would not sync.
+    StoppedByDisk,
+    /// A replica that computed a wrong header stopped.
+    StoppedByDivergence,
+    /// Every replica lost power at once.
+    Blackout,
+    /// A replica came back by its witness.
+    TrustedByWitness,
+    /// A replica came back through the log.
+    TrustedByBarrier,
+    /// A replica came back by roll call, after the cluster's first start.
+    TrustedByRollCall,
+    /// A replica came back on the operator's word.
+    TrustedByOperator,
+    /// The operator vouched for a disk that is known to have gone back.
+    VouchRefused,
+    /// A replica came back from an empty disk.
+    BackFromEmptyDisk,
+    /// A replica came back from an old copy of its disk.
+    BackFromOldDisk,
+    /// A replica came back from a disk with a flipped bit.
+    BackFromFlippedBit,
+    /// A replica that was asked to stop finished what it held.
+    Drained,
+    /// A gateway sent parcels again.
+    Resent,
+    /// A gateway turned a batch away for overload.
+    Overloaded,
+    /// A repeated request got the answer of its first attempt.
+    RepeatAnswered,
+    /// A number that was used for another operation got `conflict`.
+    Conflict,
+    /// A repeat reached a replica that had yet to fill in its history.
+    HistoryMissing,
+    /// A repeat came after its outcome had passed retention.
+    TooOld,
+    /// A batch was ordered after its key's revocation.
+    KeyRevoked,
+    /// A number would have opened one gap too many.
+    OverBound,
+    /// A linearizable read had to wait for a block that had been acknowledged elsewhere.
+    ReadWaited,
+    /// A majority made progress while the other replicas kept their faults.
+    MajorityAlone,
+}
+
+/// How often each [`Mark`] was reached.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Marks([u64; Mark::ALL.len()]);
+
+impl Default for Marks {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl Marks {
+    pub(crate) fn hit(&mut self, mark: Mark) {
+        self.0[mark as usize] += 1;
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+
+    /// Each mark with its count.
+    pub fn counts(&self) -> impl Iterator<Item = (Mark, u64)> {
+        Mark::ALL.iter().copied().zip(self.0)
+    }
+}
+
+impl Serialize for Marks {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.counts())
+    }
+}

@@ -1,0 +1,161 @@
+//! What can happen to one machine.
+
+use kestrel_replica::Event;
+use kestrel_store::SimDisk;
+use kestrel_types::{Provenance, ReplicaId};
+
+use crate::{
+    dice::ms,
+    machine::{Death, Loss},
+    process::Lane,
+    world::{Happening, World},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// The process dies. The page cache and the witness survive.
+    Kill,
+    /// Unsynced writes are lost or torn, and the witness is gone.
+    PowerLoss,
+    /// One of those two, a few disk operations from now.
+    CrashInJob,
+    FullDisk,
+    FailedSync,
+    Wipe,
+    /// Someone copies the directory. Harmless, until [`Fault::Restore`].
+    BackUp,
+    Restore,
+    FlipBit,
+    Pause,
+    Isolate,
+    /// Its messages are held up, and then all arrive.
+    Clog,
+    StallWorker,
+    SlowWorker,
+    ClockJump,
+    /// The operator vouches for it, if that is either true or bound to be refused.
+    Vouch,
+    /// The operator restarts it in good order.
+    Drain,
+    /// Its execution starts to give wrong digests, as with bad memory.
+    Miscompute,
+}
+
+impl Fault {
+    pub(super) const ALL: &[Self] = &[
+        Self::Kill,
+        Self::PowerLoss,
+        Self::CrashInJob,
+        Self::FullDisk,
+        Self::FailedSync,
+        Self::Wipe,
+        Self::Restore,
+        Self::FlipBit,
+        Self::Pause,
+        Self::Isolate,
+        Self::Clog,
+        Self::StallWorker,
+        Self::SlowWorker,
+        Self::ClockJump,
+        Self::Vouch,
+        Self::Drain,
+        Self::Miscompute,
+    ];
+    /// Those that an ambush uses.
+    pub(super) const SUDDEN: &[Self] =
+        &[Self::Kill, Self::PowerLoss, Self::CrashInJob, Self::Isolate, Self::StallWorker];
+    pub(super) const FORGETTING: &[Self] = &[Self::Wipe, Self::Restore, Self::Restore];
+}
+
+impl World {
+    pub(crate) fn strike(&mut self, victim: ReplicaId, fault: Fault) {
+        let until = self.now() + self.outage();
+        self.trace.note(self.now(), format_args!("r{victim} FAULT {fault:?} until {until:?}"));
+        let death = self.dice.pick(&[Death::Process, Death::Machine]);
+        let machine = &mut self.machines[victim.index()];
+        match fault {
+            Fault::Kill => self.kill(victim, Death::Process),
+            Fault::PowerLoss => self.kill(victim, Death::Machine),
+            Fault::CrashInJob | Fault::FullDisk | Fault::FailedSync => {
+                let disk = if self.dice.chance(0.85) { &machine.disk } else { &machine.witness };
+                match fault {
+                    Fault::FullDisk => {
+                        disk.limit_capacity(disk.used_bytes() + self.dice.within(0..=2000));
+                    }
+                    Fault::FailedSync => disk.fail_syncs(),
+                    _ => disk.fail_after(self.dice.within(0..=12)),
+                }
+                machine.failing = Some((fault, death));
+            }
+            Fault::BackUp => machine.back_up(),
+            Fault::Restore if machine.backup.is_none() => {
+                machine.back_up();
+                self.agenda.at(until, Happening::Strike(victim, fault));
+            }
+            Fault::Wipe | Fault::Restore | Fault::FlipBit => self.set_back(victim, fault, death),
+            Fault::Isolate => self.partition(&[victim], until),
+            Fault::Clog => {
+                let inbound = self.dice.chance(0.5);
+                for other in self.replicas() {
+                    let (from, to) = if inbound { (other, victim) } else { (victim, other) };
+                    self.network.clog(from, to, until);
+                }
+            }
+            Fault::ClockJump => machine.wall_offset = self.dice.spread(ms(1), ms(7_200_000)),
+            Fault::Vouch => self.replicas().for_each(|replica| self.vouch_for(replica)),
+            Fault::Drain => {
+                let (replica, life, death) = (victim, machine.lives, Death::Process);
+                self.agenda.after(ms(1000), Happening::Die { replica, life, death });
+                self.tell(victim, Event::Drain);
+            }
+            Fault::Miscompute => {
+                if self.may_set_back(victim) && self.machines[victim.index()].process.is_some() {
+                    self.machines[victim.index()].condemn();
+                }
+            }
+            Fault::Pause | Fault::StallWorker | Fault::SlowWorker => {
+                let Some(process) = &mut machine.process else { return };
+                let worker = self.dice.pick(&Lane::WORKERS);
+                match fault {
+                    Fault::Pause => Lane::ALL.into_iter().for_each(|it| process.stall(it, until)),
+                    Fault::StallWorker => process.stall(worker, until),
+                    _ => process.slow(worker, until + ms(500), self.dice.spread(ms(2), ms(100))),
+                }
+            }
+        }
+    }
+
+    /// Vouches as an honest operator would, and also where the replica knows better.
+    pub(crate) fn vouch_for(&mut self, replica: ReplicaId) {
+        let machine = &self.machines[replica.index()];
+        let Some(process) = &machine.process else { return };
+        if machine.is_intact() || process.provenance == Provenance::WentBack {
+            self.tell(replica, Event::Vouch);
+        }
+    }
+
+    /// The design holds while no more than a minority of disks went back since all were trusted.
+    fn may_set_back(&self, victim: ReplicaId) -> bool {
+        let counts = |id: &ReplicaId| *id == victim || self.machines[id.index()].counts_as_lost();
+        self.replicas().filter(counts).count() <= self.scenario.replicas / 2
+    }
+
+    fn set_back(&mut self, victim: ReplicaId, fault: Fault, death: Death) {
+        if !self.may_set_back(victim) {
+            return;
+        }
+        // A flipped bit may also lie in wait under a running process.
+        if fault != Fault::FlipBit || self.dice.chance(0.7) {
+            self.kill(victim, death);
+        }
+        let machine = &mut self.machines[victim.index()];
+        match fault {
+            Fault::Wipe => machine.replace_disk(SimDisk::new(), Loss::Emptied),
+            Fault::Restore => machine.restore(),
+            _ => {
+                let file = machine.flip_bit(self.dice.any());
+                self.trace.note(self.agenda.now(), format_args!("r{victim} flipped in {file:?}"));
+            }
+        }
+    }
+}

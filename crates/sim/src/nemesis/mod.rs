@@ -1,0 +1,165 @@
+//! Chooses what goes wrong, and when.
+//!
+//! Faults come in three ways: at random, from the few kinds that the seed has enabled; as
+//! *ambushes*, which wait for a replica to reach a delicate moment; and as [`plots`], which steer
+//! the cluster into schedules that chance alone would take too long to find.
+
+mod faults;
+mod plots;
+
+use std::time::Duration;
+
+pub(crate) use faults::Fault;
+use kestrel_types::ReplicaId;
+use plots::FigureEight;
+
+use crate::{
+    agenda::Moment,
+    dice::{Dice, ms, us},
+    world::{Happening, World},
+};
+
+/// A kind of mischief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mischief {
+    Strike(Fault),
+    Partition,
+    OneWayPartition,
+    RandomCuts,
+    Blackout,
+    DeepRollback,
+    FigureEight,
+    Amnesia,
+}
+
+impl Mischief {
+    /// A random part of all kinds. With every kind in every run, each would mask the others: a
+    /// cluster that is always being wiped never builds up a long speculative tail.
+    pub(crate) fn draw_swarm(dice: &mut Dice) -> Vec<Self> {
+        let plots = [Self::DeepRollback, Self::FigureEight, Self::Amnesia];
+        let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
+        let all = Fault::ALL.iter().copied().map(Self::Strike).chain(broad).chain(plots);
+        let mut swarm = dice.shuffled(all);
+        let size = dice.pick(&[1, 2, 3, 5, 8, 12, swarm.len()]);
+        swarm.truncate(size);
+        swarm
+    }
+}
+
+/// What the nemesis remembers.
+#[derive(Default)]
+pub(crate) struct Nemesis {
+    leader: Option<ReplicaId>,
+    figure_eight: Option<FigureEight>,
+    /// It leaves the cluster to a plot until then.
+    plotting_until: Moment,
+    retired: bool,
+}
+
+impl Nemesis {
+    /// The replica that was elected last.
+    pub(crate) fn leader(&self) -> Option<ReplicaId> {
+        self.leader
+    }
+
+    /// Ends all mischief, including what is already planned.
+    pub(crate) fn retire(&mut self) {
+        (self.retired, self.figure_eight) = (true, None);
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.retired
+    }
+}
+
+impl World {
+    /// Does one piece of mischief, and plans the next.
+    pub(crate) fn make_mischief(&mut self) {
+        let pause = self.dice.spread(ms(10), self.scenario.mischief_pause_max);
+        self.agenda.after(pause, Happening::Mischief);
+        if self.now() < self.nemesis.plotting_until {
+            return;
+        }
+        let mischief = self.dice.pick(&self.scenario.swarm);
+        self.trace.note(self.now(), format_args!("nemesis: {mischief:?}"));
+        let (victim, until) = (self.victim(), self.now() + self.outage());
+        match mischief {
+            Mischief::Strike(fault) => self.strike(victim, fault),
+            Mischief::Partition => {
+                let size = self.dice.index(self.scenario.replicas / 2 + 1);
+                let side = self.band_around(victim, size);
+                self.partition(&side, until);
+            }
+            Mischief::OneWayPartition => {
+                let (size, deaf) = (self.dice.index(self.scenario.replicas), self.dice.chance(0.5));
+                let side = self.band_around(victim, size);
+                self.cut_links(until, |from, to, _| {
+                    side.contains(&from) != deaf && side.contains(&to) == deaf
+                });
+            }
+            Mischief::RandomCuts => self.cut_links(until, |_, _, dice| dice.chance(0.3)),
+            Mischief::Blackout => self.blackout(),
+            Mischief::DeepRollback => self.plot_deep_rollback(),
+            Mischief::FigureEight => self.plot_figure_eight(),
+            Mischief::Amnesia => self.plot_amnesia(),
+        }
+    }
+
+    /// Perhaps strikes a replica that has just reached a delicate moment.
+    pub(crate) fn ambush(&mut self, replica: ReplicaId) {
+        if self.now() >= self.nemesis.plotting_until && self.dice.chance(self.scenario.ambush) {
+            let fault = self.dice.pick(Fault::SUDDEN);
+            let delay = self.dice.spread(us(20), ms(100));
+            self.agenda.after(delay, Happening::Strike(replica, fault));
+        }
+    }
+
+    /// A replica has won an election. What it has sent since is still on its way.
+    pub(crate) fn on_elected(&mut self, leader: ReplicaId) {
+        self.nemesis.leader = Some(leader);
+        self.advance_figure_eight(leader);
+        self.ambush(leader);
+    }
+
+    fn victim(&mut self) -> ReplicaId {
+        let leader = self.nemesis.leader.filter(|_| self.dice.chance(0.35));
+        leader.unwrap_or_else(|| ReplicaId(self.dice.index(self.scenario.replicas) as u8))
+    }
+
+    /// How long a fault lasts.
+    pub(crate) fn outage(&mut self) -> Duration {
+        self.dice.spread(ms(10), self.scenario.outage_max)
+    }
+
+    /// `centre`, then random others up to this size.
+    fn band_around(&mut self, centre: ReplicaId, size: usize) -> Vec<ReplicaId> {
+        let others = self.dice.shuffled(self.replicas().filter(|other| *other != centre));
+        [centre].into_iter().chain(others).take(size.max(1)).collect()
+    }
+
+    fn partition(&mut self, side: &[ReplicaId], until: Moment) {
+        self.cut_links(until, |from, to, _| side.contains(&from) != side.contains(&to));
+    }
+
+    fn cut_links(
+        &mut self,
+        until: Moment,
+        mut chosen: impl FnMut(ReplicaId, ReplicaId, &mut Dice) -> bool,
+    ) {
+        // Not every loss is followed by a new connection: a full queue drops messages too.
+        let reconnects = self.dice.chance(0.7);
+        for (from, to) in self.links() {
+            if chosen(from, to, &mut self.dice) {
+                self.trace.note(self.now(), format_args!("cut {from}>{to} until {until:?}"));
+                self.network.cut(from, to, until);
+                if reconnects {
+                    self.agenda.at(until, Happening::Reconnect { from, to });
+                }
+            }
+        }
+    }
+
+    fn mend_links(&mut self) {
+        self.cut_links(self.now(), |_, _, _| true);
+    }
+}

@@ -1,0 +1,100 @@
+//! What gateways tell clients about their batches.
+
+use kestrel_types::{Answer, Batch, ClientId, Height, Request};
+
+use super::Chain;
+use crate::{
+    Mark, Marks,
+    violation::{Checked, ensure},
+};
+
+pub(crate) struct Answers {
+    /// The highest block that any client has been told of.
+    revealed: Height,
+    history_expires: bool,
+    pub(crate) acknowledged: u64,
+    pub(crate) reads: u64,
+}
+
+impl Answers {
+    pub(crate) fn new(history_expires: bool) -> Self {
+        Self { revealed: Height(0), history_expires, acknowledged: 0, reads: 0 }
+    }
+
+    /// What a linearizable read that begins now must include.
+    pub(crate) fn revealed(&self) -> Height {
+        self.revealed
+    }
+
+    pub(crate) fn reveal(&mut self, height: Height) {
+        self.revealed = self.revealed.max(height);
+    }
+
+    pub(crate) fn check_batch(
+        &mut self,
+        chain: &Chain,
+        batch: &Batch,
+        answers: &[Answer],
+        marks: &mut Marks,
+    ) -> Checked {
+        ensure!(answers.len() == batch.requests.len(), NeverLost, "{answers:?} for {batch:?}");
+        for (request, answer) in batch.requests.iter().zip(answers) {
+            self.check_answer(chain, (batch.client, request), *answer, marks)?;
+        }
+        Ok(())
+    }
+
+    fn check_answer(
+        &mut self,
+        chain: &Chain,
+        (client, request): (ClientId, &Request),
+        answer: Answer,
+        marks: &mut Marks,
+    ) -> Checked {
+        let fate = chain.fate(client, request.seq);
+        let first = fate.and_then(|fate| fate.first.as_ref());
+        let repeated = fate.is_some_and(|fate| fate.repeated);
+        let (right, mark) = match answer {
+            Answer::Final(outcome, place) => {
+                self.acknowledged += 1;
+                self.reveal(place.height);
+                let same = first == Some(&(request.operation.clone(), outcome, place));
+                (same, repeated.then_some(Mark::RepeatAnswered))
+            }
+            Answer::Conflict => {
+                (first.is_some_and(|first| first.0 != request.operation), Some(Mark::Conflict))
+            }
+            Answer::TooOld => (repeated && self.history_expires, Some(Mark::TooOld)),
+            Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
+            Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
+            Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
+        };
+        ensure!(
+            right,
+            OnlyFinal,
+            "{client:?} got {answer:?} for {request:?}; the log has {fate:?}"
+        );
+        mark.into_iter().for_each(|mark| marks.hit(mark));
+        Ok(())
+    }
+
+    pub(crate) fn check_readable(
+        &mut self,
+        chain: &Chain,
+        floor: Height,
+        height: Height,
+    ) -> Checked {
+        self.reads += 1;
+        ensure!(
+            height >= floor,
+            OnlyFinal,
+            "a read that must include {floor} is served at {height}"
+        );
+        ensure!(
+            height <= chain.height(),
+            OnlyFinal,
+            "a read is served at {height}, which is not final"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,262 @@
+//! The truth: the one log that majorities have signed for.
+//!
+//! It is worked out from the signatures as they are made, so it knows that a block is final no
+//! later than any replica can. Each such block is executed once more, on a ledger that never
+//! speculates, rolls back or restarts; and that ledger's balances are checked by plain arithmetic.
+
+use std::{collections::BTreeMap, slice, sync::Arc};
+
+use kestrel_ledger::{FinalState, Ledger};
+use kestrel_types::{
+    Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
+    Operation, Outcome, Place, ReplicaId, Seq, quorum,
+};
+
+use crate::{
+    Mark, Marks,
+    violation::{Checked, Promise, ensure},
+    workload::ACCOUNTS_MAX,
+};
+
+/// Every account that there could be.
+pub(crate) type Accounts = [Option<Account>; ACCOUNTS_MAX as usize];
+
+pub(crate) fn accounts(state: &FinalState<'_>) -> Accounts {
+    std::array::from_fn(|index| state.account(AccountId(index as u64 + 1)))
+}
+
+/// A set of replicas.
+#[derive(Clone, Copy, Default)]
+struct Replicas(u8);
+
+impl Replicas {
+    fn insert(&mut self, replica: ReplicaId) {
+        self.0 |= 1 << replica.0;
+    }
+
+    fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+/// A block that some replica has executed.
+struct Candidate {
+    executed: Arc<Executed>,
+    hash: Digest,
+    executed_by: Replicas,
+    signed_by: Replicas,
+}
+
+/// A final block.
+struct Link {
+    header: Header,
+    hash: Digest,
+    accounts: Accounts,
+}
+
+/// What the log says about one sequence number.
+#[derive(Debug, Default)]
+pub(crate) struct Fate {
+    /// The request that used it up.
+    pub(crate) first: Option<(Operation, Outcome, Place)>,
+    /// Whether it came again after that.
+    pub(crate) repeated: bool,
+    /// Whether it ever came with a revoked key, or beyond a bound.
+    pub(crate) turned_away: bool,
+}
+
+pub(crate) struct Chain {
+    quorum: usize,
+    reference: Ledger,
+    /// By height, from genesis.
+    links: Vec<Link>,
+    /// By height. There is one for each term at most.
+    candidates: BTreeMap<Height, Vec<Candidate>>,
+    fates: BTreeMap<(ClientId, Seq), Fate>,
+}
+
+impl Chain {
+    pub(crate) fn new(reference: Ledger, replicas: usize) -> Self {
+        let links = vec![Link::of(&reference)];
+        let (candidates, fates) = Default::default();
+        Self { quorum: quorum(replicas), reference, links, candidates, fates }
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        self.tip().header.height
+    }
+
+    /// Depends on every final block.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        u64::from_le_bytes(*self.tip().hash.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+
+    pub(crate) fn fate(&self, client: ClientId, seq: Seq) -> Option<&Fate> {
+        self.fates.get(&(client, seq))
+    }
+
+    pub(crate) fn fates(&self) -> impl Iterator<Item = (ClientId, Seq, &Fate)> {
+        self.fates.iter().map(|((client, seq), fate)| (*client, *seq, fate))
+    }
+
+    pub(crate) fn accounts_at(&self, height: Height) -> Option<&Accounts> {
+        self.link(height).map(|link| &link.accounts)
+    }
+
+    pub(crate) fn is_final(&self, claim: &Claim) -> bool {
+        self.link(claim.block.height).is_some_and(|link| link.hash == claim.header)
+    }
+
+    /// The block behind a claim, if any replica computed it.
+    pub(crate) fn executed(&self, claim: &Claim) -> Option<Arc<Executed>> {
+        self.candidate(claim.block.height, claim.header).map(|found| found.executed.clone())
+    }
+
+    /// A replica has executed a block. All that execute the same block must get the same result,
+    /// whatever each has rolled back on the way.
+    pub(crate) fn learn(&mut self, replica: ReplicaId, executed: &Arc<Executed>) -> Checked {
+        let BlockId { term, height } = executed.block.id;
+        let rivals = self.candidates.entry(height).or_default();
+        let index = rivals.iter().position(|it| it.executed.block.id.term == term);
+        let index = index.unwrap_or_else(|| {
+            let (executed_by, signed_by) = Default::default();
+            let (executed, hash) = (executed.clone(), executed.header.hash());
+            rivals.push(Candidate { executed, hash, executed_by, signed_by });
+            rivals.len() - 1
+        });
+        let known = &mut rivals[index];
+        known.executed_by.insert(replica);
+        ensure!(known.executed.block == executed.block, OneOrder, "two blocks are {height}@{term}");
+        ensure!(
+            (known.executed.header, &known.executed.effects)
+                == (executed.header, &executed.effects),
+            OneOrder,
+            "replica {replica} got another result for block {height}@{term} than others before it"
+        );
+        Ok(())
+    }
+
+    /// A replica has signed a block that some replica executed.
+    pub(crate) fn count_vote(
+        &mut self,
+        voter: ReplicaId,
+        claim: &Claim,
+        marks: &mut Marks,
+    ) -> Checked {
+        let mut rivals = self.candidates.get_mut(&claim.block.height).into_iter().flatten();
+        let candidate = rivals.find(|it| it.hash == claim.header).expect("it was executed");
+        candidate.signed_by.insert(voter);
+        if candidate.signed_by.len() < self.quorum {
+            return Ok(());
+        }
+        let (mut height, mut hash, mut ancestry) = (claim.block.height, claim.header, Vec::new());
+        while height > self.height() {
+            let Some(Candidate { executed, .. }) = self.candidate(height, hash) else {
+                return Promise::OneOrder
+                    .broken(format!("nobody executed the ancestors of {claim:?}"));
+            };
+            ancestry.push(executed.clone());
+            (height, hash) = (height.previous(), executed.header.parent);
+        }
+        ensure!(
+            self.link(height).is_some_and(|link| link.hash == hash),
+            OneOrder,
+            "a majority signed {:?}, which does not follow the final block at {height}",
+            claim.block
+        );
+        ancestry.iter().rev().try_for_each(|executed| self.extend(executed, marks))
+    }
+
+    /// A replica takes this header for final.
+    pub(crate) fn check_final(&self, replica: ReplicaId, header: &Header) -> Checked {
+        let (id, link) = (header.id(), self.link(header.height));
+        ensure!(link.is_some(), Durable, "replica {replica} finalised {id:?} without a majority");
+        let same = link.is_some_and(|link| link.header == *header);
+        ensure!(
+            same,
+            OneOrder,
+            "replica {replica} finalised {id:?}, but another block is final there"
+        );
+        Ok(())
+    }
+
+    fn extend(&mut self, executed: &Executed, marks: &mut Marks) -> Checked {
+        let id = executed.block.id;
+        let expected = self.reference.execute(slice::from_ref(&executed.block)).remove(0);
+        self.reference.finalize(id.height);
+        ensure!(
+            (expected.header, &expected.effects) == (executed.header, &executed.effects),
+            OneOrder,
+            "the final result of {id:?} is not that of executing the log in order"
+        );
+        let link = Link::of(&self.reference);
+        let balances = self.record_requests(executed)?;
+        ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
+        self.links.push(link);
+
+        let mut losers = self.candidates[&id.height].iter().filter(|it| it.executed.block.id != id);
+        if losers.any(|loser| loser.executed_by.len() >= self.quorum) {
+            marks.hit(Mark::FigureEight);
+        }
+        Ok(())
+    }
+
+    /// Notes the fate of each request, and returns the balances that its settled ones lead to.
+    fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
+        let mut balances = self.tip().balances();
+        let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
+        for (index, (client, request)) in (0..).zip(executed.body.requests()) {
+            let (seq, operation) = (request.seq, &request.operation);
+            let fate = self.fates.entry((client, seq)).or_default();
+            let effect = executed.effects[index as usize];
+            match effect {
+                Effect::Recorded(outcome) => {
+                    let place = Place { height: executed.header.height, index };
+                    let earlier = fate.first.replace((operation.clone(), outcome, place));
+                    ensure!(earlier.is_none(), AtMostOnce, "{seq} of {client:?} was applied twice");
+                }
+                Effect::Duplicate => {
+                    ensure!(fate.first.is_some(), NeverLost, "{seq} of {client:?} is no duplicate");
+                    fate.repeated = true;
+                }
+                Effect::OverBound | Effect::KeyRevoked => fate.turned_away = true,
+            }
+            if effect != Effect::Recorded(Outcome::Settled) {
+                continue;
+            }
+            for payment in operation.payments() {
+                credit(payment.from, -(payment.amount.0 as i64));
+                credit(payment.to, payment.amount.0 as i64);
+            }
+            if let Operation::Admin(admin) = operation
+                && let Admin::Issue { account, amount } = **admin
+            {
+                credit(account, amount.0 as i64);
+            }
+        }
+        Ok(balances)
+    }
+
+    fn tip(&self) -> &Link {
+        self.links.last().expect("genesis is final")
+    }
+
+    fn link(&self, height: Height) -> Option<&Link> {
+        self.links.get(height.0 as usize)
+    }
+
+    fn candidate(&self, height: Height, hash: Digest) -> Option<&Candidate> {
+        self.candidates.get(&height)?.iter().find(|it| it.hash == hash)
+    }
+}
+
+impl Link {
+    fn of(ledger: &Ledger) -> Self {
+        let header = *ledger.final_header();
+        Self { header, hash: header.hash(), accounts: accounts(&ledger.final_state()) }
+    }
+
+    fn balances(&self) -> Vec<i64> {
+        self.accounts.iter().map(|it| it.as_ref().map_or(0, |it| it.balance.0)).collect()
+    }
+}

@@ -1,0 +1,252 @@
+//! What replicas sign, promise and finalise.
+
+use std::collections::BTreeMap;
+
+use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
+use kestrel_replica::{
+    Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, SnapshotJob,
+    Standing, Status, TrustedBy,
+};
+use kestrel_types::{BlockId, Claim, Record, ReplicaId, Term, codec};
+
+use crate::{
+    Mark,
+    machine::Loss,
+    process::Transfer,
+    violation::{Checked, ensure},
+    world::World,
+};
+
+/// What a replica has told the others, and so must stand by.
+#[derive(Default)]
+pub(crate) struct Word {
+    /// Every claim that it has signed.
+    votes: Vec<Claim>,
+    /// Whom it backed in each election since its disk last went back.
+    ballots: BTreeMap<Term, ReplicaId>,
+}
+
+impl Word {
+    /// A replica that comes back through the others is released from its ballots: the barrier or
+    /// the roll call has made them worthless.
+    pub(crate) fn void_ballots(&mut self) {
+        self.ballots.clear();
+    }
+}
+
+impl World {
+    /// Checks what a replica has just signed. It had entered `term` before it began.
+    pub(crate) fn check_signatures(
+        &mut self,
+        replica: ReplicaId,
+        term: Term,
+        out: &[Work],
+    ) -> Checked {
+        while let Ok(claim) = self.process(replica).signed.try_recv() {
+            let block = claim.block;
+            let just_trusted =
+                out.iter().any(|work| matches!(work, Work::Notice(Notice::Trusted(_))));
+            let process = self.process(replica);
+            ensure!(
+                process.trusted || just_trusted,
+                ComingBack,
+                "suspect {replica} signed {block:?}"
+            );
+            ensure!(
+                block.term >= term,
+                Durable,
+                "replica {replica} signed {block:?} in term {term}"
+            );
+            let miscomputes = process.miscomputes;
+            let Some(executed) = self.chain.executed(&claim) else {
+                ensure!(
+                    miscomputes,
+                    OneOrder,
+                    "replica {replica} signed {claim:?}, which nobody computed"
+                );
+                continue;
+            };
+            let machine = &mut self.machines[replica.index()];
+            let records = [Record::Block(executed.block.clone()), Record::Header(executed.header)];
+            let synced = records.iter().all(|it| machine.disk.holds_durably(&codec::encode(it)));
+            ensure!(
+                synced || machine.taint.flipped_bit,
+                Durable,
+                "replica {replica} signed {block:?} before the block and its header were synced"
+            );
+            machine.word.votes.push(claim);
+            self.chain.count_vote(replica, &claim, &mut self.marks)?;
+        }
+        Ok(())
+    }
+
+    /// Checks one thing that a replica or its worker hands on.
+    pub(crate) fn observe(&mut self, replica: ReplicaId, work: &Work) -> Checked {
+        match work {
+            Work::Send(envelope) => self.check_message(replica, envelope)?,
+            Work::Notice(notice) => self.take_notice(replica, *notice)?,
+            Work::Replica(Event::Executed(executed)) => self.chain.learn(replica, executed)?,
+            Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
+                for block in blocks.iter() {
+                    self.chain.check_final(replica, &block.executed.header)?;
+                    self.process(replica).final_height = block.executed.header.height;
+                }
+            }
+            Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
+                for record in records {
+                    if let Record::Promise(promise) = record {
+                        let before =
+                            std::mem::replace(&mut self.process(replica).term, promise.term);
+                        ensure!(
+                            promise.term >= before,
+                            OneOrder,
+                            "the term of {replica} fell from {before}"
+                        );
+                    }
+                }
+            }
+            Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(_))) => {
+                self.process(replica).transfer = Some(Transfer::Fetching);
+                self.ambush(replica);
+            }
+            Work::Replica(Event::SnapshotFetched(finality)) => {
+                self.process(replica).transfer = finality.as_ref().map(|_| Transfer::Installing);
+                if let Some(finality) = finality {
+                    self.chain.check_final(replica, &finality.header)?;
+                    self.ambush(replica);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_message(&mut self, replica: ReplicaId, envelope: &Envelope) -> Checked {
+        let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
+        ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
+        let backed = match kind {
+            RaftKind::Ballot { pre: false, granted: true } => envelope.route.to.replica,
+            RaftKind::Canvass { pre: false, .. } => replica,
+            _ => return Ok(()),
+        };
+        let before = self.machines[replica.index()].word.ballots.insert(*term, backed);
+        ensure!(
+            before.is_none_or(|before| before == backed),
+            OneOrder,
+            "replica {replica} backed both {before:?} and {backed} in term {term}"
+        );
+        if backed != replica && self.dice.chance(0.2) {
+            self.ambush(replica);
+        }
+        Ok(())
+    }
+
+    fn take_notice(&mut self, replica: ReplicaId, notice: Notice) -> Checked {
+        let mark = match notice {
+            Notice::Trusted(by) => return self.check_return(replica, by),
+            Notice::Leader { leader, .. } if leader == replica => {
+                self.on_elected(leader);
+                return Ok(());
+            }
+            Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,
+            Notice::RolledBack { .. } => Mark::Rollback,
+            Notice::HandingOver { .. } => Mark::Handover,
+            Notice::SteppedDown => Mark::SteppedDown,
+            Notice::InheritedFinal { .. } => Mark::InheritedFinal,
+            Notice::CaughtUp { .. } => Mark::CaughtUp,
+            Notice::SnapshotInstalled { .. } => Mark::SnapshotInstalled,
+            Notice::VouchRefused => Mark::VouchRefused,
+            Notice::Resent { .. } => Mark::Resent,
+            _ => return Ok(()),
+        };
+        self.marks.hit(mark);
+        if matches!(mark, Mark::Rollback | Mark::DeepRollback | Mark::Handover | Mark::CaughtUp) {
+            self.ambush(replica);
+        }
+        Ok(())
+    }
+
+    /// A replica that is trusted again must hold every final block that it ever vouched for.
+    fn check_return(&mut self, replica: ReplicaId, by: TrustedBy) -> Checked {
+        self.process(replica).trusted = true;
+        let machine = &mut self.machines[replica.index()];
+        match by {
+            TrustedBy::Witness => self.marks.hit(Mark::TrustedByWitness),
+            TrustedBy::Barrier => self.marks.hit(Mark::TrustedByBarrier),
+            TrustedBy::Operator => self.marks.hit(Mark::TrustedByOperator),
+            TrustedBy::RollCall if machine.was_ever_trusted() => {
+                self.marks.hit(Mark::TrustedByRollCall)
+            }
+            TrustedBy::RollCall => {}
+        }
+        if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
+            machine.word.void_ballots();
+        }
+        match machine.regain_trust() {
+            Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
+            Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
+            Some(Loss::Flipped) => self.marks.hit(Mark::BackFromFlippedBit),
+            None => {}
+        }
+        self.ambush(replica);
+        self.check_memory_of_votes(replica)
+    }
+
+    /// A start on an intact disk must find all that the replica said was there.
+    pub(crate) fn check_start(&mut self, replica: ReplicaId) -> Checked {
+        let status = self.status(replica).expect("it has just started");
+        self.chain.check_final(replica, &status.final_header)?;
+        let machine = &self.machines[replica.index()];
+        if machine.is_intact() {
+            let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
+            ensure!(
+                status.term >= backed,
+                Durable,
+                "replica {replica} forgot its ballot in term {backed}"
+            );
+            self.check_memory_of_votes(replica)?;
+        }
+        Ok(())
+    }
+
+    fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
+        let status = self.status(replica).expect("it is running");
+        let votes = self.machines[replica.index()].word.votes.iter();
+        let kept = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block).max();
+        let BlockId { term, height } = kept.unwrap_or_default();
+        ensure!(
+            status.ordered >= height && status.term >= term,
+            ComingBack,
+            "replica {replica} signed for final block {height} in term {term}, and is believed \
+             with a log that ends at {} in term {}",
+            status.ordered,
+            status.term
+        );
+        Ok(())
+    }
+
+    /// Checks what a replica says of itself, and the bounds on what it holds.
+    pub(crate) fn check_status(&mut self, status: &Status) -> Checked {
+        let (replica, tuning) = (status.id, self.scenario.tuning.clone());
+        self.chain.check_final(replica, &status.final_header)?;
+        if status.drained {
+            self.marks.hit(Mark::Drained);
+        }
+        let process = self.process(replica);
+        if process.transfer == Some(Transfer::Installing) && status.durable > process.final_height {
+            process.transfer = None;
+        }
+        ensure!(
+            !status.serving || status.standing != Standing::Suspect,
+            ComingBack,
+            "suspect {replica} says that it serves"
+        );
+        ensure!(
+            status.gateway_bytes <= 2 * tuning.gateway_bytes_max,
+            NeverLost,
+            "the gateway of replica {replica} holds {} bytes",
+            status.gateway_bytes
+        );
+        Ok(())
+    }
+}

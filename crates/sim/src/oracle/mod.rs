@@ -1,0 +1,16 @@
+//! Knows what no replica can: every signature, every disk and every answer. It holds each thing
+//! that a replica does against that knowledge, at the moment it is done.
+//!
+//! - [`chain`] is the truth: the blocks that a majority has signed for, executed one by one.
+//! - [`conduct`] checks what replicas sign, promise and finalise.
+//! - [`answers`] and [`reads`] check what clients are told.
+
+mod answers;
+mod chain;
+mod conduct;
+mod reads;
+
+pub(crate) use answers::Answers;
+pub(crate) use chain::Chain;
+pub(crate) use conduct::Word;
+pub(crate) use reads::Sighting;

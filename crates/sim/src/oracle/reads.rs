@@ -1,0 +1,122 @@
+//! What clients read, from the final state and from the history, as the server's API reads them.
+
+use kestrel_node::{ExecutionWork, Work};
+use kestrel_store::history::Unavailable;
+use kestrel_types::{ClientId, Finality, Header, Height, ReplicaId, Seq};
+
+use super::chain::{self, Accounts};
+use crate::{
+    violation::{Checked, Promise, ensure},
+    world::World,
+};
+
+/// What one look at a replica's final state found.
+pub(crate) struct Sighting {
+    /// The height that the replica had called readable.
+    floor: Height,
+    header: Header,
+    accounts: Accounts,
+    finality: Option<Finality>,
+}
+
+impl World {
+    /// Does the reads of a client whose replica has said that it is recent enough.
+    pub(crate) fn read_at(
+        &mut self,
+        replica: ReplicaId,
+        floor: Height,
+        client: ClientId,
+    ) -> Checked {
+        let report = self.process(replica).sightings.0.clone();
+        let look = ExecutionWork::Inspect(Box::new(move |state, finality| {
+            let (header, accounts) = (*state.header(), chain::accounts(state));
+            let sighting = Sighting { floor, header, accounts, finality: finality.cloned() };
+            report.send(sighting).expect("the process outlives its workers");
+        }));
+        self.enqueue(replica, Work::Execution(look));
+
+        let newest = self.process(replica).node.history.newest();
+        ensure!(
+            newest >= floor,
+            OnlyFinal,
+            "{floor} is readable, but the history ends at {newest}"
+        );
+        let seq = Seq(self.dice.within(0..=self.clients.last_seq(client).0));
+        self.check_status_read(replica, floor, client, seq)
+    }
+
+    /// Checks the looks that a replica's execution worker has just taken.
+    pub(crate) fn check_sightings(&mut self, replica: ReplicaId) -> Checked {
+        while let Ok(sighting) = self.process(replica).sightings.1.try_recv() {
+            let Sighting { floor, header, accounts, finality } = sighting;
+            let height = header.height;
+            ensure!(
+                height >= floor,
+                OnlyFinal,
+                "{floor} is readable, but the state is at {height}"
+            );
+            ensure!(
+                self.chain.accounts_at(height) == Some(&accounts),
+                OnlyFinal,
+                "replica {replica} showed balances that are not the final ones at {height}"
+            );
+            self.chain.check_final(replica, &header)?;
+            let proven = finality.map_or(height == Height(0), |it| self.proves(&it, &header));
+            ensure!(proven, OnlyFinal, "replica {replica} cannot prove its state at {height}");
+            self.answers.reveal(height);
+        }
+        Ok(())
+    }
+
+    /// Checks the whole history of a replica. It may lack blocks only where retention or a flipped
+    /// bit excuses it.
+    pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
+        let history = self.process(replica).node.history.clone();
+        let damaged = self.machines[replica.index()].taint.flipped_bit;
+        for height in (1..=history.newest().0).map(Height) {
+            match history.finality(height) {
+                Ok(finality) => {
+                    self.chain.check_final(replica, &finality.header)?;
+                    let proven = finality.header.height == height
+                        && (self.scenario.real_signatures
+                            || self.proves(&finality, &finality.header));
+                    ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
+                }
+                Err(Unavailable::Expired { .. }) if self.scenario.history_expires() => {}
+                Err(Unavailable::Missing(_)) if damaged => {}
+                Err(error) => {
+                    return Promise::Durable.broken(format!("replica {replica}: {error}"));
+                }
+            }
+        }
+        let numbers: Vec<_> = self.chain.fates().map(|(client, seq, _)| (client, seq)).collect();
+        for (client, seq) in self.dice.shuffled(numbers).into_iter().take(20) {
+            self.check_status_read(replica, history.newest(), client, seq)?;
+        }
+        Ok(())
+    }
+
+    /// The history may say that it cannot tell, but never anything false.
+    fn check_status_read(
+        &mut self,
+        replica: ReplicaId,
+        floor: Height,
+        client: ClientId,
+        seq: Seq,
+    ) -> Checked {
+        let Ok(found) = self.process(replica).node.history.find(client, seq) else { return Ok(()) };
+        let found = found.map(|attempt| (attempt.operation, attempt.outcome, attempt.place));
+        let first = self.chain.fate(client, seq).and_then(|fate| fate.first.as_ref());
+        let too_new = found.is_none() && first.is_some_and(|(.., place)| place.height > floor);
+        ensure!(
+            found.as_ref() == first || too_new,
+            OnlyFinal,
+            "replica {replica} found {found:?} for {seq} of {client:?}; the log has {first:?}"
+        );
+        Ok(())
+    }
+
+    fn proves(&self, finality: &Finality, header: &Header) -> bool {
+        finality.header == *header && finality.verify(&*self.keys).is_ok()
+    }
+}

@@ -1,0 +1,168 @@
+//! All that a seed settles before its run begins. Bounds are shrunk at random, so that a run of a
+//! few hundred blocks meets full windows, compaction, snapshots and retention.
+
+use std::time::Duration;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Quota};
+use kestrel_node::{Options, Schedule, SnapshotOptions};
+use kestrel_replica::{Pipeline, Tuning};
+use kestrel_store::{HistoryOptions, LogOptions, Retention};
+use kestrel_types::{AccountId, Amount, ClusterId, Currency, Digest, MemberId, Timestamp};
+
+use crate::{
+    agenda::Moment,
+    dice::{Dice, ms, us},
+    nemesis::Mischief,
+    network::Weather,
+    process::Lane,
+    workload::{self, GENESIS_ACCOUNTS, GENESIS_BALANCE, LASTING_KEY, MEMBERS},
+};
+
+pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
+
+const TIGHT_LIMITS: Limits = Limits {
+    ranges: Quota { assured: 3, member_max: 6, total_max: 12 },
+    holds: Quota { assured: 1, member_max: 2, total_max: 4 },
+};
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub(crate) replicas: usize,
+    pub(crate) tuning: Tuning,
+    options: Options,
+    limits: Limits,
+    pub(crate) real_signatures: bool,
+    /// Whether messages are encoded and decoded on their way.
+    pub(crate) through_codec: bool,
+
+    /// The longest one-way delay of any link.
+    pub(crate) delay_max: Duration,
+    pub(crate) weather: Weather,
+    /// The longest that each lane of any process takes to get to a job, when it is well.
+    pub(crate) latencies_max: [Duration; Lane::ALL.len()],
+
+    pub(crate) clients: usize,
+    pub(crate) client_pause_max: Duration,
+    pub(crate) client_patience_min: Duration,
+    pub(crate) batch_requests_max: u64,
+    /// The chance that an answer is followed by a read.
+    pub(crate) read_back: f64,
+
+    /// When the storm ends.
+    pub(crate) storm: Moment,
+    pub(crate) swarm: Vec<Mischief>,
+    pub(crate) mischief_pause_max: Duration,
+    pub(crate) outage_max: Duration,
+    /// The chance that a delicate moment draws a fault.
+    pub(crate) ambush: f64,
+}
+
+impl Scenario {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let replicas = dice.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 7]);
+        let replica_latency = dice.pick(&[us(0), us(50), ms(2)]);
+        let mut worker_latency = || dice.pick(&[us(200), ms(2), ms(2), ms(20)]);
+        let [log, execution, archive, snapshot] = Lane::WORKERS.map(|_| worker_latency());
+        Self {
+            replicas,
+            tuning: draw_tuning(dice),
+            options: draw_options(dice),
+            limits: if dice.chance(0.1) { TIGHT_LIMITS } else { Limits::default() },
+            real_signatures: replicas <= 3 && dice.chance(0.02),
+            through_codec: dice.chance(0.2),
+            delay_max: dice.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
+            weather: Weather::draw(dice),
+            latencies_max: [replica_latency, log, execution, archive, snapshot],
+            clients: dice.within(1..=6) as usize,
+            client_pause_max: dice.pick(&[ms(100), ms(200), ms(400)]),
+            client_patience_min: dice.pick(&[ms(50), ms(300), ms(700)]),
+            batch_requests_max: dice.pick(&[1, 3, 8]),
+            read_back: dice.pick(&[0.05, 0.2, 0.6]),
+            storm: ms(dice.within(2000..=9000)),
+            swarm: Mischief::draw_swarm(dice),
+            mischief_pause_max: dice.pick(&[ms(300), ms(1300), ms(2600)]),
+            outage_max: dice.pick(&[ms(200), ms(1300), ms(5200)]),
+            ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
+        }
+    }
+
+    /// The options of a node on a machine that has lost power so many times.
+    pub(crate) fn options(&self, boots: u32) -> Options {
+        Options { boot_id: boots.to_string(), ..self.options.clone() }
+    }
+
+    pub(crate) fn history_expires(&self) -> bool {
+        self.options.history.retention != Retention::default()
+    }
+
+    pub(crate) fn genesis_ledger(&self) -> Ledger {
+        let member = |id| GenesisMember {
+            id,
+            name: format!("member {id}").into(),
+            keys: vec![(LASTING_KEY, workload::key(id, LASTING_KEY).hash())],
+        };
+        let account = |id| GenesisAccount {
+            id,
+            owner: workload::owner(id),
+            currency: Currency::EUR,
+            balance: Amount(GENESIS_BALANCE),
+        };
+        let genesis = Genesis {
+            cluster: CLUSTER,
+            secret: [9; 32],
+            time: Timestamp(0),
+            limits: self.limits,
+            members: (0..=MEMBERS).map(MemberId).map(member).collect(),
+            accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
+        };
+        Ledger::genesis(genesis, self.options.ledger).expect("this genesis is sound")
+    }
+}
+
+fn draw_tuning(dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    let baseline = dice.pick(&[Pipeline::Ordered, Pipeline::Serial]);
+    Tuning {
+        pipeline: if dice.chance(0.06) { baseline } else { Pipeline::Speculative },
+        parcel_interval: dice.pick(&[us(100), ms(1), ms(1), ms(10)]),
+        block_interval: dice.pick(&[us(500), ms(2), ms(2), ms(20)]),
+        place_leader: dice.chance(0.7),
+        block_bytes_max: dice.pick(&[64, 512, usual.block_bytes_max]),
+        window_bytes_max: dice.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),
+        window_blocks_max: dice.pick(&[4, 64, usual.window_blocks_max]),
+        retained_blocks_max: dice.pick(&[1, 8, 32, usual.retained_blocks_max]),
+        retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
+        snapshot_gap_blocks: dice.pick(&[4, 16, 64, usual.snapshot_gap_blocks]),
+        gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
+        burst_requests: dice.pick(&[16, usual.burst_requests, usual.burst_requests]),
+        ..usual
+    }
+}
+
+fn draw_options(dice: &mut Dice) -> Options {
+    let retention = match dice.within(0..=9) {
+        0 => Retention { bytes_max: Some(dice.within(4_000..=40_000)), age_max: None },
+        1 => Retention { bytes_max: None, age_max: Some(ms(dice.within(500..=3000))) },
+        _ => Retention::default(),
+    };
+    Options {
+        cluster: CLUSTER,
+        ledger: kestrel_ledger::Options { threads: 1 },
+        log: LogOptions { segment_bytes: dice.pick(&[512, 4096, 32 << 10]) },
+        schedule: Schedule::every_blocks(dice.pick(&[5, 20, 20, 60, 1 << 16])),
+        snapshots: SnapshotOptions {
+            bytes_per_second: dice.pick(&[4 << 10, 64 << 10, 16 << 20]),
+            slice_bytes: dice.pick(&[64, 256 << 10]),
+            window_bytes: dice.pick(&[1, 4 << 20, 4 << 20]),
+            ..SnapshotOptions::default()
+        },
+        history: HistoryOptions {
+            segment_blocks_max: dice.pick(&[8, 50, 1000]),
+            cache_bytes_max: dice.pick(&[0, 1 << 20]),
+            message_bytes_max: dice.pick(&[1024, 8192, 1 << 20]),
+            retention,
+            ..HistoryOptions::default()
+        },
+        ..Options::default()
+    }
+}

@@ -1,0 +1,94 @@
+//! What clients ask for: every kind of operation, on so few accounts and with so little money that
+//! any change of order changes an outcome.
+
+use kestrel_types::{
+    AccountId, Admin, Amount, Confirm, Currency, Hold, HoldId, Identity, KeyId, MemberId,
+    MemberKey, Operation, Transfer,
+};
+
+use crate::dice::Dice;
+
+/// The members at genesis are 1 to this, and the operator.
+pub(crate) const MEMBERS: u64 = 3;
+/// The accounts at genesis are 1 to this.
+pub(crate) const GENESIS_ACCOUNTS: u64 = 9;
+/// No account has a greater id.
+pub(crate) const ACCOUNTS_MAX: u64 = 12;
+/// What each account holds at genesis.
+pub(crate) const GENESIS_BALANCE: u64 = 100;
+/// Every member has this key, and it is never revoked.
+pub(crate) const LASTING_KEY: KeyId = KeyId(1);
+
+pub(crate) fn owner(account: AccountId) -> MemberId {
+    MemberId((account.0 - 1) % MEMBERS + 1)
+}
+
+pub(crate) fn key(member: MemberId, key: KeyId) -> MemberKey {
+    MemberKey {
+        identity: Identity { member, key },
+        secret: [member.0 as u8 * 16 + key.0 as u8; 32],
+    }
+}
+
+/// A key that the operator may have added, and may have revoked since.
+pub(crate) fn passing_key(dice: &mut Dice) -> KeyId {
+    KeyId(dice.within(2..=3) as u32)
+}
+
+fn account(dice: &mut Dice) -> AccountId {
+    AccountId(dice.within(1..=ACCOUNTS_MAX))
+}
+
+fn transfer(member: MemberId, dice: &mut Dice) -> Transfer {
+    let own = AccountId(member.0 + MEMBERS * dice.within(0..=ACCOUNTS_MAX / MEMBERS - 1));
+    Transfer {
+        from: if dice.chance(0.03) { account(dice) } else { own },
+        to: account(dice),
+        amount: Amount(dice.within(0..=60)),
+        reference: dice.chance(0.1).then(|| dice.any().to_string().into()),
+    }
+}
+
+/// The accounts depend on the id alone, so that most confirmations match their hold.
+fn held_transfer(member: MemberId, id: HoldId, dice: &mut Dice) -> Transfer {
+    Transfer::new(AccountId(member.0), AccountId(id.0 + MEMBERS), Amount(dice.within(1..=30)))
+}
+
+fn admin(dice: &mut Dice) -> Admin {
+    let (account, member) = (account(dice), MemberId(dice.within(1..=MEMBERS + 1)));
+    let (amount, currency) = (Amount(dice.within(0..=200)), Currency::EUR);
+    let id = passing_key(dice);
+    match dice.within(0..=9) {
+        0 => Admin::AddMember { member, name: "late joiner".into() },
+        1 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
+        2 => Admin::RevokeKey { member, key: id },
+        3 => Admin::OpenAccount { account, owner: owner(account), currency },
+        4 => Admin::SetFrozen { account, frozen: dice.chance(0.2) },
+        5 => Admin::CloseAccount { account },
+        6 => Admin::SetOverdraft { account, limit: amount },
+        7 => Admin::SetDebitCap { member, currency, cap: dice.chance(0.5).then_some(amount) },
+        _ => Admin::Issue { account, amount },
+    }
+}
+
+/// Something that this member might ask for.
+pub(crate) fn operation(member: MemberId, dice: &mut Dice) -> Operation {
+    if member == MemberId::OPERATOR || dice.chance(0.005) {
+        return Operation::Admin(Box::new(admin(dice)));
+    }
+    let id = HoldId(dice.within(1..=3));
+    match dice.within(0..=19) {
+        0 | 1 => {
+            Operation::Linked((0..dice.within(0..=3)).map(|_| transfer(member, dice)).collect())
+        }
+        2 | 3 => {
+            let (transfer, lifetime_ms) = (held_transfer(member, id, dice), dice.within(0..=1500));
+            Operation::Hold(Box::new(Hold { id, transfer, lifetime_ms }))
+        }
+        4 => {
+            Operation::Confirm(Box::new(Confirm { id, transfer: held_transfer(member, id, dice) }))
+        }
+        5 => Operation::Release(id),
+        _ => Operation::Transfer(transfer(member, dice)),
+    }
+}

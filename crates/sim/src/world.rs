@@ -1,0 +1,197 @@
+//! One run: a cluster, its clients, its nemesis, and the loop that moves time.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_node::Work;
+use kestrel_replica::{Clock, Envelope, Event};
+use kestrel_types::{ReplicaId, Timestamp, Verifier, codec};
+
+use crate::{
+    Marks,
+    agenda::{Agenda, Moment},
+    clients::{Clients, ErrandId},
+    dice::{Dice, ms},
+    keys::Keys,
+    machine::{Death, Machine},
+    nemesis::{Fault, Nemesis},
+    network::Network,
+    oracle::{Answers, Chain},
+    phases::Phase,
+    process::{Lane, Process},
+    scenario::{CLUSTER, Scenario},
+    trace::Trace,
+    violation::{Checked, ensure},
+};
+
+/// No sound run takes nearly this many steps.
+const STEPS_MAX: u64 = 20_000_000;
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+
+/// An entry of the agenda. Those that name a `life` are void once that process has died.
+pub(crate) enum Happening {
+    Deliver(Box<Envelope>),
+    Reconnect { from: ReplicaId, to: ReplicaId },
+    Run { replica: ReplicaId, life: u32, lane: Lane },
+    Start { replica: ReplicaId, life: u32 },
+    Die { replica: ReplicaId, life: u32, death: Death },
+    StirClients,
+    Retry { client: usize, errand: ErrandId },
+    Review,
+    Mischief,
+    Strike(ReplicaId, Fault),
+    Partition(Vec<ReplicaId>),
+    Press(ReplicaId),
+}
+
+pub(crate) struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) dice: Dice,
+    pub(crate) agenda: Agenda<Happening>,
+    pub(crate) phase: Phase,
+    pub(crate) keys: Arc<Keys>,
+    pub(crate) network: Network,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) clients: Clients,
+    pub(crate) nemesis: Nemesis,
+    pub(crate) chain: Chain,
+    pub(crate) answers: Answers,
+    pub(crate) marks: Marks,
+    pub(crate) trace: Trace,
+    pub(crate) steps: u64,
+}
+
+impl World {
+    pub(crate) fn new(seed: u64, trace: Trace) -> Self {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        let replicas = scenario.replicas;
+        trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
+        let keys = match scenario.real_signatures {
+            true => Keys::ed25519(CLUSTER, replicas),
+            false => Keys::StandIn { replicas },
+        };
+        Self {
+            agenda: Agenda::new(),
+            phase: Phase::Storm,
+            network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
+            machines: (0..replicas).map(|_| Machine::default()).collect(),
+            clients: Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect()),
+            nemesis: Nemesis::default(),
+            chain: Chain::new(scenario.genesis_ledger(), keys.replicas()),
+            answers: Answers::new(scenario.history_expires()),
+            keys: Arc::new(keys),
+            marks: Marks::default(),
+            steps: 0,
+            scenario,
+            dice,
+            trace,
+        }
+    }
+
+    /// Runs until every phase is over or a promise is broken.
+    pub(crate) fn run(&mut self) -> Checked {
+        for replica in self.replicas() {
+            self.agenda.after(self.dice.up_to(ms(50)), Happening::Start { replica, life: 0 });
+        }
+        self.agenda.after(ms(0), Happening::Review);
+        self.agenda.after(ms(300), Happening::StirClients);
+        self.agenda.after(self.dice.up_to(ms(2000)), Happening::Mischief);
+        while let Some(happening) = self.agenda.advance().filter(|_| self.phase != Phase::Over) {
+            self.steps += 1;
+            ensure!(self.steps < STEPS_MAX, KeepsRunning, "something spins");
+            self.trace.absorb(self.now().as_micros() as u64);
+            self.step(happening)?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, happening: Happening) -> Checked {
+        match happening {
+            Happening::Deliver(envelope) => self.deliver(*envelope),
+            Happening::Reconnect { from, to } => {
+                if !self.network.is_cut(from, to, self.now()) {
+                    self.tell(from, Event::Reconnected(to));
+                }
+            }
+            Happening::Run { replica, life, lane } if self.is_life(replica, life) => {
+                self.run_lane(replica, lane)?;
+            }
+            Happening::Start { replica, life } if self.is_life(replica, life) => {
+                self.start(replica)?;
+            }
+            Happening::Die { replica, life, death } if self.is_life(replica, life) => {
+                self.kill(replica, death);
+            }
+            Happening::Run { .. } | Happening::Start { .. } | Happening::Die { .. } => {}
+            Happening::StirClients => self.stir_clients(),
+            Happening::Retry { client, errand } => self.retry(client, errand),
+            Happening::Review => self.review()?,
+            _ if self.nemesis.is_retired() => {}
+            Happening::Mischief => self.make_mischief(),
+            Happening::Strike(victim, fault) => self.strike(victim, fault),
+            Happening::Partition(side) => self.set_apart(&side),
+            Happening::Press(replica) => self.press(replica),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send(&mut self, envelope: Envelope) {
+        let link = (envelope.route.from.replica, envelope.route.to.replica);
+        let [first, again] = self.network.arrivals(link, self.agenda.now(), &mut self.dice);
+        if let Some(arrival) = again {
+            self.agenda.at(arrival, Happening::Deliver(Box::new(envelope.clone())));
+        }
+        if let Some(arrival) = first {
+            self.agenda.at(arrival, Happening::Deliver(Box::new(envelope)));
+        }
+    }
+
+    fn deliver(&mut self, mut envelope: Envelope) {
+        let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
+        if self.network.is_cut(from, to, self.now()) {
+            return;
+        }
+        if self.scenario.through_codec {
+            let bytes = codec::encode(&envelope);
+            self.trace.absorb(bytes.iter().map(|byte| u64::from(*byte)).sum());
+            envelope = codec::decode(&bytes).expect("what was encoded can be decoded");
+        }
+        self.tell(to, Event::Message(envelope));
+    }
+
+    /// Gives an event to a replica, if it is running.
+    pub(crate) fn tell(&mut self, replica: ReplicaId, event: Event) {
+        if self.machines[replica.index()].process.is_some() {
+            self.enqueue(replica, Work::Replica(event));
+        }
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.agenda.now()
+    }
+
+    /// The clocks of a replica whose process began at `started`.
+    pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
+        let wall = EPOCH + self.now() + self.machines[replica.index()].wall_offset;
+        Clock { monotonic: self.now() - started, wall: Timestamp(wall.as_micros() as u64) }
+    }
+
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {
+        (0..self.scenario.replicas as u8).map(ReplicaId)
+    }
+
+    /// Every sender with every receiver.
+    pub(crate) fn links(&self) -> impl Iterator<Item = (ReplicaId, ReplicaId)> + use<> {
+        let all = self.replicas();
+        let pairs = all.clone().flat_map(move |from| all.clone().map(move |to| (from, to)));
+        pairs.filter(|(from, to)| from != to)
+    }
+
+    pub(crate) fn process(&mut self, replica: ReplicaId) -> &mut Process {
+        self.machines[replica.index()].process.as_mut().expect("only a running replica acts")
+    }
+
+    fn is_life(&self, replica: ReplicaId, life: u32) -> bool {
+        self.machines[replica.index()].lives == life
+    }
+}

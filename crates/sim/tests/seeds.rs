@@ -1,0 +1,24 @@
+//! The simulator's share of the test suite. `kestrel-lab sim --from S --seeds 1 --trace` shows what
+//! happened in a seed that fails.
+
+use kestrel_sim::{run_seed, run_seeds};
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    let tally = run_seeds(0..2000, |_| {});
+    assert_eq!(tally.failures, []);
+}
+
+#[test]
+fn two_hundred_seeds_reach_every_rare_path() {
+    let tally = run_seeds(0..200, |_| {});
+    let missed: Vec<_> = tally.marks.counts().filter(|(_, count)| *count == 0).collect();
+    assert_eq!(missed, []);
+}
+
+#[test]
+fn a_seed_repeats_exactly_on_any_thread() {
+    let in_turn = (0..40).map(|seed| run_seed(seed, false)).reduce(|sum, next| sum.and(next));
+    assert_eq!(in_turn, Some(run_seeds(0..40, |_| {})));
+    assert_ne!(run_seed(0, false).trace_hash, run_seed(1, false).trace_hash);
+}

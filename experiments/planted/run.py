@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Plants each bug of this directory in a scratch copy of HEAD, and reports who catches it.
+
+The bugs exist only as patches, so no binary built from the repository can contain one.
+Exits non-zero if the simulator misses any, or fails with none planted.
+"""
+
+import argparse
+import collections
+import json
+import pathlib
+import subprocess
+import sys
+import tempfile
+
+HERE = pathlib.Path(__file__).resolve().parent
+
+
+def run(*command, cwd, **options):
+    return subprocess.run(command, cwd=cwd, check=True, **options)
+
+
+def lab(scratch, *arguments):
+    """What `kestrel-lab --json` reports, or None if it ended without a report."""
+    command = [scratch / "target/release/kestrel-lab", "--json", *map(str, arguments)]
+    output = subprocess.run(command, cwd=scratch, capture_output=True, text=True).stdout
+    return json.loads(output) if output else None
+
+
+def simulate(scratch, seeds):
+    """How many seeds fail, and a table cell that says how."""
+    failures = lab(scratch, "sim", "--from", 0, "--seeds", seeds)["failures"]
+    if not failures:
+        return 0, "-"
+    promise, _ = collections.Counter(one["promise"] for one in failures).most_common(1)[0]
+    first = next(one for one in failures if one["promise"] == promise)
+    return len(failures), f"seed {first['seed']}: {first['evidence'][:130]}"
+
+
+def chaos(scratch, runs, seconds):
+    """A table cell that says how many runs on real processes found a violation."""
+    reports = [lab(scratch, "chaos", "--seed", seed, "--seconds", seconds) for seed in range(runs)]
+    caught = sum(bool(report and report["violations"]) for report in reports)
+    unfinished = reports.count(None)
+    return f"{caught} of {runs}" + (f" ({unfinished} gave no report)" if unfinished else "")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", help="names of patches (default: all, and none)")
+    parser.add_argument("--seeds", type=int, default=200)
+    parser.add_argument("--chaos-runs", type=int, default=0)
+    parser.add_argument("--chaos-seconds", type=int, default=30)
+    options = parser.parse_args()
+    bugs = options.bugs or ["none", *sorted(patch.stem for patch in HERE.glob("*.patch"))]
+
+    print(f"| Bug | Seeds that fail, of {options.seeds} | Typical evidence | Chaos runs that fail |")
+    print("|---|---|---|---|", flush=True)
+    surprises = 0
+    with tempfile.TemporaryDirectory(prefix="kestrel-planted-") as directory:
+        scratch = pathlib.Path(directory)
+        run("git", "clone", "--quiet", "--shared", HERE.parents[1], ".", cwd=scratch)
+        for bug in bugs:
+            run("git", "checkout", "--quiet", ".", cwd=scratch)
+            if bug != "none":
+                run("git", "apply", HERE / f"{bug}.patch", cwd=scratch)
+            build = ["cargo", "build", "--quiet", "--release", "--target-dir", "target"]
+            run(*build, "--bin", "kestrel-lab", "--bin", "kestrel", "--workspace", cwd=scratch)
+            failed, evidence = simulate(scratch, options.seeds)
+            runs = options.chaos_runs
+            real = chaos(scratch, runs, options.chaos_seconds) if runs else "not run"
+            print(f"| {bug} | {failed} | {evidence} | {real} |", flush=True)
+            surprises += (failed == 0) != (bug == "none")
+    return min(surprises, 1)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
