@@ -93,12 +93,9 @@ impl Clients {
         self.all[client.number as usize].made.last().map_or(Seq(0), |last| last.seq)
     }
 
-    /// Describes an errand up to `last` that is still open.
-    pub(crate) fn unfinished(&self, last: ErrandId) -> Option<String> {
-        self.all.iter().find_map(|client| {
-            let (_, errand) = client.errands.range(..=last).next()?;
-            Some(format!("{:?} still waits for {errand:?}", client.id))
-        })
+    /// How many errands up to `last` are still open.
+    pub(crate) fn open_errands(&self, last: ErrandId) -> u64 {
+        self.all.iter().map(|client| client.errands.range(..=last).count() as u64).sum()
     }
 }
 

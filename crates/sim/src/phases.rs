@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_replica::{Standing, Status};
+use kestrel_store::{HistoryReader, SimDisk};
 use kestrel_types::{Height, ReplicaId, quorum};
 
 use crate::{
@@ -16,8 +17,9 @@ use crate::{
 };
 
 const REVIEW_INTERVAL: Duration = ms(100);
-/// How long a healed cluster may take to do what is demanded of it.
-const PATIENCE: Duration = ms(30_000);
+/// How long a healed cluster may go without getting nearer to what is demanded of it. There is no
+/// deadline for the whole, since a scenario may move its history a few hundred bytes at a time.
+const PATIENCE: Duration = ms(15_000);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -34,13 +36,25 @@ pub(crate) enum Phase {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Demand {
-    since: Moment,
     healed: Vec<ReplicaId>,
     /// Every errand up to this one must end.
     errands: ErrandId,
     /// Every healed replica must be final beyond this.
     height: Height,
+    /// The least that has been owed so far, and since when.
+    best: (Debt, Moment),
 }
+
+/// What a cluster owes, gravest kind first. Any of it that is paid counts as progress.
+type Debt = [u64; 6];
+const DEBTS: [&str; 6] = [
+    "replicas down or suspect",
+    "blocks short",
+    "errands open",
+    "calls without a reply",
+    "blocks to archive",
+    "replicas not serving or not idle",
+];
 
 impl World {
     /// Makes the checks that look at the whole cluster, and moves on to the next phase.
@@ -54,30 +68,40 @@ impl World {
         if self.replicas().all(|replica| self.is_whole(replica)) {
             self.machines.iter_mut().for_each(Machine::forgive);
         }
-        match self.phase.clone() {
-            Phase::Storm if self.now() >= self.scenario.storm => self.heal_a_majority(),
-            Phase::Majority(demand) => {
-                // A majority that has all rebooted waits for the others, or for the operator.
-                if demand.healed.len() < self.scenario.replicas {
-                    demand.healed.iter().for_each(|replica| self.vouch_for(*replica));
-                }
-                if self.is_met(&demand, self.shortfall(&demand))? {
-                    if demand.healed.len() < self.scenario.replicas {
-                        self.marks.hit(Mark::MajorityAlone);
-                    }
-                    self.clients.restless = false;
-                    self.phase = Phase::Calm(self.heal(self.replicas().collect()));
-                }
+        self.phase = match self.phase.clone() {
+            Phase::Storm if self.now() >= self.scenario.storm => {
+                Phase::Majority(self.heal_a_majority())
             }
-            Phase::Calm(demand) => {
-                if self.is_met(&demand, self.shortfall(&demand).or_else(|| self.loose_end()))? {
-                    self.replicas().try_for_each(|replica| self.check_history(replica))?;
-                    self.phase = Phase::Over;
-                }
-            }
-            Phase::Storm | Phase::Over => {}
-        }
+            Phase::Majority(demand) => self.review_majority(demand)?,
+            Phase::Calm(demand) => self.review_calm(demand)?,
+            phase => phase,
+        };
         Ok(())
+    }
+
+    fn review_majority(&mut self, mut demand: Demand) -> Checked<Phase> {
+        let alone = demand.healed.len() < self.scenario.replicas;
+        if alone {
+            // A majority that has rebooted waits for the others, or for the operator.
+            demand.healed.iter().for_each(|replica| self.vouch_for(*replica));
+        }
+        let [absent, short, errands, ..] = self.debt(&demand);
+        if !demand.is_met([absent, short, errands, 0, 0, 0], self.now())? {
+            return Ok(Phase::Majority(demand));
+        }
+        if alone {
+            self.marks.hit(Mark::MajorityAlone);
+        }
+        self.clients.restless = false;
+        Ok(Phase::Calm(self.heal(self.replicas().collect())))
+    }
+
+    fn review_calm(&mut self, mut demand: Demand) -> Checked<Phase> {
+        if !demand.is_met(self.debt(&demand), self.now())? {
+            return Ok(Phase::Calm(demand));
+        }
+        self.replicas().try_for_each(|replica| self.check_history(replica))?;
+        Ok(Phase::Over)
     }
 
     pub(crate) fn status(&self, replica: ReplicaId) -> Option<Status> {
@@ -91,7 +115,7 @@ impl World {
         process.is_some_and(|it| it.trusted && it.node.history.extent().missing_blocks == 0)
     }
 
-    fn heal_a_majority(&mut self) {
+    fn heal_a_majority(&mut self) -> Demand {
         self.nemesis.retire();
         let intact = self.replicas().filter(|id| self.machines[id.index()].is_intact());
         let mut healed = self.dice.shuffled(intact);
@@ -110,7 +134,7 @@ impl World {
                 self.kill(replica, Death::Machine);
             }
         }
-        self.phase = Phase::Majority(self.heal(healed));
+        self.heal(healed)
     }
 
     fn heal(&mut self, healed: Vec<ReplicaId>) -> Demand {
@@ -136,45 +160,54 @@ impl World {
         self.clients.gateways.clone_from(&healed);
         self.demand_service();
         let (errands, height) = (self.clients.last_errand(), self.chain.height());
-        Demand { since: now, healed, errands, height }
+        Demand { healed, errands, height, best: ([u64::MAX; _], now) }
     }
 
-    fn is_met(&self, demand: &Demand, shortfall: Option<String>) -> Checked<bool> {
-        let Some(shortfall) = shortfall else { return Ok(true) };
-        let healed: Vec<_> = demand.healed.iter().map(|replica| replica.0).collect();
-        let in_time = self.now() < demand.since + PATIENCE;
-        ensure!(in_time, NeverLost, "{PATIENCE:?} after {healed:?} were healed, {shortfall}");
-        Ok(false)
-    }
-
-    fn shortfall(&self, demand: &Demand) -> Option<String> {
-        let laggard = demand.healed.iter().find_map(|&replica| {
-            let Some(status) = self.status(replica) else {
-                return Some(format!("replica {replica} is down"));
+    fn debt(&self, demand: &Demand) -> Debt {
+        let errands = self.clients.open_errands(demand.errands);
+        let [mut absent, mut short, mut calls, mut unarchived, mut unready] = [0; _];
+        for &replica in &demand.healed {
+            let process = self.machines[replica.index()].process.as_ref();
+            let Some((process, status)) = process.zip(self.status(replica)) else {
+                absent += 1;
+                short += demand.height.next().0;
+                continue;
             };
-            let (standing, height) = (status.standing, status.final_header.height);
-            (standing == Standing::Suspect || height <= demand.height)
-                .then(|| format!("replica {replica} is {standing:?} and final only to {height}"))
-        });
-        laggard.or_else(|| self.clients.unfinished(demand.errands))
+            absent += u64::from(status.standing == Standing::Suspect);
+            short += demand.height.next().above(status.final_header.height);
+            calls += process.calls.len() as u64;
+            unarchived += self.chain.height().above(status.archived);
+            unarchived += self.blocks_to_fill(&process.node.history);
+            unready += u64::from(!status.serving || status.gateway_bytes > 0);
+        }
+        [absent, short, errands, calls, unarchived, unready]
     }
 
-    fn loose_end(&self) -> Option<String> {
-        self.replicas().find_map(|replica| {
-            let process = self.machines[replica.index()].process.as_ref()?;
-            let (status, extent) = (self.status(replica)?, process.node.history.extent());
-            let loose_end = if let Some(call) = process.calls.keys().next() {
-                format!("owes {call:?} a reply")
-            } else if !status.serving || status.archived < self.chain.height() {
-                format!("does not serve height {}: {status:?}", self.chain.height())
-            } else if status.gateway_bytes > 0 {
-                format!("still holds {} bytes for its clients", status.gateway_bytes)
-            } else if extent.missing_blocks > 0 {
-                format!("has not filled in its history: {extent:?}")
-            } else {
-                return None;
-            };
-            Some(format!("replica {replica} {loose_end}"))
-        })
+    /// The blocks that a history lacks, save those that retention has taken from all the others.
+    fn blocks_to_fill(&self, history: &HistoryReader<SimDisk>) -> u64 {
+        let is_kept = |height| {
+            let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
+            processes.any(|process| process.node.history.stored([height]).all(|it| it.is_ok()))
+        };
+        let gaps = history.gaps().into_iter();
+        let owed = gaps.filter(|gap| !self.scenario.history_expires() || is_kept(gap.end().0));
+        owed.map(|gap| gap.end().next().above(*gap.start())).sum()
+    }
+}
+
+impl Demand {
+    fn is_met(&mut self, debt: Debt, now: Moment) -> Checked<bool> {
+        if debt < self.best.0 {
+            self.best = (debt, now);
+        }
+        let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
+        let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
+        let gaining = now < self.best.1 + PATIENCE;
+        ensure!(
+            gaining,
+            NeverLost,
+            "no progress for {PATIENCE:?} on {owed:?}; {healed:?} are healed"
+        );
+        Ok(owed.is_empty())
     }
 }

@@ -65,7 +65,7 @@ impl Scenario {
         let [log, execution, archive, snapshot] = Lane::WORKERS.map(|_| worker_latency());
         Self {
             replicas,
-            tuning: draw_tuning(dice),
+            tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
             options: draw_options(dice),
             limits: if dice.chance(0.1) { TIGHT_LIMITS } else { Limits::default() },
             real_signatures: replicas <= 3 && dice.chance(0.02),
@@ -122,20 +122,29 @@ impl Scenario {
 fn draw_tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     let baseline = dice.pick(&[Pipeline::Ordered, Pipeline::Serial]);
+    let pipeline = if dice.chance(0.08) { baseline } else { Pipeline::Speculative };
+    // Small blocks or a narrow window. With both, the clients would overload the cluster for good,
+    // and it would be right to refuse them.
+    let small_blocks = pipeline != Pipeline::Serial && dice.chance(0.5);
+    let narrow = match small_blocks {
+        true => Tuning { block_bytes_max: dice.pick(&[64, 512]), ..usual },
+        false => Tuning {
+            window_bytes_max: dice.pick(&[1024, usual.window_bytes_max]),
+            window_blocks_max: dice.pick(&[4, 64]),
+            ..usual
+        },
+    };
     Tuning {
-        pipeline: if dice.chance(0.06) { baseline } else { Pipeline::Speculative },
+        pipeline,
         parcel_interval: dice.pick(&[us(100), ms(1), ms(1), ms(10)]),
         block_interval: dice.pick(&[us(500), ms(2), ms(2), ms(20)]),
         place_leader: dice.chance(0.7),
-        block_bytes_max: dice.pick(&[64, 512, usual.block_bytes_max]),
-        window_bytes_max: dice.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),
-        window_blocks_max: dice.pick(&[4, 64, usual.window_blocks_max]),
         retained_blocks_max: dice.pick(&[1, 8, 32, usual.retained_blocks_max]),
         retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
         snapshot_gap_blocks: dice.pick(&[4, 16, 64, usual.snapshot_gap_blocks]),
         gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
         burst_requests: dice.pick(&[16, usual.burst_requests, usual.burst_requests]),
-        ..usual
+        ..narrow
     }
 }
 

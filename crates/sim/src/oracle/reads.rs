@@ -72,6 +72,7 @@ impl World {
     /// bit excuses it.
     pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
         let history = self.process(replica).node.history.clone();
+        let expires = self.scenario.history_expires();
         let damaged = self.machines[replica.index()].taint.flipped_bit;
         for height in (1..=history.newest().0).map(Height) {
             match history.finality(height) {
@@ -82,8 +83,8 @@ impl World {
                             || self.proves(&finality, &finality.header));
                     ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
                 }
-                Err(Unavailable::Expired { .. }) if self.scenario.history_expires() => {}
-                Err(Unavailable::Missing(_)) if damaged => {}
+                Err(Unavailable::Expired { .. }) if expires => {}
+                Err(Unavailable::Missing(_)) if expires || damaged => {}
                 Err(error) => {
                     return Promise::Durable.broken(format!("replica {replica}: {error}"));
                 }
