@@ -1,6 +1,6 @@
 //! Whatever is done to a ledger, it agrees with the naive model.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
 use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
@@ -87,7 +87,7 @@ proptest! {
 /// Agreement would say little about a rule that the traffic never met.
 #[test]
 fn the_traffic_meets_every_rule() {
-    let mut seen = HashSet::<Effect>::new();
+    let mut seen = hashbrown::HashSet::<Effect>::new();
     for seed in 0..60 {
         let (mut traffic, mut ledger, _) = start(seed, SMALL, 1);
         for executed in extend(&mut traffic, &mut ledger, 60) {
