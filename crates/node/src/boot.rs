@@ -87,7 +87,7 @@ pub fn boot<D: Disk>(
         log: LogWorker::new(disk, log, start.height),
         execution,
         history: history.reader(),
-        archive: ArchiveWorker::new(history, verifier.replicas()),
+        archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
         snapshots: SnapshotWorker::new(shelf, verifier, &options, save)?,
     })
 }

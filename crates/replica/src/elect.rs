@@ -2,13 +2,17 @@
 //!
 //! Followers rank themselves by where the leader would best be if the present one failed. The first
 //! waits one election timeout and each next one a little longer, so the best placed usually stands
-//! alone and wins in one round. None of this bears on safety, which is Raft's.
+//! alone and wins in one round. Two that stand at once anyway would split the vote, and with fixed
+//! timers they would do so for ever. So one of them withdraws if it hears of the other in time, and
+//! whoever has stood in vain waits a random extra. None of this bears on safety, which is Raft's.
 
 use std::time::Duration;
 
-use kestrel_types::{ReplicaId, Term, quorum};
+use kestrel_types::{Height, ReplicaId, Term, quorum};
 
-use crate::{Message, Notice, RaftKind, RaftMessage, Replica, placement::Map, status::Average};
+use crate::{
+    Message, Notice, RaftKind, RaftMessage, Replica, order::Order, placement::Map, status::Average,
+};
 
 /// A move must gain this much, besides what the measurements leave uncertain.
 const GAIN_MIN: Duration = Duration::from_micros(800);
@@ -18,6 +22,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 const SLUGGISH_LAG: Duration = Duration::from_millis(30);
 /// A leader stays so for this long, since it may be slow only while it leads.
 const SLUGGISH_FOR: Duration = Duration::from_secs(15);
+/// A leader gives up after this long without finality, if some replica is out of its reach.
+const BARREN_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Elector {
     /// The election timer runs from here.
@@ -26,6 +32,10 @@ pub(crate) struct Elector {
     rank: u32,
     /// Whether the timer has been put back for another's pre-vote since this replica last stood.
     has_deferred: bool,
+    /// Added to the timer after an election that this replica did not win.
+    backoff: Duration,
+    /// This leader's final height, and since when blocks have waited on top of it.
+    barren_since: Option<(Height, Duration)>,
     /// The leader that was last announced.
     known: Option<(Term, ReplicaId)>,
     /// When a leader last spoke to this follower.
@@ -62,6 +72,9 @@ impl Replica {
                     self.elector.timer_from = now;
                     self.elector.has_deferred = true;
                 }
+                if viable && message.term > term && (end > self.chain.end() || from < self.id()) {
+                    self.order.iter_mut().for_each(Order::withdraw);
+                }
             }
             RaftKind::Canvass { pre: false, end }
                 if message.term > term && end >= self.chain.end() =>
@@ -80,6 +93,7 @@ impl Replica {
         if self.election_due().is_some_and(|due| due <= now) {
             self.order.as_mut().expect("an election is due only while Raft runs").stand();
             self.elector.restart_timer(now);
+            self.elector.backoff = self.random_backoff();
         }
         let leader = self.order.as_ref().and_then(|order| Some((order.term(), order.leader()?)));
         if let Some((term, id)) = leader
@@ -100,7 +114,7 @@ impl Replica {
         let patience = match self.leader() {
             Some(_) => timeout,
             None if self.peers.replicas() == 1 => self.tuning.pulse_interval,
-            None => timeout + 2 * self.longest_round_trip(),
+            None => timeout + 2 * self.longest_round_trip() + self.elector.backoff,
         };
         Some(self.elector.timer_from + patience + timeout * 2 / 5 * self.elector.rank)
     }
@@ -123,6 +137,8 @@ impl Replica {
     pub(crate) fn take_own_measure(&mut self, lateness: Duration) {
         let now = self.now();
         let lag = lateness.max(self.chain.execution_lag(now)).max(self.writer.lag(now));
+        // A backlog at any worker, the archive too, stops a leader from cutting blocks.
+        let lag = if self.is_backlogged() { Duration::MAX } else { lag };
         // One long pause is not slowness.
         self.elector.lag.add(lag.min(3 * SLUGGISH_LAG));
         let mut lags: Vec<_> = self.peers.live(now).map(|(_, pulse)| pulse.lag).collect();
@@ -136,12 +152,16 @@ impl Replica {
 
     fn lead(&mut self, map: Map) {
         let now = self.now();
-        if self.peers.live(now).count() + 1 >= quorum(self.peers.replicas()) {
+        if self.peers.trusted(now) + 1 >= quorum(self.peers.replicas()) {
             self.elector.led_at = Some(now);
         }
         let lost = self.elector.led_at.is_none_or(|at| now - at > self.tuning.election_timeout);
+        let barren = self.is_barren();
+        if barren {
+            self.elector.sluggish_until = now + SLUGGISH_FOR;
+        }
         let order = self.order.as_mut().expect("a leader runs Raft");
-        if lost {
+        if lost || barren {
             order.step_down();
             self.elector.restart_timer(now);
             return self.notice(Notice::SteppedDown);
@@ -165,6 +185,27 @@ impl Replica {
             self.elector.handover_until = Some(now + 2 * self.tuning.election_timeout);
             self.notice(Notice::HandingOver { to });
         }
+    }
+
+    /// Whether this leader should let another try. A majority that answers its heartbeats, and so
+    /// elects nobody else, may still be unable to certify: one of them may have a stuck disk, say.
+    /// A leader that also reaches the replicas that this one cannot might not need that one.
+    fn is_barren(&mut self) -> bool {
+        let (now, final_height) = (self.now(), self.chain.final_height());
+        if self.chain.blocks() == 0 || self.absent().is_empty() {
+            self.elector.barren_since = None;
+            return false;
+        }
+        self.elector.barren_since.take_if(|(height, _)| *height != final_height);
+        let (_, since) = *self.elector.barren_since.get_or_insert((final_height, now));
+        now - since >= BARREN_AFTER
+    }
+
+    /// Up to two election timeouts. The incarnation is random, and the time tells draws apart.
+    fn random_backoff(&self) -> Duration {
+        let seed = [self.peers.me.incarnation.0, self.now().as_micros() as u64];
+        let draw = blake3::hash(seed.map(u64::to_le_bytes).as_flattened()).as_bytes()[0];
+        self.tuning.election_timeout * u32::from(draw) / 128
     }
 
     fn better_leader(&self, map: &Map) -> Option<ReplicaId> {
@@ -207,6 +248,8 @@ impl Elector {
             timer_from: now,
             rank: 0,
             has_deferred: false,
+            backoff: Duration::ZERO,
+            barren_since: None,
             known: None,
             leader_heard_at: None,
             led_at: None,
@@ -237,6 +280,7 @@ impl Elector {
     fn follow(&mut self, term: Term, leader: ReplicaId, now: Duration) {
         self.known = Some((term, leader));
         self.led_at = Some(now);
+        (self.backoff, self.barren_since) = (Duration::ZERO, None);
         (self.misplaced_since, self.handover_until, self.placed) = (None, None, false);
     }
 }

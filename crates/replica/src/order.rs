@@ -186,8 +186,19 @@ impl Order {
         }
     }
 
+    /// Stops asking for pre-votes. Nothing has been promised to anyone yet.
+    pub(crate) fn withdraw(&mut self) {
+        if self.node.raft.state == StateRole::PreCandidate {
+            self.step_down();
+        }
+    }
+
     pub(crate) fn heartbeat(&mut self) {
         self.node.ping();
+        // A follower that waits for the commit index may have missed it, and heartbeats lack it.
+        if self.node.raft.should_bcast_commit() {
+            self.node.raft.bcast_append();
+        }
     }
 
     pub(crate) fn step_down(&mut self) {

@@ -29,10 +29,12 @@ const MODESTY: usize = 4;
 enum Note {
     /// Send the blocks from `last` down towards `first`.
     Ask { first: Height, last: Height },
-    /// Some of them, highest first. None, if the sender lacks the highest.
+    /// Some of them, highest first.
     Blocks(Vec<StoredBlock>),
     /// The sender has given up everything before this height.
     Expired { oldest: Height },
+    /// The sender has a gap of its own at the highest.
+    Lacking { last: Height },
 }
 
 impl Note {
@@ -50,11 +52,14 @@ pub(super) struct Backfill {
     asked: Option<(ReplicaId, Duration)>,
     /// The oldest height that each peer said it keeps.
     peers_oldest: BTreeMap<ReplicaId, Height>,
+    /// The last block that each peer said it lacks.
+    peers_lacking: BTreeMap<ReplicaId, Height>,
 }
 
 impl Backfill {
     pub(super) fn new(replicas: usize) -> Self {
-        Self { replicas, failures: 0, asked: None, peers_oldest: BTreeMap::new() }
+        let (peers_oldest, peers_lacking) = Default::default();
+        Self { replicas, failures: 0, asked: None, peers_oldest, peers_lacking }
     }
 
     pub(super) fn tick<D: Disk>(
@@ -99,6 +104,11 @@ impl Backfill {
                 self.concede(history)?;
                 false
             }
+            Ok(Note::Lacking { last }) => {
+                self.peers_lacking.insert(peer, last);
+                self.concede(history)?;
+                false
+            }
             Err(codec::Malformed) => false,
         };
         if self.asked.take_if(|(asked, _)| *asked == peer).is_some() && !helped {
@@ -107,13 +117,17 @@ impl Backfill {
         Ok(())
     }
 
-    /// Gives up a gap at the very start of the history once every peer has. While one is silent,
-    /// the blocks may still come.
+    /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
+    /// While one is silent, the blocks may still come.
     fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
         let reader = history.reader();
         let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
-        let lacking = self.peers_oldest.values().filter(|oldest| *oldest > gap.end()).count();
-        if lacking + 1 >= self.replicas && *gap.start() == reader.extent().oldest {
+        let expired = |peer: &ReplicaId| self.peers_oldest.get(peer) > Some(gap.end());
+        let useless = |peer: &_| expired(peer) || self.peers_lacking.get(peer) == Some(gap.end());
+        let peers = || (0..self.replicas as u8).map(ReplicaId);
+        let hopeless = peers().filter(useless).count() + 1 >= self.replicas;
+        let past_retention = peers().any(|peer| expired(&peer));
+        if hopeless && past_retention && *gap.start() == reader.extent().oldest {
             history.give_up_through(*gap.end())?;
         }
         Ok(())
@@ -131,6 +145,7 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note
             Err(Unavailable::Expired { oldest }) if blocks.is_empty() => {
                 return Note::Expired { oldest };
             }
+            Err(_) if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
             Err(_) => break,
         }
         if bytes >= history.options().message_bytes_max / MODESTY {

@@ -36,15 +36,17 @@ pub struct ArchiveWorker<D: Disk> {
     reader: HistoryReader<D>,
     resolver: Resolver,
     backfill: Backfill,
+    /// The newest snapshot on disk, or else the genesis.
+    snapshot: Height,
     /// A saved snapshot that the history has not reached yet.
-    snapshot: Option<Height>,
+    unreached: Option<Height>,
 }
 
 impl<D: Disk> ArchiveWorker<D> {
-    /// The worker of one replica in a cluster of this many.
-    pub fn new(history: History<D>, replicas: usize) -> Self {
+    /// The worker of one replica in a cluster of this many, which booted from this snapshot.
+    pub fn new(history: History<D>, replicas: usize, snapshot: Height) -> Self {
         let (reader, backfill) = (history.reader(), Backfill::new(replicas));
-        Self { history, reader, resolver: Resolver::default(), backfill, snapshot: None }
+        Self { history, reader, resolver: Resolver::default(), backfill, snapshot, unreached: None }
     }
 
     fn handle(&mut self, job: ArchiveJob, out: &mut dyn FnMut(Work)) -> io::Result<()> {
@@ -57,6 +59,7 @@ impl<D: Disk> ArchiveWorker<D> {
             }
             ArchiveJob::SkipTo(header) => {
                 self.history.skip_to(header);
+                self.snapshot = self.snapshot.max(header.height);
                 out(Work::Replica(Event::Archived(header.height)));
             }
             ArchiveJob::Resolve(unresolved) => self.resolver.push(unresolved, out),
@@ -68,7 +71,7 @@ impl<D: Disk> ArchiveWorker<D> {
             }
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;
-                self.history.expire()?;
+                self.history.expire(self.snapshot)?;
                 self.backfill.tick(&self.reader, &tick, out);
             }
         }
@@ -113,13 +116,14 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, out)?,
                 ArchiveWork::SnapshotSaved(height) => {
-                    self.snapshot = self.snapshot.max(Some(height))
+                    self.snapshot = self.snapshot.max(height);
+                    self.unreached = self.unreached.max(Some(height));
                 }
             }
         }
         let is_searching = self.resolver.work(&self.reader, out);
         let is_sealing = self.history.seal_slice()?;
-        if let Some(height) = self.snapshot.take_if(|height| *height <= self.reader.newest()) {
+        if let Some(height) = self.unreached.take_if(|height| *height <= self.reader.newest()) {
             self.history.sync()?;
             out(Work::Log(LogWork::Compact(height)));
         }

@@ -137,8 +137,9 @@ impl<D: Disk> History<D> {
         self.salvage(serial).map(|()| true)
     }
 
-    /// Gives up the oldest segment, or the gap before it, if that is past retention.
-    pub fn expire(&mut self) -> io::Result<()> {
+    /// Gives up the oldest segment, or the gap before it, if that is past retention. Blocks above
+    /// `snapshot` stay regardless: a replica that starts from that snapshot has no other way on.
+    pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
         let retention = self.shared.options.retention;
         let catalog = self.shared.catalog.read();
         let (Some(oldest), Some(tip)) = (catalog.segments.first(), catalog.tip) else {
@@ -149,9 +150,9 @@ impl<D: Disk> History<D> {
         let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
         let Summary { first, last, first_time, last_time, .. } = oldest.summary;
         drop(catalog);
-        if (too_large || last_time < cutoff) && last < tip.height {
+        if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
             self.give_up_through(last)
-        } else if too_large || first_time < cutoff {
+        } else if (too_large || first_time < cutoff) && first.previous() <= snapshot {
             self.give_up_through(first.previous())
         } else {
             Ok(())

@@ -178,7 +178,7 @@ fn retention_by_size_bounds_the_disk_and_is_remembered() {
         History::open(disk.clone(), HistoryOptions { retention, ..options(0) }).unwrap();
     for height in 1..=400 {
         append(&mut history, &chain, [height]).unwrap();
-        history.expire().unwrap();
+        history.expire(Height(u64::MAX)).unwrap();
         assert!(disk.used_bytes() < 22_000);
     }
     assert!(disk.used_bytes() > 15_000);
@@ -207,7 +207,7 @@ fn retention_by_age_keeps_the_period_and_gives_up_gaps_before_it() {
         let options = HistoryOptions { retention, ..options(1) };
         let mut history = History::open(SimDisk::new(), options).unwrap();
         append(&mut history, &chain, first..=300).unwrap();
-        (0..30).for_each(|_| history.expire().unwrap());
+        (0..30).for_each(|_| history.expire(Height(u64::MAX)).unwrap());
         assert!((180..=200).contains(&history.reader().extent().oldest.0));
         assert_eq!(gaps(&history), []);
     }
@@ -220,4 +220,15 @@ fn an_unknown_version_is_refused() {
     disk.replace("history-manifest", &manifest).unwrap();
     let error = History::open(disk, options(0)).err().unwrap();
     assert_eq!(error.kind(), io::ErrorKind::Unsupported);
+}
+
+#[test]
+fn retention_spares_the_blocks_that_follow_the_snapshot() {
+    let (chain, retention) =
+        (Chain::random(8, 300), Retention { bytes_max: Some(1), age_max: None });
+    let options = HistoryOptions { retention, ..options(1) };
+    let mut history = History::open(SimDisk::new(), options).unwrap();
+    append(&mut history, &chain, 1..=300).unwrap();
+    (0..300).for_each(|_| history.expire(Height(150)).unwrap());
+    assert!((130..=151).contains(&history.reader().extent().oldest.0));
 }
