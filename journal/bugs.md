@@ -1,0 +1,15 @@
+# Bugs
+
+What the simulator, chaos, the fuzzers and the tests found.
+
+## Found by the simulator
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A bare majority on a wide network never elected a leader, with the production timers (19 of the first 2,000 seeds stalled, on this or the next row). | Two candidates stood within one network delay of each other and split the vote. Their timers were fixed, so they did the same in every later term. | A pre-candidate withdraws for a better one, and a failed candidate waits a random extra (`elect.rs`). |
+| A connected majority stalled for good behind a leader that could reach only part of it. | The leader's followers included a suspect, or one that could not vote. They were enough to keep it in office and to block other elections, but not to certify. | Only trusted followers keep a leader in office, and one that finalises nothing for 2 s while a replica is out of its reach steps down. |
+| A leader whose history disk had stalled cut no more blocks, and stayed leader. | Its backlog stopped it from cutting, but only execution and the log counted as slowness. | Any backlog counts. |
+| A rebuilt replica stayed suspect for ever. | Retention had dropped blocks that followed the newest snapshot, so no snapshot and no history led to the present. | Retention spares every block above the newest snapshot. |
+| Two rebuilt replicas told retries `history missing` instead of `too old`, and kept asking each other for the blocks. | Each would give up a gap only once all its peers had, the other one included. | A peer says when it lacks a block. A gap is given up when one peer has expired it and no other holds it. |
+| A cluster of one gave two different blocks the same term and height. Neither had been acknowledged. | It wins an election before its term is durable, and after a crash won the same term again. | No block is cut before the term is durable. |
+| The `ordered` and `serial` pipelines stalled after one lost message. | Their followers wait for the commit index, which heartbeats do not carry. | In those pipelines the leader repeats it with each heartbeat. |
