@@ -1,9 +1,10 @@
 //! Receipts and balance proofs verify, and nothing near them does.
 
-use kestrel_model::Shape;
+use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
-    AccountId, BalanceProof, Certificate, Claim, ClusterKeys, Effect, Finality, Header, Height,
-    Leg, Operation, Receipt, ReplicaId, SigningKey, codec,
+    AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Currency,
+    Effect, Finality, Header, Height, KeyId, Leg, MemberId, Operation, Receipt, ReplicaId, Request,
+    Seq, SigningKey, Timestamp, codec,
 };
 
 use crate::{SMALL, extend, start};
@@ -22,6 +23,13 @@ fn certify(header: Header) -> Finality {
     let signatures = signers().take(2).map(|(id, key)| (id, claim.sign(header.cluster, &key)));
     let certificate = Certificate { claim, signatures: signatures.collect() };
     Finality { header, descendants: Vec::new(), certificate }
+}
+
+fn opening(account: AccountId) -> Batch {
+    let (owner, currency) = (MemberId::OPERATOR, Currency::EUR);
+    let operation = Operation::Admin(Box::new(Admin::OpenAccount { account, owner, currency }));
+    let requests = vec![Request { seq: Seq(0), operation }];
+    Batch { client: ClientId { member: owner, number: 9 }, key: KeyId(0), requests }
 }
 
 /// `bytes` with each byte altered in turn.
@@ -87,7 +95,10 @@ fn a_payee_of_a_link_sees_only_its_own_transfer() {
 fn a_balance_is_proven_from_beneath_speculation() {
     let (mut traffic, mut ledger, mut model) = start(3, Shape { accounts: 16, ..SMALL }, 1);
     let keys = cluster_keys(ledger.tip());
-    for executed in extend(&mut traffic, &mut ledger, 40) {
+    let mut chain = extend(&mut traffic, &mut ledger, 5);
+    chain.extend(ledger.execute(&[block(Height(6), Timestamp(0), &[opening(AccountId(19))])]));
+    chain.extend(extend(&mut traffic, &mut ledger, 34));
+    for executed in chain {
         model.check(&executed);
         let finality = certify(executed.header);
         assert_eq!(ledger.final_state().prove_balance(AccountId(1), &finality), None);
@@ -113,7 +124,7 @@ fn a_balance_is_proven_from_beneath_speculation() {
 #[test]
 fn a_proof_shows_no_hash_that_balances_alone_decide() {
     let [first, second] = [1, 2].map(|secret| {
-        let mut genesis = kestrel_model::Traffic::new(4, SMALL).genesis();
+        let mut genesis = Traffic::new(4, SMALL).genesis();
         genesis.secret = [secret; 32];
         let ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
         let proof =
