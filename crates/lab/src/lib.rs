@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod exec;
 pub mod floor;
 pub mod history;
 mod progress;

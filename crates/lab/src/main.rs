@@ -25,6 +25,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Measure how a replica that is far behind catches up under load
     Catchup(Box<bench::catchup::Args>),
+    /// Time the executors side by side on the same blocks
+    Exec(kestrel_lab::exec::Args),
     /// Print the shortest waits that a network allows
     Floor(kestrel_lab::floor::Args),
     /// Measure what one replica's history costs to write, and how fast it answers
@@ -40,6 +42,7 @@ fn main() -> anyhow::Result<ExitCode> {
             bench::run(&args)?.map_or(Ok(ExitCode::SUCCESS), |report| print(&report, json))
         }
         Command::Catchup(args) => print(&bench::catchup::run(&args)?, json),
+        Command::Exec(args) => print(&kestrel_lab::exec::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),
         Command::History(args) => print(&kestrel_lab::history::run(&args)?, json),
         Command::Sim(args) => print(&kestrel_lab::sim::run(&args)?, json),

@@ -1,0 +1,187 @@
+//! The traffic that executors are compared on.
+
+use std::collections::VecDeque;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember};
+use kestrel_types::{
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Batch, Block, BlockId, ClientId, Confirm,
+    Currency, Digest, Height, Hold, HoldId, Incarnation, KeyId, MemberId, Operation, Parcel,
+    ReplicaId, Request, Seq, Term, Ticket, Timestamp, Transfer, codec,
+};
+use rand::{prelude::*, rngs::StdRng};
+use serde::Serialize;
+
+const MEMBERS: u64 = 900;
+const GATEWAYS: usize = 7;
+const HOT: AccountId = AccountId(1);
+const AMOUNT_MAX: u64 = 100;
+const CHAIN_LENGTH: usize = 1000;
+
+/// A prime that scatters popular accounts over the table, so that they share no part of the tree.
+const SCATTER: u64 = 2_654_435_761;
+
+/// A kind of traffic. Accounts are drawn by Zipf's law unless it says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Workload {
+    /// Every account is as likely as any other
+    Uniform,
+    /// No account is hotter than Zipf's law makes it
+    Zipf,
+    /// 5% go to the fee account
+    Hot5,
+    /// 50% go to the fee account
+    Hot50,
+    /// All go to the fee account
+    Hot100,
+    /// A quarter go to an account that starts empty, and a quarter come out of it
+    HotPayer,
+    /// Every account starts with about one transfer's worth
+    NearZero,
+    /// Each transfer passes on the money that the one before it brought, a thousand times over
+    Chains,
+    /// Every member is at about its net debit cap
+    Caps,
+    /// Each payment is linked to a fee
+    Linked,
+    /// Half are such links; the rest place holds and end them
+    LinkedHolds,
+}
+
+/// Makes a workload's genesis and blocks.
+pub(super) struct Source {
+    workload: Workload,
+    accounts: u64,
+    random: StdRng,
+    height: Height,
+    next_seqs: Vec<u64>,
+    holds: VecDeque<Hold>,
+}
+
+impl Source {
+    pub(super) fn new(workload: Workload, accounts: u64, seed: u64) -> Self {
+        let (random, next_seqs) = (StdRng::seed_from_u64(seed), vec![0; MEMBERS as usize + 1]);
+        Self { workload, accounts, random, height: Height(0), next_seqs, holds: VecDeque::new() }
+    }
+
+    pub(super) fn genesis(&self) -> Genesis {
+        let keys = vec![(KeyId(0), Digest::default())];
+        let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+        let accounts = (1..=self.accounts).map(AccountId).map(|id| {
+            let balance = Amount(match self.workload {
+                Workload::NearZero => AMOUNT_MAX / 2,
+                Workload::Chains => 0,
+                Workload::HotPayer if id == HOT => 0,
+                _ => 1_000_000_000,
+            });
+            GenesisAccount { id, owner: owner(id), currency: Currency::EUR, balance }
+        });
+        let members = (0..=MEMBERS).map(member).collect();
+        Genesis { members, accounts: accounts.collect(), ..Genesis::default() }
+    }
+
+    /// The first block, in which the operator prepares what genesis cannot.
+    pub(super) fn prelude(&mut self) -> Block {
+        let (currency, cap) = (Currency::EUR, Some(Amount(AMOUNT_MAX)));
+        let cap = |member| Admin::SetDebitCap { member: MemberId(member), currency, cap };
+        let commands = match self.workload {
+            Workload::Caps => (0..=MEMBERS).map(cap).collect(),
+            Workload::Chains => vec![Admin::Issue { account: HOT, amount: Amount(AMOUNT_MAX) }],
+            _ => Vec::new(),
+        };
+        let operations = commands.into_iter().map(|admin| Operation::Admin(Box::new(admin)));
+        self.pack(operations.map(|operation| (MemberId::OPERATOR, operation)).collect())
+    }
+
+    /// A block of `size` requests, with each member's together as a gateway would batch them.
+    pub(super) fn block(&mut self, size: usize) -> Block {
+        if self.workload == Workload::Chains {
+            let operations = self.chains(size);
+            return self.pack(operations);
+        }
+        let mut operations: Vec<_> = (0..size).map(|_| self.operation()).collect();
+        let shuffle = self.random.random::<u64>() | 1;
+        operations.sort_by_key(|(member, _)| (member.0 + 1).wrapping_mul(shuffle));
+        self.pack(operations)
+    }
+
+    /// Each chain takes the only money there is from the fee account, and brings it back.
+    fn chains(&mut self, size: usize) -> Vec<(MemberId, Operation)> {
+        let mut holder = HOT;
+        let links = (1..=size).map(|nth| {
+            let is_last = nth % CHAIN_LENGTH == 0 || nth == size;
+            let to = if is_last { HOT } else { self.uniform() };
+            let from = std::mem::replace(&mut holder, to);
+            (owner(from), Operation::Transfer(Transfer::new(from, to, Amount(AMOUNT_MAX))))
+        });
+        links.collect()
+    }
+
+    fn operation(&mut self) -> (MemberId, Operation) {
+        let (mut from, mut to) = (self.zipf(), self.zipf());
+        match (self.workload, self.random.random_range(0..100)) {
+            (Workload::Uniform, _) => (from, to) = (self.uniform(), self.uniform()),
+            (Workload::Hot5, ..5) | (Workload::Hot50, ..50) | (Workload::Hot100, _) => to = HOT,
+            (Workload::HotPayer, ..25) => to = HOT,
+            (Workload::HotPayer, 25..50) => from = HOT,
+            _ => {}
+        }
+        let transfer = Transfer::new(from, to, Amount(self.random.random_range(1..=AMOUNT_MAX)));
+        let operation = match (self.workload, self.random.random_range(0..100)) {
+            (Workload::Linked, _) | (Workload::LinkedHolds, ..50) => {
+                Operation::Linked([transfer, Transfer::new(from, HOT, Amount(1))].into())
+            }
+            (Workload::LinkedHolds, draw @ 75..) if self.holds.len() > 1000 => {
+                let Hold { id, transfer, .. } = self.holds.pop_front().expect("there are many");
+                let sender = owner(transfer.from);
+                let confirm = Operation::Confirm(Box::new(Confirm { id, transfer }));
+                return (sender, if draw < 95 { confirm } else { Operation::Release(id) });
+            }
+            (Workload::LinkedHolds, _) => {
+                let hold = Hold { id: HoldId(self.random.random()), transfer, lifetime_ms: 1000 };
+                self.holds.push_back(hold.clone());
+                Operation::Hold(Box::new(hold))
+            }
+            _ => Operation::Transfer(transfer),
+        };
+        (owner(from), operation)
+    }
+
+    fn uniform(&mut self) -> AccountId {
+        AccountId(self.random.random_range(2..=self.accounts))
+    }
+
+    fn zipf(&mut self) -> AccountId {
+        let rank = (self.accounts as f64).powf(self.random.random()) as u64;
+        AccountId(2 + rank * SCATTER % (self.accounts - 1))
+    }
+
+    fn pack(&mut self, operations: Vec<(MemberId, Operation)>) -> Block {
+        let senders = operations.chunk_by(|first, second| first.0 == second.0);
+        let batches = senders.flat_map(|own| own.chunks(BATCH_REQUESTS_MAX)).map(|own| {
+            let (member, next_seq) = (own[0].0, &mut self.next_seqs[own[0].0.0 as usize]);
+            let requests = own.iter().map(|(_, operation)| {
+                *next_seq += 1;
+                Request { seq: Seq(*next_seq), operation: operation.clone() }
+            });
+            let client = ClientId { member, number: 1 };
+            codec::encode(&Batch { client, key: KeyId(0), requests: requests.collect() })
+        });
+        let batches: Vec<_> = batches.collect();
+
+        self.height = self.height.next();
+        let parcels = batches.chunks(batches.len().div_ceil(GATEWAYS).max(1)).zip(0..);
+        let parcels = parcels.map(|(batches, gateway)| {
+            let (replica, number) = (ReplicaId(gateway), self.height.0);
+            let ticket = Ticket { replica, incarnation: Incarnation(0), number };
+            Parcel { ticket, bytes: batches.concat().into() }
+        });
+        let parcels: Vec<_> = parcels.collect();
+        let bytes = Block::pack(Timestamp(2000 * self.height.0), &self.random.random(), &parcels);
+        Block { id: BlockId { term: Term(1), height: self.height }, bytes }
+    }
+}
+
+fn owner(account: AccountId) -> MemberId {
+    if account == HOT { MemberId::OPERATOR } else { MemberId(1 + account.0 % MEMBERS) }
+}
