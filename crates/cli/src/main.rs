@@ -1,6 +1,7 @@
 //! `kestrel`: founds a cluster, runs its replicas, and speaks to it for members and the operator.
 
 mod admin;
+mod backup;
 mod certificate;
 mod dev;
 mod init;
@@ -48,6 +49,12 @@ enum Command {
     Vouch(vouch::Args),
     /// Renew replicas' TLS certificates, or replace the authority that signs them.
     Certificate(certificate::Args),
+    /// Copy a certified snapshot and the history out of a live cluster, as the operator.
+    Backup(backup::take::Args),
+    /// Replay a backup offline, and check every digest and certificate in it.
+    Audit(backup::audit::Args),
+    /// Verify a backup and found a new cluster on it, which the old replicas cannot join.
+    Restore(backup::restore::Args),
 }
 
 fn main() -> ExitCode {
@@ -60,6 +67,9 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(&args, json),
         Command::Vouch(args) => vouch::run(&args, json),
         Command::Certificate(args) => certificate::run(&args, json),
+        Command::Backup(args) => block_on(backup::take::run(args, json)),
+        Command::Audit(args) => backup::audit::run(&args, json),
+        Command::Restore(args) => backup::restore::run(&args, json),
     };
     ended.unwrap_or_else(|error| {
         if json {

@@ -1,4 +1,4 @@
-//! What only the operator can read: the whole log, and every balance.
+//! What only the operator can read: the whole log, every balance, and what a backup holds.
 
 use kestrel_api::pb;
 use kestrel_types::{AccountId, Balance, ClientId, Effect, Height, Request, Timestamp};
@@ -53,6 +53,30 @@ impl Client {
             next: Height(page.next_height),
             through: self.observe(page.to_height),
         })
+    }
+
+    /// For `kestrel backup`: a chunk of the snapshot at this height, or else the summary of the
+    /// newest snapshot that is not above it.
+    pub async fn export_snapshot(
+        &self,
+        height: Height,
+        chunk: Option<u32>,
+    ) -> Result<Vec<u8>, Error> {
+        let request = pb::ExportSnapshotRequest { height: height.0, chunk };
+        let call = self.call(request, |to, it| async { operator(to).export_snapshot(it).await });
+        Ok(call.await?.bytes)
+    }
+
+    /// For `kestrel backup`: the first page of stored blocks between two heights. It starts later
+    /// if `from` is past retention.
+    pub async fn export_history(
+        &self,
+        from: Height,
+        through: Height,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let request = pb::ExportHistoryRequest { from_height: from.0, to_height: through.0 };
+        let call = self.call(request, |to, it| async { operator(to).export_history(it).await });
+        Ok(call.await?.blocks)
     }
 
     /// A page of all balances. The first page's cursor is zero.

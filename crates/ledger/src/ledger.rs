@@ -171,14 +171,14 @@ impl Ledger {
         Checkpoint::new(*self.final_header(), &self.state, &self.forest)
     }
 
-    /// Founds another cluster on the final state. Its first header has the same term, height, time
-    /// and state as the old cluster's last, and names that one as its parent.
+    /// Founds another cluster on the final state. Its first header follows the old cluster's last
+    /// as that of an empty block would, so one chain runs through the histories of both.
     #[must_use]
     pub fn refound(mut self, cluster: ClusterId) -> Self {
         let last = *self.final_header();
         self.rollback(last.height);
-        let requests_root = Digest::default();
-        self.headers[0] = Header { cluster, parent: last.hash(), requests_root, ..last };
+        let (height, requests_root) = (last.height.next(), Digest::default());
+        self.headers[0] = Header { cluster, height, parent: last.hash(), requests_root, ..last };
         self
     }
 }

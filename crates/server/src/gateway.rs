@@ -17,7 +17,7 @@ use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::{mailbox::Budget, metrics::Metrics, switchboard::Switchboard};
+use crate::{mailbox::Budget, metrics::Metrics, service::SnapshotFiles, switchboard::Switchboard};
 
 /// What may wait for the replica's thread on behalf of clients.
 const UNHANDLED_BYTES_MAX: usize = 16 << 20;
@@ -32,6 +32,7 @@ pub type Submitted = Result<Vec<Answer>, Retry>;
 pub struct Gateway {
     board: Arc<Switchboard>,
     history: HistoryReader<RealDisk>,
+    snapshot_files: Arc<SnapshotFiles>,
     keys: Arc<ClusterKeys>,
 }
 
@@ -39,9 +40,10 @@ impl Gateway {
     pub(crate) fn new(
         board: Arc<Switchboard>,
         history: HistoryReader<RealDisk>,
+        snapshot_files: SnapshotFiles,
         keys: Arc<ClusterKeys>,
     ) -> Self {
-        Self { board, history, keys }
+        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys }
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
@@ -86,6 +88,10 @@ impl Gateway {
     /// The final history. Its calls may touch the disk, so make them with `spawn_blocking`.
     pub fn history(&self) -> &HistoryReader<RealDisk> {
         &self.history
+    }
+
+    pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {
+        &self.snapshot_files
     }
 
     /// The replica's view of itself. The value is always recent, but it counts as changed only

@@ -24,6 +24,7 @@ use crate::{
     clients::ClientPort,
     failure, host,
     peers::{Inbox, Peers},
+    service::SnapshotFiles,
     switchboard::{Epoch, Switchboard},
     threads,
 };
@@ -44,6 +45,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
+    let snapshot_files = SnapshotFiles { data: disk.clone(), genesis: config.genesis.clone() };
     let node = boot(config, signing_key, disk, witness, epoch)?;
 
     // Only now, so that members are refused at once while it boots, and go elsewhere.
@@ -64,7 +66,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let inbox = Arc::new(Inbox::default());
     let peers = Peers::new(config.cluster, config.id, &config.peers, tls.clone(), inbox.clone());
     let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
-    let gateway = Gateway::new(board.clone(), node.history.clone(), Arc::new(config.keys()));
+    let gateway =
+        Gateway::new(board.clone(), node.history.clone(), snapshot_files, Arc::new(config.keys()));
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
 
     threads::start(node, &board);

@@ -1,5 +1,6 @@
 //! What a replica keeps on disk, over an interface small enough to simulate.
 
+pub mod backup;
 mod disk;
 pub mod frame;
 pub mod history;

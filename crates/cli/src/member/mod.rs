@@ -10,7 +10,7 @@ mod number;
 mod pay;
 mod proof;
 mod read;
-mod session;
+pub(crate) mod session;
 
 use std::process::ExitCode;
 

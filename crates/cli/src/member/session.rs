@@ -24,7 +24,7 @@ pub(super) const FIRST_MEMBER: MemberId = MemberId(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
-pub(super) struct Cluster {
+pub(crate) struct Cluster {
     /// The cluster's profile [default: kestrel-dev/cluster.toml]
     #[arg(long, global = true, env = "KESTREL_PROFILE", value_name = "FILE")]
     profile: Option<PathBuf>,
@@ -35,7 +35,7 @@ impl Cluster {
         self.profile.clone().unwrap_or_else(|| Layout(DEV_DIR.into()).profile())
     }
 
-    pub(super) fn load(&self) -> Result<Profile> {
+    pub(crate) fn load(&self) -> Result<Profile> {
         let hint = "no cluster: start one with `kestrel dev`, or name one with --profile";
         Profile::load(self.path()).context(hint)
     }
@@ -43,9 +43,9 @@ impl Cluster {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
-pub(super) struct Connection {
+pub(crate) struct Connection {
     #[command(flatten)]
-    cluster: Cluster,
+    pub(crate) cluster: Cluster,
     /// The file that holds your key.
     #[arg(long, global = true, env = "KESTREL_KEY_FILE", value_name = "FILE")]
     key: Option<PathBuf>,
@@ -65,7 +65,7 @@ impl Connection {
     }
 
     /// Connects with the key that was named, or else with that of `default`.
-    pub(super) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
+    pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
         let profile = self.cluster.load()?;
         let path = match (self.acting_as, &self.key) {
             (None, Some(path)) => path.clone(),
@@ -84,14 +84,14 @@ pub(super) fn read_key(path: &Path) -> Result<MemberKey> {
 }
 
 /// A command's client.
-pub(super) struct Session {
-    pub(super) client: Client,
+pub(crate) struct Session {
+    pub(crate) client: Client,
     pub(super) json: bool,
 }
 
 impl Session {
     /// Waits for `call`, and says on standard error why, if that takes long.
-    pub(super) async fn wait<T>(&self, what: impl Display, call: impl Future<Output = T>) -> T {
+    pub(crate) async fn wait<T>(&self, what: impl Display, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
         if let Ok(result) = tokio::time::timeout(EXPLAIN_AFTER, &mut call).await {
             return result;
@@ -103,14 +103,14 @@ impl Session {
         call.await
     }
 
-    pub(super) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {
+    pub(crate) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {
         show(self.json, json, text)
     }
 }
 
 /// Writes a result in the form that was asked for. Unlike `println!` it does not panic when the
 /// reader of a pipe has gone.
-pub(super) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<ExitCode> {
+pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<ExitCode> {
     writeln!(io::stdout(), "{}", if as_json { json } else { &text as &dyn Display })?;
     Ok(ExitCode::SUCCESS)
 }

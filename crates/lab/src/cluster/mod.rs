@@ -20,7 +20,6 @@ mod sandbox;
 mod status;
 
 use std::{
-    ffi::OsString,
     fmt::Write as _,
     fs, io,
     net::SocketAddr,
@@ -64,12 +63,14 @@ pub struct Spec {
     pub parent_dir: PathBuf,
 }
 
-/// A genesis in CSV: `account,member,balance`.
+/// What a cluster starts from: accounts in CSV (`account,member,balance`), or a backup.
 pub enum Genesis {
     /// A file that exists.
     File(PathBuf),
     /// What writes the file's lines, header included.
     Written(WriteCsv),
+    /// What `kestrel backup` wrote, and the [`dir`](Cluster::dir) of the cluster that it is of.
+    Backup(PathBuf, PathBuf),
 }
 
 /// Writes a CSV file.
@@ -394,23 +395,27 @@ fn ids(count: usize) -> impl ExactSizeIterator<Item = ReplicaId> + Clone {
 
 fn run_init(dir: &Path, genesis: Genesis, members: u64, addresses: &[Addresses]) -> Result<()> {
     let written = dir.with_file_name("genesis.csv");
-    let genesis: OsString = match genesis {
-        Genesis::File(path) => path.into(),
+    let (mut command, mut old_keys) = (Command::new(kestrel_binary()?), None);
+    let init = ["init", "--members", &members.to_string(), "--genesis"];
+    match genesis {
+        Genesis::File(path) => command.args(init).arg(path),
         Genesis::Written(write) => {
             let mut file = io::BufWriter::new(fs::File::create(&written)?);
             write(&mut file)?;
             file.into_inner()?;
-            written.clone().into()
+            command.args(init).arg(&written)
+        }
+        Genesis::Backup(backup, old) => {
+            old_keys = Some(old.join("keys"));
+            command.arg("restore").arg(backup).arg("--profile").arg(old.join("cluster.toml"))
         }
     };
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
-    let output = Command::new(kestrel_binary()?)
-        .args(["init", "--replicas", &addresses.len().to_string()])
-        .args(["--members", &members.to_string(), "--ports", &ports.join(",")])
-        .args([OsString::from("--genesis"), genesis, "--dir".into(), dir.into()])
-        .output()?;
-    ensure!(output.status.success(), "kestrel init: {}", String::from_utf8_lossy(&output.stderr));
+    command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);
+    let output = command.arg("--dir").arg(dir).output()?;
+    ensure!(output.status.success(), "kestrel: {}", String::from_utf8_lossy(&output.stderr));
+    old_keys.map_or(Ok(()), |keys| copy_dir(&keys, &dir.join("keys")))?;
     // Left in place, gigabytes of it could be written back in the middle of a measurement.
     let _ = fs::remove_file(written);
     Ok(())

@@ -90,8 +90,10 @@ fn a_new_cluster_starts_from_the_final_state_alone() {
 
     let cluster = ClusterId(Digest([9; 32]));
     let mut new = restore(&old.refound(cluster).checkpoint(), 1);
-    assert_eq!((new.tip().id(), new.tip().state), (last.id(), last.state));
+    assert_eq!((new.tip().height, new.tip().state), (Height(11), last.state));
     assert_eq!((new.tip().cluster, new.tip().parent), (cluster, last.hash()));
-    let again = &new.execute(std::slice::from_ref(&executed[10].block))[0];
+    let mut block = executed[10].block.clone();
+    block.id.height = Height(12);
+    let again = &new.execute(&[block])[0];
     assert_eq!((again.header.cluster, again.header.state), (cluster, executed[10].header.state));
 }

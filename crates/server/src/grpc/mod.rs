@@ -120,6 +120,8 @@ serve! {
         read_log(ReadLogRequest) -> ReadLogResponse;
         list_balances(ListBalancesRequest) -> ListBalancesResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
+        export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
+        export_history(ExportHistoryRequest) -> ExportHistoryResponse;
     }
 }
 

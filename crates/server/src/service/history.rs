@@ -58,7 +58,7 @@ impl Service {
     }
 
     /// What a call does with the history, under its member's quota, once that reaches `height`.
-    async fn look_up<T: Send + 'static>(
+    pub(super) async fn look_up<T: Send + 'static>(
         &self,
         key: &MemberKey,
         height: Height,

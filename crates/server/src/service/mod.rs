@@ -11,11 +11,13 @@
 //! state     reads of the final state
 //! history   reads of the final history
 //! feed      the history as it grows
+//! backup    snapshots and blocks as they are stored, for the operator
 //! pulse     one coarse tick for all long-lived streams, which also ends those of revoked keys
 //! status    the replica's view of itself
 //! ```
 
 mod access;
+mod backup;
 mod feed;
 mod history;
 mod pulse;
@@ -31,7 +33,7 @@ use kestrel_replica::Retry;
 use tokio::sync::Semaphore;
 
 use self::{access::KnownKeys, pulse::Pulse, quota::Quotas};
-pub(crate) use self::{access::bearer, quota::Use};
+pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
 use crate::Gateway;
 
 /// The largest body of a call that carries one batch.

@@ -1,0 +1,44 @@
+//! `kestrel audit`: replays a backup offline, and checks every digest and certificate in it.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::verify::{Backup, Verified};
+use crate::member::session::{Cluster, show};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// What `kestrel backup` wrote.
+    backup: PathBuf,
+    /// Execute from the newest snapshot, even if the history reaches back to the genesis.
+    #[arg(long)]
+    from_snapshot: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let backup = Backup::open(&args.backup, args.cluster.load()?.keys())?;
+    let start =
+        if args.from_snapshot { backup.newest_snapshot() } else { backup.oldest_snapshot() };
+    let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
+    let (first, end) = (backup.manifest.first, ledger.final_header());
+    let summary = json!({
+        "first_height": first,
+        "executed_after": start,
+        "height": end.height,
+        "state": end.state.to_string(),
+        "requests": requests,
+        "certificates": certificates,
+    });
+    let text = format!(
+        "The backup is sound.\n  \
+         blocks    {first} to {}, holding {requests} requests and {certificates} certificates\n  \
+         executed  every block after height {start}, with the digest that was certified\n  \
+         state     {}",
+        end.height, end.state
+    );
+    show(json, &summary, text)
+}

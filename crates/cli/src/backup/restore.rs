@@ -1,0 +1,104 @@
+//! `kestrel restore`: founds a new cluster on the state at the end of a backup.
+//!
+//! The new cluster has its own id, authority and signing keys, so no replica of the old one can
+//! join it or vote in it. Members' keys and used numbers are part of the state and carry over, and
+//! so does the history: a retry of an old request still gets its first outcome.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use kestrel_ledger::Ledger;
+use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
+use kestrel_types::{Block, Body, ClusterId, Digest, Executed, FinalBlock, Header, ReplicaId};
+use serde_json::json;
+
+use super::verify::Backup;
+use crate::{
+    init::{Sites, ensure_empty, found},
+    layout::Layout,
+    member::session::{Cluster, show},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// What `kestrel backup` wrote. It is checked against the old cluster's --profile.
+    backup: PathBuf,
+    /// Where to write the new cluster. It must be empty or absent.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    sites: Sites,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
+    ensure_empty(&layout.0)?;
+    let backup = Backup::open(&args.backup, args.cluster.load()?.keys())?;
+    let data_dir = |id: usize| layout.replica(ReplicaId(id as u8)).join("data");
+    let first = RealDisk::new(data_dir(0))?;
+    let mut ledger = refound(&backup, &first).inspect_err(|_| {
+        // Nothing unproven is left where it could be mistaken for a replica's disk.
+        let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
+    })?;
+    (1..sites.len()).try_for_each(|id| copy_files(&first, &data_dir(id)))?;
+    let cluster = found(&layout, &sites, &mut ledger)?.cluster.0;
+
+    let (height, dir) = (backup.manifest.end.header.height, layout.0.display());
+    let summary = json!({
+        "cluster": cluster.to_string(),
+        "profile": layout.profile(),
+        "replicas": Vec::from_iter(layout.configs()),
+        "restored_height": height,
+    });
+    let text = format!(
+        "Founded cluster {cluster:.12} on the ledger as it stood at height {height}. Whatever was \
+         settled after that is not in it.\n\n  \
+         {dir}/replica-N/     copy each to its machine, and there run\n      \
+         kestrel start --config replica-N/replica.toml\n  \
+         {dir}/cluster.toml   give it to every member; their keys and the operator's still hold\n  \
+         {dir}/authority/     keep it safe, and on none of the replicas\n\n\
+         Make sure that the old cluster is stopped before anyone pays through this one."
+    );
+    show(json, &summary, text)
+}
+
+/// Verifies the backup, and writes its history to a replica's disk on the way.
+fn refound(backup: &Backup, disk: &RealDisk) -> Result<Ledger> {
+    let mut history = History::open(disk.clone(), HistoryOptions::default())?;
+    history.give_up_through(backup.manifest.first.previous())?;
+    let verified = backup.verify(backup.newest_snapshot(), |block| history.append(block))?;
+    let ledger = verified.ledger.refound(ClusterId(Digest(rand::random())));
+    history.append(&founding_block(*ledger.final_header()))?;
+    history.sync()?;
+    Ok(ledger)
+}
+
+/// The empty block that joins the two clusters' histories.
+fn founding_block(header: Header) -> FinalBlock {
+    let executed = Executed {
+        block: Block { id: header.id(), bytes: Default::default() },
+        body: Body::default(),
+        header,
+        effects: Vec::new(),
+        openings: Vec::new(),
+    };
+    FinalBlock { executed: Arc::new(executed), certificate: None }
+}
+
+fn copy_files(from: &RealDisk, to: &Path) -> Result<()> {
+    let to = RealDisk::new(to)?;
+    for name in from.list()? {
+        let copy = to.path().join(&name);
+        fs::copy(from.path().join(&name), &copy)
+            .and_then(|_| fs::File::open(&copy)?.sync_all())
+            .with_context(|| format!("cannot write {}", copy.display()))?;
+    }
+    Ok(to.sync()?)
+}

@@ -1,0 +1,131 @@
+//! `kestrel backup`: copies the newest snapshot and the history out of a live cluster.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{Client, Error};
+use kestrel_store::{
+    RealDisk,
+    backup::{BlockWriter, Manifest},
+    history::StoredBlock,
+    snapshot::{self, Draft, Summary},
+};
+use kestrel_types::{Height, MemberId, codec};
+use serde_json::json;
+
+use super::{progress, verify::Backup};
+use crate::{init::ensure_empty, member::session::Connection};
+
+/// Replicas drop old snapshots, so a slow copy may have to start again with a newer one.
+const SNAPSHOT_ATTEMPTS: usize = 3;
+const SYNC_BYTES: usize = 16 << 20;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Where to write the backup. It must be empty or absent.
+    #[arg(long)]
+    out: PathBuf,
+    /// Leave out the history before the newest snapshot. That is enough to restore every balance
+    /// and to stop any request from being applied twice.
+    #[arg(long)]
+    recent: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    ensure_empty(&args.out)?;
+    let session = args.connection.open(MemberId::OPERATOR, json)?;
+    let (client, disk) = (&session.client, RealDisk::new(&args.out)?);
+    let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
+    let (_, end) = client.header(None).await?;
+    let end = end.context("the cluster has certified no block yet")?;
+
+    let from = if args.recent { newest.next() } else { Height(1) };
+    let first = copy_blocks(client, &disk, from, end.header.height).await?;
+    ensure!(
+        first <= newest.next(),
+        "retention has dropped blocks that follow the newest snapshot: keep more history"
+    );
+    let mut snapshots = vec![newest];
+    let genesis = summary(client, Height(0)).await?;
+    let founded = genesis.anchor.header().height;
+    if founded < newest && first <= founded.next() {
+        copy_snapshot(client, &disk, &genesis).await?;
+        snapshots.insert(0, founded);
+    }
+    Manifest { snapshots, first, end }.write(&disk)?;
+
+    let backup = Backup::open(&args.out, args.connection.cluster.load()?.keys())?;
+    let height = backup.verify(backup.newest_snapshot(), |_| Ok(()))?.ledger.final_header().height;
+    let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest });
+    let text = format!(
+        "Backed up and verified the ledger at height {height}, with its history from height \
+         {first}, in {}.\nIt shows every member's accounts: guard it as you do a replica's disk.",
+        args.out.display()
+    );
+    session.show(&summary, text)
+}
+
+async fn summary(client: &Client, height_max: Height) -> Result<Summary> {
+    let bytes = client.export_snapshot(height_max, None).await?;
+    codec::decode(&bytes).context("the cluster runs another release: back it up with that one")
+}
+
+async fn copy_newest_snapshot(client: &Client, disk: &RealDisk) -> Result<Height> {
+    let mut attempts = 0;
+    loop {
+        let summary = summary(client, client.header(None).await?.0.height).await?;
+        attempts += 1;
+        match copy_snapshot(client, disk, &summary).await {
+            Ok(()) => return Ok(summary.anchor.header().height),
+            Err(error) if !matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
+                return Err(error);
+            }
+            Err(_) => ensure!(
+                attempts < SNAPSHOT_ATTEMPTS,
+                "snapshots are replaced faster than they can be copied: back up from nearer a replica"
+            ),
+        }
+    }
+}
+
+async fn copy_snapshot(client: &Client, disk: &RealDisk, summary: &Summary) -> Result<()> {
+    let (height, bar) =
+        (summary.anchor.header().height, progress("snapshot", summary.chunks.into()));
+    let mut draft = Draft::create(disk, "snapshot.draft", summary)?;
+    for index in bar.wrap_iter(0..summary.chunks) {
+        draft.add(index, &client.export_snapshot(height, Some(index)).await?, SYNC_BYTES)?;
+    }
+    Ok(draft.publish(&snapshot::name(height))?)
+}
+
+/// Copies as many of these blocks as the cluster keeps, and returns the height of the first.
+async fn copy_blocks(
+    client: &Client,
+    disk: &RealDisk,
+    from: Height,
+    through: Height,
+) -> Result<Height> {
+    let (mut writer, mut first, mut next) = (BlockWriter::create(disk)?, from, from);
+    let bar = progress("history", through.next().above(from));
+    while next <= through {
+        let page = match client.export_history(next, through).await {
+            // Retention took a segment from under the page. The next page starts after it.
+            Err(Error::TooOld) => continue,
+            page => page?,
+        };
+        let blocks: Vec<StoredBlock> =
+            page.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>()?;
+        let start = blocks.first().map_or(through.next(), |block| block.header.height);
+        ensure!(start >= next, "a replica sent block {start} in place of {next}");
+        if start > next {
+            (writer, first) = (BlockWriter::create(disk)?, start);
+        }
+        writer.append(&blocks)?;
+        next = Height(start.0 + blocks.len() as u64);
+        bar.set_position(next.above(from));
+    }
+    writer.finish()?;
+    Ok(first)
+}

@@ -1,0 +1,218 @@
+//! Backup, audit and restore on real processes, as `docs/operating.md` describes them.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+};
+
+use anyhow::{Result, ensure};
+use kestrel_client::{Client, Decision, Error, Freshness, Period};
+use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
+use kestrel_store::{
+    Disk, RealDisk,
+    backup::{BlockWriter, Manifest},
+    history::StoredBlock,
+    snapshot,
+};
+use kestrel_types::*;
+use serde_json::Value;
+
+const BANK: MemberId = MemberId(1);
+const PAYER: AccountId = AccountId(10);
+const FUNDS: i64 = 1_000_000;
+const PAYMENTS: u64 = 60;
+
+fn spec() -> Spec {
+    Spec::with_accounts(3, &[(PAYER.0, BANK.0, FUNDS), (20, 2, 0)])
+        .set("storage.snapshot_interval_blocks=25")
+}
+
+fn payment(amount: u64) -> Operation {
+    Operation::Transfer(Transfer::new(PAYER, AccountId(20), Amount(amount)))
+}
+
+/// A cluster with a snapshot, in which number `n` has paid `n`, each in a block of its own.
+async fn used_cluster() -> Result<(Cluster, Vec<Decision>)> {
+    let cluster = Cluster::launch(spec()).await?;
+    let (bank, mut decisions) = (cluster.client(BANK)?, Vec::new());
+    for seq in 1..=PAYMENTS {
+        decisions.push(bank.submit(1, Seq(seq), payment(seq)).await?);
+    }
+    for id in cluster.ids() {
+        let disk = RealDisk::new(cluster.data_dir(id))?;
+        let saved = eventually(|| async { snapshot::heights(&disk).ok()?.pop() }).await;
+        ensure!(saved.is_some(), "replica {id} saved no snapshot");
+    }
+    Ok((cluster, decisions))
+}
+
+/// Runs `kestrel <words> <path>` with the cluster's profile. An error holds what it printed.
+async fn kestrel(cluster: &Cluster, words: &[&str], path: &Path) -> Result<Value> {
+    let mut command = Command::new(kestrel_binary()?);
+    command
+        .args(words)
+        .arg(path)
+        .args(["--json", "--profile"])
+        .arg(cluster.dir().join("cluster.toml"));
+    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+async fn back_up(cluster: &Cluster, flags: &[&str]) -> Result<PathBuf> {
+    let out = cluster.dir().join(format!("backup{}", flags.concat()));
+    kestrel(cluster, &[&["backup", "--deadline-ms", "120000"], flags, &["--out"]].concat(), &out)
+        .await?;
+    Ok(out)
+}
+
+async fn restore(old: &Cluster, backup: PathBuf) -> Result<Cluster> {
+    Cluster::launch(Spec { genesis: Genesis::Backup(backup, old.dir()), ..spec() }).await
+}
+
+async fn balance(client: &Client) -> Result<i64> {
+    Ok(client.balance(PAYER, Freshness::Linearizable).await?.value.balance.0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_goes_on_from_the_backup_and_shuts_out_the_old_replicas() -> Result<()> {
+    let (old, decisions) = used_cluster().await?;
+    let backup = back_up(&old, &[]).await?;
+    let late = old.client(BANK)?.submit(1, Seq(PAYMENTS + 1), payment(500)).await?;
+    assert_eq!(late.outcome, Outcome::Settled);
+    let audit = kestrel(&old, &["audit"], &backup).await?;
+    assert_eq!(audit["executed_after"], 0);
+    assert!(audit["requests"].as_u64() >= Some(PAYMENTS));
+    let shorter = kestrel(&old, &["audit", "--from-snapshot"], &backup).await?;
+    assert!(shorter["executed_after"].as_u64() > Some(0) && shorter["state"] == audit["state"]);
+
+    let new = restore(&old, backup).await?;
+    let (bank, left) = (new.client(BANK)?, FUNDS - (1..=PAYMENTS as i64).sum::<i64>());
+    assert_eq!(balance(&bank).await?, left);
+    assert_eq!(bank.submit(1, Seq(2), payment(3)).await, Err(Error::Conflict));
+    assert_eq!(bank.submit(1, Seq(PAYMENTS + 1), payment(7)).await?.outcome, Outcome::Settled);
+
+    // A wiped replica gets the old cluster's history from its peers, across the founding block.
+    new.wipe(ReplicaId(2))?;
+    new.start(ReplicaId(2))?;
+    let rebuilt = bank.pinned(ReplicaId(2));
+    for (seq, first) in (1..).zip(&decisions) {
+        assert_eq!(&rebuilt.submit(1, Seq(seq), payment(seq)).await?, first);
+    }
+    let statement =
+        rebuilt.statement(PAYER, Period::default(), Freshness::Linearizable).await?.value;
+    assert_eq!((statement.opening_balance.0, statement.closing_balance.0), (FUNDS, left - 7));
+    assert_eq!(statement.entries.len() as u64, PAYMENTS + 1);
+    let second = back_up(&new, &[]).await?;
+    assert_eq!(kestrel(&new, &["audit"], &second).await?["first_height"], 1);
+    assert!(kestrel(&old, &["audit"], &second).await.is_err(), "the old keys prove none of it");
+
+    // An old replica's disk is refused by a new replica, and the old replica by the new cluster.
+    new.kill(ReplicaId(2));
+    old.ids().for_each(|id| old.kill(id));
+    new.set(ReplicaId(2), &format!("data_dir={:?}", old.data_dir(ReplicaId(2))));
+    new.start(ReplicaId(2))?;
+    assert!(!new.exited(ReplicaId(2)).await?.success());
+    let peers = Vec::from_iter(new.ids().map(|id| new.addresses(id).peers.to_string()));
+    old.set(ReplicaId(2), &format!("peers={peers:?}"));
+    old.start(ReplicaId(2))?;
+    let refused = || async { old.log(ReplicaId(2)).contains("UnknownIssuer").then_some(()) };
+    ensure!(eventually(refused).await.is_some(), "the old replica was not turned away");
+    assert_eq!(balance(&bank).await?, left - 7);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recent_backup_keeps_balances_and_used_numbers() -> Result<()> {
+    let (old, _) = used_cluster().await?;
+    let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
+    new.wipe(ReplicaId(2))?;
+    new.start(ReplicaId(2))?;
+    for id in new.ids() {
+        let bank = new.client(BANK)?.pinned(id);
+        assert_eq!(bank.submit(1, Seq(1), payment(1)).await, Err(Error::TooOld));
+        assert_eq!(balance(&bank).await?, FUNDS - (1..=PAYMENTS as i64).sum::<i64>());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_operator_can_export() -> Result<()> {
+    let cluster = Cluster::launch(spec()).await?;
+    let bank = cluster.client(BANK)?;
+    let height = bank.submit(1, Seq(1), payment(1)).await?.place.height;
+    for chunk in [None, Some(0)] {
+        assert!(matches!(bank.export_snapshot(Height(0), chunk).await, Err(Error::Forbidden(_))));
+    }
+    assert!(matches!(bank.export_history(Height(1), height).await, Err(Error::Forbidden(_))));
+    Ok(())
+}
+
+async fn assert_refused(cluster: &Cluster, backup: &Path, why: &str) -> Result<()> {
+    let error = kestrel(cluster, &["audit"], backup).await.expect_err(why).to_string();
+    assert!(error.contains(why), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_backup_is_refused() -> Result<()> {
+    let (cluster, _) = used_cluster().await?;
+    let (backup, target) = (back_up(&cluster, &[]).await?, cluster.dir().join("restored"));
+    let names = RealDisk::new(&backup)?.list()?;
+    assert_eq!(names.len(), 4, "{names:?}");
+    for path in names.iter().map(|name| backup.join(name)) {
+        let sound = fs::read(&path)?;
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &sound[..sound.len() - 1]] {
+            fs::write(&path, damaged)?;
+            assert_refused(&cluster, &backup, "damaged").await?;
+            let words = ["restore", &backup.to_string_lossy(), "--dir"];
+            assert!(kestrel(&cluster, &words, &target).await.is_err());
+            assert_eq!(fs::read_dir(&target).into_iter().flatten().count(), 0);
+        }
+        fs::write(&path, sound)?;
+    }
+    kestrel(&cluster, &["audit"], &backup).await.map(drop)
+}
+
+/// Each forgery has sound checksums, so only the signatures and the replay can show it up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_backup_is_refused() -> Result<()> {
+    type Forgery = fn(&mut Executed, &mut Option<Certificate>);
+    let forgeries: [(Forgery, &str); 5] = [
+        (|it, _| it.effects[0] = Effect::Duplicate, "not what its header commits to"),
+        (|it, _| it.block.bytes = Default::default(), "not what its header commits to"),
+        (|it, _| it.openings[0].balance.0 += 1, "gives another result"),
+        (|it, _| it.header.state = Digest([1; 32]), "the chain of headers breaks"),
+        (
+            |it, certificate| {
+                let signatures = (0..3).map(|id| (ReplicaId(id), Signature::from_bytes(&[1; 64])));
+                let (claim, signatures) = (Claim::of(&it.header), signatures.collect());
+                *certificate = Some(Certificate { claim, signatures });
+            },
+            "is not valid for this cluster",
+        ),
+    ];
+    let (cluster, decisions) = used_cluster().await?;
+    let backup = back_up(&cluster, &[]).await?;
+    let disk = RealDisk::new(&backup)?;
+    let mut manifest = Manifest::read(&disk)?;
+    let sound: Vec<_> = manifest.blocks(&disk)?.collect::<Result<_, _>>()?;
+    for (forge, why) in forgeries {
+        let mut blocks = sound.clone();
+        let victim = &mut blocks[decisions[3].place.height.0 as usize - 1];
+        let mut block = victim.decode().expect("it is sound");
+        forge(Arc::make_mut(&mut block.executed), &mut block.certificate);
+        *victim = StoredBlock::new(&block);
+        BlockWriter::create(&disk)?.append(&blocks)?;
+        assert_refused(&cluster, &backup, why).await?;
+    }
+    BlockWriter::create(&disk)?.append(&sound)?;
+    kestrel(&cluster, &["audit"], &backup).await?;
+    manifest.end.certificate.signatures.truncate(1);
+    manifest.write(&disk)?;
+    assert_refused(&cluster, &backup, "fewer than a majority").await
+}

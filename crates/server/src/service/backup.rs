@@ -1,0 +1,91 @@
+//! What `kestrel backup` reads: snapshots and final blocks, in the form in which they are stored.
+//!
+//! Every call stands alone, and chunks and blocks are alike on all replicas, so a backup goes on at
+//! another replica if its source dies.
+
+use std::{io, path::PathBuf};
+
+use kestrel_api::{Problem, pb};
+use kestrel_store::{
+    RealDisk,
+    history::Unavailable,
+    snapshot::{self, SnapshotFile},
+};
+use kestrel_types::{Height, MemberKey, codec};
+
+use super::{Service, access::View, not_found};
+
+/// A page of blocks ends with the one that brings it to this size.
+const PAGE_BYTES_MAX: usize = 2 << 20;
+
+/// Where a replica's snapshots lie.
+#[derive(Clone)]
+pub(crate) struct SnapshotFiles {
+    pub(crate) data: RealDisk,
+    pub(crate) genesis: PathBuf,
+}
+
+impl SnapshotFiles {
+    /// The newest snapshot that is not above `height`, or else the genesis.
+    fn open(&self, height: Height) -> io::Result<Option<SnapshotFile<RealDisk>>> {
+        if let Some(&found) = snapshot::heights(&self.data)?.iter().rfind(|it| **it <= height) {
+            return SnapshotFile::open(&self.data, &snapshot::name(found));
+        }
+        let (Some(home), Some(name)) = (self.genesis.parent(), self.genesis.file_name()) else {
+            return Ok(None);
+        };
+        SnapshotFile::open(&RealDisk::new(home)?, &name.to_string_lossy())
+    }
+}
+
+fn sound<T>(read: io::Result<Option<T>>) -> Result<T, Unavailable> {
+    let read = read.and_then(|it| it.ok_or_else(|| io::Error::other("a snapshot is damaged")));
+    read.map_err(|error| Unavailable::Unreadable(error.to_string()))
+}
+
+impl Service {
+    pub(crate) async fn export_snapshot(
+        &self,
+        key: &MemberKey,
+        request: pb::ExportSnapshotRequest,
+    ) -> Result<pb::ExportSnapshotResponse, Problem> {
+        let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
+        let newest = self.view(key, Some(request.height), look).await?;
+        let (files, height) = (self.gateway.snapshot_files().clone(), Height(request.height));
+        let read = move |_: &_| {
+            let file = sound(files.open(height))?;
+            let summary = file.summary();
+            Ok(match request.chunk {
+                None => Some(codec::encode(summary)),
+                Some(_) if summary.anchor.header().height != height => None,
+                Some(index) if index >= summary.chunks => None,
+                Some(index) => Some(sound(file.chunk(index))?),
+            })
+        };
+        let bytes = self.look_up(key, newest, read).await?.ok_or_else(|| not_found("chunk"))?;
+        Ok(pb::ExportSnapshotResponse { bytes })
+    }
+
+    pub(crate) async fn export_history(
+        &self,
+        key: &MemberKey,
+        request: pb::ExportHistoryRequest,
+    ) -> Result<pb::ExportHistoryResponse, Problem> {
+        let pb::ExportHistoryRequest { from_height, to_height } = request;
+        self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
+        self.look_up(key, Height(to_height), move |history| {
+            let (from, mut bytes) = (from_height.max(history.extent().oldest.0), 0);
+            let mut blocks = Vec::new();
+            for stored in history.stored(from..=to_height) {
+                let encoded = codec::encode(&stored?);
+                bytes += encoded.len();
+                blocks.push(encoded);
+                if bytes >= PAGE_BYTES_MAX {
+                    break;
+                }
+            }
+            Ok(pb::ExportHistoryResponse { blocks })
+        })
+        .await
+    }
+}

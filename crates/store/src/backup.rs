@@ -1,0 +1,91 @@
+//! A backup: a directory that is written once and then only read.
+//!
+//! ```text
+//! snapshot-H    one or two snapshot files, as a replica keeps them
+//! blocks        frame(StoredBlock), ...    by height, with none left out
+//! manifest      frame("KSTL-BAK", version, Manifest)
+//! ```
+//!
+//! The manifest is written last, so a backup that has one was finished. The checksums here catch
+//! accidents; an audit holds the contents against the cluster's signatures.
+
+use std::io;
+
+use kestrel_types::{Finality, Height, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, File, frame, history::StoredBlock, version::Format};
+
+const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 1 };
+const MANIFEST: &str = "manifest";
+const BLOCKS: &str = "blocks";
+
+fn damaged(what: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{what} is damaged or missing"))
+}
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The heights of its snapshots, lowest first. The blocks that follow each are all here.
+    pub snapshots: Vec<Height>,
+    /// The height of its first block.
+    pub first: Height,
+    /// Its last header, with the proof on which all the rest hangs.
+    pub end: Finality,
+}
+
+impl Manifest {
+    /// Reads a backup's manifest.
+    pub fn read(disk: &impl Disk) -> io::Result<Self> {
+        let bytes = disk.read(MANIFEST)?.unwrap_or_default();
+        let payload = frame::split(&bytes, 0).map_or(&[][..], |(payload, _)| payload);
+        FORMAT.decode(MANIFEST, payload)?.ok_or_else(|| damaged("its manifest"))
+    }
+
+    /// Finishes a backup whose other files are durable.
+    pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
+        disk.replace(MANIFEST, &FORMAT.encode(self))
+    }
+
+    /// The backup's blocks. After an error they mean nothing.
+    pub fn blocks<D: Disk>(
+        &self,
+        disk: &D,
+    ) -> io::Result<impl Iterator<Item = io::Result<StoredBlock>> + use<D>> {
+        let (file, mut offset) = (disk.open(BLOCKS)?, 0);
+        Ok((self.first.0..=self.end.header.height.0).map(move |height| {
+            let payload = frame::read(&file, offset, height)?.unwrap_or_default();
+            offset += (frame::HEADER_BYTES + payload.len()) as u64;
+            codec::decode(&payload).map_err(|_| damaged(format_args!("block {height}")))
+        }))
+    }
+}
+
+/// Writes a backup's blocks.
+pub struct BlockWriter<F> {
+    file: F,
+    size: u64,
+}
+
+impl<F: File> BlockWriter<F> {
+    /// Starts the file, or starts it again.
+    pub fn create(disk: &impl Disk<File = F>) -> io::Result<Self> {
+        Ok(Self { file: disk.create(BLOCKS)?, size: 0 })
+    }
+
+    /// Adds the blocks that come next.
+    pub fn append(&mut self, blocks: &[StoredBlock]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        blocks.iter().for_each(|block| frame::append(&mut bytes, block.header.height.0, block));
+        self.file.write_at(self.size, &bytes)?;
+        self.file.start_sync(self.size..self.size + bytes.len() as u64);
+        self.size += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Makes them durable.
+    pub fn finish(self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
