@@ -30,5 +30,5 @@ We had guessed that the least wait of a round would be the robust one, as in CoD
 window opens, parcels leave in a clump, and the first of a clump always finds the queue empty.
 
 **The opening window is a trade-off.** With 49,152 requests, a flood put 930 ms of queue into the slow cluster before the
-first news came back. With 16,384 it is a third of that, and a burst of 200,000 from the worst site still settles in
+first news came back. With 16,384 nobody else waits over 377 ms in all, and a burst of 200,000 from the worst site still settles in
 744 ms of virtual time, because the window doubles each round trip while nothing queues.
