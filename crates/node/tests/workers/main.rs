@@ -1,5 +1,6 @@
-//! Booting, execution and snapshots over a simulated disk, with the test in the replica's place.
+//! Booting and the workers over a simulated disk, with the test in the replica's place.
 
+mod archive;
 mod boot;
 mod execution;
 mod fetch;

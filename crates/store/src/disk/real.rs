@@ -48,7 +48,7 @@ impl RealDisk {
 
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<RealFile> {
         let path = self.path.join(name);
-        let file = options.read(true).write(true).open(&path).map_err(cannot("open", &path))?;
+        let file = options.read(true).open(&path).map_err(cannot("open", &path))?;
         Ok(RealFile { file, path })
     }
 }
@@ -58,11 +58,18 @@ impl Disk for RealDisk {
 
     fn create(&self, name: &str) -> io::Result<RealFile> {
         self.remove(name)?;
-        self.open_with(name, fs::OpenOptions::new().create_new(true).mode(0o600))
+        self.open_with(name, fs::OpenOptions::new().write(true).create_new(true).mode(0o600))
     }
 
     fn open(&self, name: &str) -> io::Result<RealFile> {
-        self.open_with(name, &mut fs::OpenOptions::new())
+        use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+        match self.open_with(name, fs::OpenOptions::new().write(true)) {
+            // A backup may well be protected against writing. Any write will then fail.
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                self.open_with(name, &mut fs::OpenOptions::new())
+            }
+            opened => opened,
+        }
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -1,0 +1,257 @@
+use std::{mem, ops::RangeInclusive, time::Duration};
+
+use kestrel_node::{ArchiveWork, ArchiveWorker, LogWork, Work, Worker};
+use kestrel_replica::{
+    ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
+};
+use kestrel_store::{History, HistoryOptions, HistoryReader, Retention, SimDisk};
+use kestrel_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::{block, chain, genesis, header};
+
+const TICK: Duration = Duration::from_millis(100);
+
+fn options() -> HistoryOptions {
+    HistoryOptions { segment_blocks_max: 2, message_bytes_max: 4000, ..HistoryOptions::default() }
+}
+
+fn route(from: usize, to: usize) -> Route {
+    let end = |id| Endpoint { replica: ReplicaId(id as u8), incarnation: Incarnation(0) };
+    Route { from: end(from), to: end(to) }
+}
+
+struct Archive {
+    disk: SimDisk,
+    worker: ArchiveWorker<SimDisk>,
+    reader: HistoryReader<SimDisk>,
+}
+
+impl Archive {
+    /// One of three replicas, which is final at 99 and holds these blocks.
+    fn holding(heights: impl IntoIterator<Item = u64>) -> Self {
+        Self::with(options(), heights)
+    }
+
+    fn with(options: HistoryOptions, heights: impl IntoIterator<Item = u64>) -> Self {
+        let disk = SimDisk::new();
+        let mut history = History::open(disk.clone(), options).unwrap();
+        heights.into_iter().for_each(|height| history.append(chain(height)).unwrap());
+        history.skip_to(header(99));
+        Self { disk, reader: history.reader(), worker: ArchiveWorker::new(history, 3, Height(99)) }
+    }
+
+    fn work(&mut self, mut jobs: Vec<ArchiveWork>) -> Vec<Work> {
+        let mut done = Vec::new();
+        let out = &mut |work| done.push(work);
+        while self.worker.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some() {}
+        done
+    }
+
+    fn send(&mut self, job: ArchiveJob) -> Vec<Envelope> {
+        let sent = |work| if let Work::Send(envelope) = work { Some(envelope) } else { None };
+        self.work(vec![ArchiveWork::Job(job)]).into_iter().filter_map(sent).collect()
+    }
+
+    fn serve(&mut self, after: u64) -> FinalBlocks {
+        match self.send(ArchiveJob::Serve(route(0, 1), Height(after))).remove(0).message {
+            Message::FinalBlocks(blocks) => blocks,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        self.reader.gaps().iter().map(|gap| gap.start().0..=gap.end().0).collect()
+    }
+
+    fn assert_whole(&self) {
+        (1..=99).for_each(|at| assert_eq!(&self.reader.block(Height(at)).unwrap(), chain(at)));
+    }
+}
+
+/// Runs three archives for a minute, and counts their messages. `meddle` sees each tick's.
+fn run(archives: &mut [Archive; 3], mut meddle: impl FnMut(&mut Vec<Envelope>)) -> usize {
+    let (mut flying, mut messages) = (Vec::new(), 0);
+    for tick in 0..600 {
+        for (id, archive) in archives.iter_mut().enumerate() {
+            let peers = (0..3).filter(|peer| *peer != id).map(|peer| route(id, peer)).collect();
+            flying.extend(archive.send(ArchiveJob::Tick(Tick { now: TICK * tick, peers })));
+        }
+        messages += flying.len();
+        meddle(&mut flying);
+        for Envelope { route, message } in mem::take(&mut flying) {
+            let Message::Archive(bytes) = message else { panic!("{message:?}") };
+            let job = ArchiveJob::Message(route.reversed(), bytes);
+            flying.extend(archives[route.to.replica.index()].send(job));
+        }
+    }
+    messages
+}
+
+#[test]
+fn gaps_are_filled_through_loss_repeats_and_a_dead_peer() {
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut archives = [(1..=9).chain(40..=45).collect(), vec![], Vec::from_iter(1..=99)]
+            .map(Archive::holding);
+        run(&mut archives, |flying| {
+            flying.retain(|one| one.route.to.replica != ReplicaId(1) && rng.random_ratio(9, 10));
+            flying.extend(flying.first().filter(|_| rng.random()).cloned());
+        });
+        archives[0].assert_whole();
+    }
+}
+
+#[test]
+fn replicas_with_different_gaps_complete_each_other_and_then_fall_silent() {
+    let mut archives = [1..=30, 31..=60, 61..=99].map(Archive::holding);
+    run(&mut archives, |_| {});
+    archives.iter().for_each(Archive::assert_whole);
+    assert_eq!(run(&mut archives, |_| {}), 0);
+}
+
+#[test]
+fn a_gap_that_nobody_can_fill_does_not_hold_up_the_others() {
+    let lacking = |height: &u64| *height != 80;
+    let mut archives = [50..=99, 1..=99, 1..=99].map(|held| Archive::holding(held.filter(lacking)));
+    run(&mut archives, |_| {});
+    assert_eq!(archives[0].gaps(), [80..=80]);
+}
+
+#[test]
+fn blocks_that_the_chain_does_not_commit_to_are_not_taken() {
+    let other = genesis().execute(&Vec::from_iter((1..=60).map(|at| block(3, at)))).remove(59);
+    let mut altered = (*chain(60).executed).clone();
+    altered.effects[0] = Effect::Duplicate;
+    let forged = [other, altered.into()].map(|executed| FinalBlock { executed, certificate: None });
+    let mut archives = [(); 3].map(|()| Archive::holding((1..=59).chain(61..=99)));
+    for (archive, block) in archives[1..].iter_mut().zip(forged) {
+        archive.send(ArchiveJob::Append([block].into()));
+    }
+    run(&mut archives, |_| {});
+    assert_eq!(archives[0].gaps(), [60..=60]);
+}
+
+#[test]
+fn a_damaged_block_is_fetched_again() {
+    let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
+    archives[0].disk.flip_bit("history-0000000007.blocks", 500);
+    assert!(archives[0].reader.block(Height(15)).is_err());
+    run(&mut archives, |_| {});
+    archives[0].assert_whole();
+}
+
+#[test]
+fn what_retention_would_drop_is_not_fetched() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
+    archives[0] = Archive::with(HistoryOptions { retention, ..options() }, []);
+    assert!(run(&mut archives, |_| {}) <= 12);
+    // Block 79 is just young enough, and it takes block 78 to show that no earlier one is.
+    assert_eq!((archives[0].reader.extent().oldest, archives[0].gaps()), (Height(78), vec![]));
+}
+
+#[test]
+fn the_start_of_the_history_is_given_up_only_once_every_peer_has() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let mut archives =
+        [(); 3].map(|()| Archive::with(HistoryOptions { retention, ..options() }, 78..=99));
+    run(&mut archives, |_| {});
+    archives[0] = Archive::holding([]);
+    run(&mut archives, |flying| flying.retain(|one| one.route.to.replica != ReplicaId(2)));
+    assert_eq!(archives[0].gaps().len(), 1);
+    run(&mut archives, |_| {});
+    assert_eq!(archives[0].gaps(), []);
+}
+
+#[test]
+fn served_blocks_stop_at_a_gap_and_keep_few_certificates() {
+    let options = HistoryOptions { message_bytes_max: 1 << 20, ..options() };
+    let mut archive = Archive::with(options, (1..=80).chain(90..=99));
+    let served = archive.serve(2);
+    assert_eq!(served.blocks, Vec::from_iter((3..=80).map(|at| block(2, at))));
+    let certified: Vec<_> =
+        served.certificates.iter().map(|one| one.claim.block.height.0).collect();
+    assert_eq!(certified, [36, 69, 78]);
+    assert_eq!(archive.serve(80).blocks, []);
+    assert_eq!(archive.serve(u64::MAX).blocks, []);
+}
+
+#[test]
+fn a_full_message_stretches_to_reach_a_certificate() {
+    let options = HistoryOptions { message_bytes_max: 200, ..options() };
+    let served = Archive::with(options, 1..=99).serve(3);
+    assert_eq!((served.blocks.len(), served.certificates.len()), (3, 1));
+}
+
+/// A batch, final at height 99, that repeats the request of each of these blocks.
+fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolved) {
+    let mut batch = chain(1).executed.body.batches[0].clone();
+    let request = |at| chain(at).executed.body.batches[0].requests[0].clone();
+    batch.requests = heights.into_iter().map(request).collect();
+    let unresolved = Unresolved {
+        call: CallId(call),
+        batch: codec::encode(&batch).into(),
+        first: Place { height: Height(99), index: 4 },
+        effects: vec![Effect::Duplicate; batch.requests.len()],
+    };
+    (batch, unresolved)
+}
+
+fn replies(archive: &mut Archive, batches: impl IntoIterator<Item = Unresolved>) -> Vec<Reply> {
+    let jobs = batches.into_iter().map(ArchiveJob::Resolve).map(ArchiveWork::Job).collect();
+    let reply = |work| if let Work::Reply(reply) = work { Some(reply) } else { None };
+    archive.work(jobs).into_iter().filter_map(reply).collect()
+}
+
+#[test]
+fn a_repeat_gets_the_first_outcome_or_says_why_not() {
+    let settled =
+        |height, index| Answer::Final(Outcome::Settled, Place { height: Height(height), index });
+    let mixed = || {
+        let (mut batch, mut unresolved) = repeat(7, [90, 91, 92, 5]);
+        batch.requests[1].operation = Operation::Release(HoldId(1));
+        unresolved.effects[2] = Effect::Recorded(Outcome::Settled);
+        Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
+    };
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let mut expired = Archive::with(HistoryOptions { retention, ..options() }, 70..=99);
+    expired.send(ArchiveJob::Tick(Tick { now: TICK, peers: Vec::new() }));
+    let cases = [
+        (Archive::holding((1..=9).chain(50..=99)), settled(5, 0)),
+        (Archive::holding(50..=99), Answer::HistoryMissing),
+        (expired, Answer::TooOld),
+    ];
+    for (mut archive, oldest) in cases {
+        let answers = vec![settled(90, 0), Answer::Conflict, settled(99, 6), oldest];
+        assert_eq!(replies(&mut archive, [mixed()]), [Reply::Answered(CallId(7), answers)]);
+    }
+}
+
+#[test]
+fn old_repeats_do_not_hold_up_recent_ones() {
+    let replies = replies(&mut Archive::holding(1..=99), [repeat(1, 1..=50).1, repeat(2, [98]).1]);
+    assert!(matches!(replies[..], [Reply::Answered(CallId(2), _), Reply::Answered(CallId(1), _)]));
+}
+
+#[test]
+fn the_log_is_compacted_only_once_the_history_is_durable_that_far() {
+    let disk = SimDisk::new();
+    let history = History::open(disk.clone(), HistoryOptions::default()).unwrap();
+    let mut archive = Archive {
+        disk,
+        reader: history.reader(),
+        worker: ArchiveWorker::new(history, 3, Height(0)),
+    };
+    let append = |heights: RangeInclusive<u64>| {
+        ArchiveWork::Job(ArchiveJob::Append(heights.map(chain).cloned().collect()))
+    };
+    let compacts = |done: Vec<Work>| {
+        done.iter().any(|it| matches!(it, Work::Log(LogWork::Compact(Height(10)))))
+    };
+    assert!(!compacts(archive.work(vec![append(1..=9), ArchiveWork::SnapshotSaved(Height(10))])));
+    assert!(compacts(archive.work(vec![append(10..=12)])));
+    let durable = History::open(archive.disk.durable(), options()).unwrap().reader();
+    assert!(durable.newest() >= Height(10) && durable.gaps().is_empty());
+}
