@@ -26,6 +26,7 @@ struct Archive {
     disk: SimDisk,
     worker: ArchiveWorker<SimDisk>,
     reader: HistoryReader<SimDisk>,
+    now: Duration,
 }
 
 impl Archive {
@@ -39,13 +40,18 @@ impl Archive {
         let mut history = History::open(disk.clone(), options).unwrap();
         heights.into_iter().for_each(|height| history.append(chain(height)).unwrap());
         history.skip_to(header(99));
-        Self { disk, reader: history.reader(), worker: ArchiveWorker::new(history, 3, Height(99)) }
+        Self {
+            now: Duration::ZERO,
+            disk,
+            reader: history.reader(),
+            worker: ArchiveWorker::new(history, 3, Height(99)),
+        }
     }
 
     fn work(&mut self, mut jobs: Vec<ArchiveWork>) -> Vec<Work> {
         let mut done = Vec::new();
         let out = &mut |work| done.push(work);
-        while self.worker.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some() {}
+        while self.worker.run(self.now, mem::take(&mut jobs), out).unwrap().is_some() {}
         done
     }
 
@@ -73,10 +79,11 @@ impl Archive {
 /// Runs three archives for a minute, and counts their messages. `meddle` sees each tick's.
 fn run(archives: &mut [Archive; 3], mut meddle: impl FnMut(&mut Vec<Envelope>)) -> usize {
     let (mut flying, mut messages) = (Vec::new(), 0);
-    for tick in 0..600 {
+    for _ in 0..600 {
         for (id, archive) in archives.iter_mut().enumerate() {
             let peers = (0..3).filter(|peer| *peer != id).map(|peer| route(id, peer)).collect();
-            flying.extend(archive.send(ArchiveJob::Tick(Tick { now: TICK * tick, peers })));
+            archive.now += TICK;
+            flying.extend(archive.send(ArchiveJob::Tick(Tick { now: archive.now, peers })));
         }
         messages += flying.len();
         meddle(&mut flying);
@@ -240,6 +247,7 @@ fn the_log_is_compacted_only_once_the_history_is_durable_that_far() {
     let disk = SimDisk::new();
     let history = History::open(disk.clone(), HistoryOptions::default()).unwrap();
     let mut archive = Archive {
+        now: Duration::ZERO,
         disk,
         reader: history.reader(),
         worker: ArchiveWorker::new(history, 3, Height(0)),
