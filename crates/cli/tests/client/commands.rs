@@ -1,0 +1,81 @@
+//! The commands, beyond those that docs/integrating.md shows and CI runs from there.
+
+use std::{fs, os::unix::fs::PermissionsExt, process::Command, thread};
+
+use kestrel_lab::cluster::Cluster;
+use serde_json::Value;
+
+use crate::{FUNDS, launch};
+
+fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
+    let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
+    let output = Command::new(env!("CARGO_BIN_EXE_kestrel"))
+        .args(words.split(' ').chain(["--json"]).chain(patience))
+        .env("KESTREL_PROFILE", cluster.dir().join("cluster.toml"))
+        .env("XDG_STATE_HOME", cluster.dir())
+        .env_remove("KESTREL_KEY_FILE")
+        .output()
+        .unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[tokio::test]
+async fn the_operator_takes_a_member_and_an_account_through_their_lives() {
+    let cluster = launch(1).await;
+    let script = [
+        ("member add 9 --name Nine", 0, "outcome", "settled"),
+        ("member add 9 --name Nine", 3, "refusal", "member_exists"),
+        ("account open 90 --owner 9", 0, "outcome", "settled"),
+        ("account issue 90 --amount 50 --as 9", 3, "refusal", "not_operator"),
+        ("account issue 90 --amount 50", 0, "outcome", "settled"),
+        ("transfer --from 90 --to 20 --amount 60 --as 9", 3, "iso20022", "AM04"),
+        ("account overdraft 90 --limit 10", 0, "outcome", "settled"),
+        ("member cap 9 --limit 55", 0, "outcome", "settled"),
+        ("transfer --from 90 --to 20 --amount 60 --as 9", 3, "refusal", "debit_cap_exceeded"),
+        ("member cap 9 --lift", 0, "outcome", "settled"),
+        ("account freeze 90", 0, "outcome", "settled"),
+        ("balance 90 --as 9", 0, "state", "frozen"),
+        ("account unfreeze 90", 0, "outcome", "settled"),
+        ("hold reserve 1 --from 90 --to 20 --amount 60 --as 9", 0, "outcome", "settled"),
+        ("hold release 1 --as 9", 0, "outcome", "settled"),
+        ("hold reserve 1 --from 90 --to 20 --amount 50 --as 9", 0, "outcome", "settled"),
+        ("hold confirm 1 --as 9 --client 1 --seq 1", 0, "outcome", "settled"),
+        ("hold confirm 1 --as 9 --client 1 --seq 1", 0, "outcome", "settled"),
+        ("request --as 9 --client 1 --seq 2", 0, "outcome", "unused"),
+        ("account close 90", 0, "outcome", "settled"),
+        ("member keys add 9", 0, "outcome", "settled"),
+        ("member keys revoke 9 1", 0, "outcome", "settled"),
+    ];
+    for (words, code, field, value) in script {
+        let (exit, json) = kestrel(&cluster, words);
+        assert_eq!((exit, json[field].as_str()), (code, Some(value)), "{words}: {json}");
+    }
+    assert_eq!(kestrel(&cluster, "balance 90 --as 9").0, 1);
+    let key = cluster.dir().join("keys/member-9.2.key");
+    assert_eq!(fs::metadata(&key).unwrap().permissions().mode() & 0o777, 0o600);
+    let (_, account) = kestrel(&cluster, &format!("balance 90 --key {}", key.display()));
+    assert_eq!(account["state"], "closed");
+}
+
+#[tokio::test]
+async fn equal_transfers_at_one_moment_are_each_paid() {
+    let cluster = launch(1).await;
+    let pay = || assert_eq!(kestrel(&cluster, "transfer --from 10 --to 20 --amount 1").0, 0);
+    thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(pay))));
+    assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 16);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_down_gives_unknown_and_the_reason() {
+    let cluster = launch(1).await;
+    cluster.ids().for_each(|id| cluster.kill(id));
+    let pay = "transfer --from 10 --to 20 --amount 1 --deadline-ms 500";
+    let (exit, json) = kestrel(&cluster, &format!("{pay} --client 1 --seq 1"));
+    assert_eq!((exit, json["outcome"].as_str()), (5, Some("unknown")));
+    assert!(
+        json["detail"].as_str().unwrap().contains("no replica is serving; replica 0"),
+        "{json}"
+    );
+    let (exit, json) = kestrel(&cluster, pay);
+    assert!(exit == 1 && json["error"].as_str().unwrap().starts_with("nothing was sent"), "{json}");
+}
