@@ -1,0 +1,75 @@
+"""The Python client of Kestrel.
+
+A request ends in one of three ways. A `Decision` is final: settled, or refused with a reason.
+`Conflict` is final too: the number belongs to another operation. After any other `KestrelError`
+the outcome is not known, and the only safe thing to do is to send the same operation under the
+same number again.
+"""
+
+from .client import Client, Feed, Freshness
+from .errors import (
+    Conflict,
+    Forbidden,
+    Invalid,
+    InvalidProof,
+    KestrelError,
+    LogbookError,
+    NotFound,
+    TooOld,
+    Unauthenticated,
+    Unknown,
+)
+from .logbook import Logbook
+from .model import (
+    Account,
+    Confirm,
+    Credit,
+    Decision,
+    Entry,
+    FeedEntry,
+    Hold,
+    Linked,
+    Operation,
+    Place,
+    Recorded,
+    Release,
+    Statement,
+    Transfer,
+)
+from .profile import Profile, Replica
+from .proof import BalanceProof, Receipt
+
+__all__ = [
+    "Account",
+    "BalanceProof",
+    "Client",
+    "Confirm",
+    "Conflict",
+    "Credit",
+    "Decision",
+    "Entry",
+    "Feed",
+    "FeedEntry",
+    "Forbidden",
+    "Freshness",
+    "Hold",
+    "Invalid",
+    "InvalidProof",
+    "KestrelError",
+    "Linked",
+    "Logbook",
+    "LogbookError",
+    "NotFound",
+    "Operation",
+    "Place",
+    "Profile",
+    "Receipt",
+    "Recorded",
+    "Release",
+    "Replica",
+    "Statement",
+    "TooOld",
+    "Transfer",
+    "Unauthenticated",
+    "Unknown",
+]

@@ -1,0 +1,234 @@
+"""The handle that applications hold."""
+
+import re
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from typing import Literal, Self
+
+from google.protobuf.message import Message
+
+from . import errors, model
+from .model import Account, Decision, FeedEntry, Operation, Place, Recorded, Statement
+from .profile import Profile
+from .proof import BalanceProof, Receipt
+from .route import ROUND_PAUSE_S, M, Route
+from .v1 import ledger_pb2, operation_pb2, proof_pb2
+
+Freshness = Literal["session", "linearizable"] | int
+"""How recent the state behind a read must be. Whichever is chosen, it is final.
+
+`"session"` includes everything that this client has been told, and the nearest replica answers
+alone. `"linearizable"` includes everything acknowledged to anyone, and takes as long as a
+transfer. A number is a height to reach at least, such as another client's `token`.
+"""
+
+FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
+    operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
+    operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "was used before what the cluster retains"),
+    operation_pb2.VERDICT_KEY_REVOKED: (errors.Unauthenticated, "was sent with a revoked key"),
+}
+RETRYABLE: dict[int, str] = {
+    operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
+    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, or gaps in sequence numbers",
+}
+
+
+class Client:
+    """One member's connection to a cluster. Threads may share it.
+
+    Calls go to the nearest serving replica. When that fails they move to the next and are repeated
+    there under the same numbers, until they have an answer or `deadline_s` has passed.
+    """
+
+    def __init__(self, profile: Profile, key: str, deadline_s: float = 30.0) -> None:
+        parts = re.fullmatch(r"kestrel_(\d+)_\d+_[0-9a-fA-F]{64}", key.strip())
+        if not parts:
+            raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
+        self.member = int(parts[1])
+        self._profile, self._deadline_s = profile, deadline_s
+        self._route = Route(profile, parts[0])
+        self._token, self._token_lock = 0, threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._route.close()
+
+    @property
+    def token(self) -> int:
+        """The highest block that this client has been told of."""
+        return self._token
+
+    @property
+    def replica(self) -> int | None:
+        """The replica that it sends to now."""
+        return self._route.current()
+
+    def submit(self, client: int, seq: int, operation: Operation) -> Decision:
+        """Sends `operation` as number `seq` of the member's client number `client`.
+
+        Calling it again with the same arguments is always safe.
+        """
+        [result] = self.submit_batch(client, [(seq, operation)])
+        if isinstance(result, errors.KestrelError):
+            raise result
+        return result
+
+    def submit_batch(
+        self, client: int, requests: Sequence[tuple[int, Operation]]
+    ) -> list[Decision | errors.KestrelError]:
+        """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
+        pending = {index: model.wire_request(*request) for index, request in enumerate(requests)}
+        results: dict[int, Decision | errors.KestrelError] = {}
+        deadline, asked = time.monotonic() + self._deadline_s, set[int]()
+        while pending:
+            batch = ledger_pb2.SubmitBatchRequest(client=client, requests=pending.values())
+            try:
+                reply = ledger_pb2.SubmitBatchResponse
+                answers = self._route.call("SubmitBatch", batch, reply, deadline, asked).answers
+            except errors.KestrelError as error:
+                # A retryable answer says more than the deadline that its retry ran into.
+                timed_out = isinstance(error, errors.Unknown)
+                results |= {i: error for i in pending if not (timed_out and i in results)}
+                break
+            for index, answer in zip(list(pending), answers, strict=True):
+                results[index] = self._result(pending[index].seq, answer)
+                if answer.verdict not in RETRYABLE:
+                    del pending[index]
+            if pending:
+                time.sleep(ROUND_PAUSE_S)
+        return [results[index] for index in range(len(requests))]
+
+    def _result(self, seq: int, answer: operation_pb2.Answer) -> Decision | errors.KestrelError:
+        if answer.verdict in RETRYABLE:
+            return errors.Unknown(f"not yet known: number {seq}: {RETRYABLE[answer.verdict]}")
+        if answer.verdict in FINAL_ERRORS:
+            error, what = FINAL_ERRORS[answer.verdict]
+            return error(f"number {seq} {what}")
+        place = Place(self._observe(answer.height), answer.index)
+        return model.decision(place, answer.verdict, answer.refusal)
+
+    def balance(self, account: int, freshness: Freshness = "session") -> Account:
+        """An account with its balance. Another member's is `NotFound`."""
+        request = ledger_pb2.GetAccountRequest(account=account, token=self._token_for(freshness))
+        reply = self._read("GetAccount", request, ledger_pb2.GetAccountResponse)
+        return model.account(reply.account, self._observe(reply.height))
+
+    def status(self, client: int, seq: int, freshness: Freshness = "session") -> Recorded | None:
+        """What became of a number. `None` means unused so far: an attempt may be on its way."""
+        token = self._token_for(freshness)
+        request = ledger_pb2.GetRequestRequest(client=client, seq=seq, token=token)
+        reply = self._read("GetRequest", request, ledger_pb2.GetRequestResponse)
+        self._observe(reply.height)
+        if not reply.HasField("answer"):
+            return None
+        answer = reply.answer
+        decided = model.decision(Place(answer.height, answer.index), answer.verdict, answer.refusal)
+        return Recorded(client, seq, model.operation(reply.request), decided)
+
+    def next_seq(self, client: int) -> int:
+        """One above the highest number that `client` has used, read linearizably."""
+        request = ledger_pb2.GetClientRequest(client=client)
+        reply = self._read("GetClient", request, ledger_pb2.GetClientResponse)
+        self._observe(reply.height)
+        return reply.next_seq
+
+    def receipt(self, place: Place) -> Receipt:
+        """The receipt of the request at `place`, checked against the profile's keys."""
+        request = ledger_pb2.GetReceiptRequest(height=place.height, index=place.position)
+        receipt = Receipt(self._read("GetReceipt", request, proof_pb2.Receipt), self._profile)
+        if receipt.recorded.decision.place != place:
+            raise errors.InvalidProof("the receipt is of another request")
+        self._observe(place.height)
+        return receipt
+
+    def balance_proof(self, account: int, freshness: Freshness = "session") -> BalanceProof:
+        """A proof of a balance, checked against the profile's keys."""
+        token = self._token_for(freshness)
+        request = ledger_pb2.GetBalanceProofRequest(account=account, token=token)
+        wire = self._read("GetBalanceProof", request, proof_pb2.BalanceProof)
+        proof = BalanceProof(wire, self._profile)
+        if proof.account.id != account or proof.account.height < (token or 0):
+            raise errors.InvalidProof("the proof is of another account or an earlier height")
+        self._observe(proof.account.height)
+        return proof
+
+    def statement(
+        self,
+        account: int,
+        *,
+        from_height: int | None = None,
+        to_height: int | None = None,
+        from_time_us: int | None = None,
+        to_time_us: int | None = None,
+        limit: int = 100,
+        freshness: Freshness = "session",
+    ) -> Iterator[Statement]:
+        """The pages of an account's statement. `to_height` is included, `to_time_us` is not."""
+        request = ledger_pb2.GetStatementRequest(
+            account=account,
+            from_height=from_height,
+            to_height=to_height,
+            from_time_us=from_time_us,
+            to_time_us=to_time_us,
+            limit=limit,
+            token=self._token_for(freshness),
+        )
+        while True:
+            page = self._read("GetStatement", request, ledger_pb2.GetStatementResponse)
+            request.token = self._observe(page.height)
+            yield model.statement(page)
+            if not page.HasField("next"):
+                return
+            request.cursor.CopyFrom(page.next)
+            # A busy account would otherwise never reach its last page.
+            if not request.HasField("to_height"):
+                request.to_height = page.height
+
+    def feed(self, cursor: Place | None = None) -> "Feed":
+        """The member's requests and incoming payments from `cursor` on, or from now."""
+        if cursor is None:
+            newest = ledger_pb2.GetHeaderRequest()
+            header = self._read("GetHeader", newest, ledger_pb2.GetHeaderResponse).header
+            cursor = Place(header.height + 1, 0)
+        return Feed(self, cursor)
+
+    def _read(self, method: str, request: Message, reply: type[M]) -> M:
+        return self._route.call(method, request, reply, time.monotonic() + self._deadline_s, set())
+
+    def _token_for(self, freshness: Freshness) -> int | None:
+        if isinstance(freshness, int):
+            return freshness
+        return self._token if freshness == "session" and self._token else None
+
+    def _observe(self, height: int) -> int:
+        with self._token_lock:
+            self._token = max(self._token, height)
+        return height
+
+
+class Feed:
+    """A reader of a member's entries, with no gap and no repeat whichever replica serves it.
+
+    Save `cursor` together with the effects of the entries before it, and resume from there.
+    """
+
+    def __init__(self, client: Client, cursor: Place) -> None:
+        self._client, self.cursor = client, cursor
+
+    def next(self) -> list[FeedEntry]:
+        """The next entries in the order of the log, or none after a short wait."""
+        cursor = ledger_pb2.Cursor(height=self.cursor.height, index=self.cursor.position)
+        request = ledger_pb2.FeedRequest(cursor=cursor)
+        page = self._client._read("ReadFeed", request, ledger_pb2.FeedPage)
+        entries = [model.feed_entry(entry) for entry in page.entries]
+        self.cursor = Place(page.next.height, page.next.index)
+        if entries:
+            self._client._observe(entries[-1].place.height)
+        return entries

@@ -1,0 +1,41 @@
+"""Every way in which a call can end without the ledger's decision. A refusal is a decision."""
+
+
+class KestrelError(Exception):
+    """The base of all the others."""
+
+
+class Unknown(KestrelError):
+    """The deadline passed. A request may yet settle: send it again under the same number."""
+
+
+class Conflict(KestrelError):
+    """The number was already used for a different operation. This one was not applied."""
+
+
+class TooOld(KestrelError):
+    """The number was used, or the data was written, before what the cluster still retains."""
+
+
+class Unauthenticated(KestrelError):
+    """The key is unknown or revoked. This says nothing of earlier attempts under the number."""
+
+
+class Forbidden(KestrelError):
+    """Only the operator may ask this."""
+
+
+class NotFound(KestrelError):
+    """There is no such thing, or it is another member's."""
+
+
+class Invalid(KestrelError):
+    """The call is malformed. Nothing was recorded."""
+
+
+class InvalidProof(KestrelError):
+    """A receipt or a proof of a balance does not hold against the profile's keys."""
+
+
+class LogbookError(KestrelError):
+    """Going on with this logbook could pay twice."""

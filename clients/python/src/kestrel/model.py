@@ -1,0 +1,233 @@
+"""What a member asks and is told, and its translation to the wire. Sums are in minor units."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .errors import Invalid, KestrelError
+from .v1 import ledger_pb2, operation_pb2, proof_pb2
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """A movement of money between two accounts of one currency."""
+
+    payer: int
+    payee: int
+    amount: int
+    reference: str = ""
+
+
+@dataclass(frozen=True)
+class Linked:
+    """Up to 16 transfers that settle in order, all or none."""
+
+    transfers: tuple[Transfer, ...]
+
+
+@dataclass(frozen=True)
+class Hold:
+    """Reserves the money of `transfer` under the member's own `id`."""
+
+    id: int
+    transfer: Transfer
+    lifetime_ms: int
+
+
+@dataclass(frozen=True)
+class Confirm:
+    """Pays all or part of a hold, and releases the rest."""
+
+    id: int
+    transfer: Transfer
+
+
+@dataclass(frozen=True)
+class Release:
+    """Ends a hold without paying."""
+
+    id: int
+
+
+# The operator's commands are the contract's own messages.
+Operation = Transfer | Linked | Hold | Confirm | Release | operation_pb2.Admin
+
+
+class Place(NamedTuple):
+    """Where a request stands in the log: its block, and its position in that block."""
+
+    height: int
+    position: int
+
+
+@dataclass(frozen=True)
+class Decision:
+    """The ledger's final word on a request. `refusal` is a code such as `insufficient_funds`."""
+
+    place: Place
+    refusal: str | None = None
+
+    @property
+    def settled(self) -> bool:
+        """Whether the request took effect."""
+        return self.refusal is None
+
+
+@dataclass(frozen=True)
+class Recorded:
+    """What a number was used for, and what became of it."""
+
+    client: int
+    seq: int
+    operation: Operation
+    decision: Decision
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account at one final `height`. `state` is `open`, `frozen` or `closed`."""
+
+    id: int
+    owner: int
+    currency: str
+    balance: int
+    held: int
+    overdraft: int
+    state: str
+    height: int
+
+    @property
+    def available(self) -> int:
+        """What it can pay now."""
+        return max(0, self.balance + self.overdraft - self.held)
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One change to a balance. Money that the operator issued has no counterparty."""
+
+    place: Place
+    leg: int
+    time_us: int
+    counterparty: int | None
+    change: int
+    balance: int
+    reference: str
+
+
+@dataclass(frozen=True)
+class Statement:
+    """One page. The opening balance and the changes add up to the closing balance."""
+
+    currency: str
+    opening_balance: int
+    entries: list[Entry]
+    closing_balance: int
+    next: Place | None
+
+
+@dataclass(frozen=True)
+class Credit:
+    """Money that reached one of the member's accounts. Issued money has no payer."""
+
+    leg: int
+    payer: int | None
+    payee: int
+    amount: int
+    reference: str
+
+
+@dataclass(frozen=True)
+class FeedEntry:
+    """A final request that the member `sent`, or that it `received` money by, or both."""
+
+    place: Place
+    time_us: int
+    sent: Recorded | None
+    received: list[Credit]
+
+
+def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
+    wire = operation_pb2.Transfer(to=transfer.payee, amount=transfer.amount)
+    wire.reference = transfer.reference
+    setattr(wire, "from", transfer.payer)
+    return wire
+
+
+def _transfer(wire: operation_pb2.Transfer) -> Transfer:
+    return Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference)
+
+
+def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
+    request = operation_pb2.Request(seq=seq)
+    match operation:
+        case Transfer():
+            request.transfer.CopyFrom(_wire_transfer(operation))
+        case Linked(transfers):
+            request.linked.CopyFrom(operation_pb2.Linked(transfers=map(_wire_transfer, transfers)))
+        case Hold(id, transfer, lifetime_ms):
+            request.hold.id, request.hold.lifetime_ms = id, lifetime_ms
+            request.hold.transfer.CopyFrom(_wire_transfer(transfer))
+        case Confirm(id, transfer):
+            request.confirm.id = id
+            request.confirm.transfer.CopyFrom(_wire_transfer(transfer))
+        case Release(id):
+            request.release.id = id
+        case _:
+            request.admin.CopyFrom(operation)
+    return request
+
+
+def operation(request: operation_pb2.Request) -> Operation:
+    match request.WhichOneof("operation"):
+        case "transfer":
+            return _transfer(request.transfer)
+        case "linked":
+            return Linked(tuple(map(_transfer, request.linked.transfers)))
+        case "hold":
+            return Hold(request.hold.id, _transfer(request.hold.transfer), request.hold.lifetime_ms)
+        case "confirm":
+            return Confirm(request.confirm.id, _transfer(request.confirm.transfer))
+        case "release":
+            return Release(request.release.id)
+        case "admin":
+            return request.admin
+    raise Invalid("a request needs an operation")
+
+
+def decision(place: Place, verdict: int, refusal: int) -> Decision:
+    """Never takes a verdict that it does not know for a final one."""
+    if (verdict, refusal) == (operation_pb2.VERDICT_SETTLED, 0):
+        return Decision(place)
+    if verdict == operation_pb2.VERDICT_REFUSED and refusal > 0:
+        known = operation_pb2.Refusal.DESCRIPTOR.values_by_number.get(refusal)
+        name = known.name.removeprefix("REFUSAL_").lower() if known else f"refusal_{refusal}"
+        return Decision(place, name)
+    raise KestrelError(f"verdict {verdict} with refusal {refusal} is not a decision")
+
+
+def account(wire: proof_pb2.Account, height: int) -> Account:
+    state = proof_pb2.AccountState.Name(wire.state).removeprefix("ACCOUNT_STATE_").lower()
+    sums = wire.balance, wire.held, wire.overdraft
+    return Account(wire.id, wire.owner, wire.currency, *sums, state, height)
+
+
+def statement(page: ledger_pb2.GetStatementResponse) -> Statement:
+    def entry(e: ledger_pb2.StatementEntry) -> Entry:
+        place, other = Place(e.height, e.index), e.counterparty or None
+        return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference)
+
+    following = Place(page.next.height, page.next.index) if page.HasField("next") else None
+    entries = [entry(e) for e in page.entries]
+    return Statement(page.currency, page.opening_balance, entries, page.closing_balance, following)
+
+
+def feed_entry(wire: ledger_pb2.FeedEntry) -> FeedEntry:
+    place, sent = Place(wire.height, wire.index), None
+    if wire.HasField("sent"):
+        request, decided = wire.sent.request, decision(place, wire.sent.verdict, wire.sent.refusal)
+        sent = Recorded(wire.sent.client, request.seq, operation(request), decided)
+    received = [
+        Credit(c.leg, getattr(c, "from") or None, c.to, c.amount, c.reference)
+        for c in wire.received
+    ]
+    return FeedEntry(place, wire.time_us, sent, received)

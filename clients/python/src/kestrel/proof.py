@@ -1,0 +1,219 @@
+"""Receipts and proofs of a balance, checked from the cluster's public keys alone.
+
+This follows docs/receipts.md, and shares no code with the replicas.
+"""
+
+import struct
+from typing import Any, Self
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from . import jsonform, model
+from .errors import InvalidProof, KestrelError
+from .model import Confirm, Hold, Linked, Operation, Place, Recorded, Release, Transfer
+from .profile import Profile
+from .v1 import operation_pb2, proof_pb2
+
+ARITY = 4
+DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
+
+
+class Receipt:
+    """Proof that a request had this outcome in a final block. One that exists has been verified.
+
+    Of a linked request, `recorded.operation` holds only the transfers that the reader may see.
+    """
+
+    def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
+        header = wire.finality.header
+        try:
+            operation = model.operation(wire.request)
+            place = Place(header.height, wire.path.index)
+            decision = model.decision(place, wire.verdict, wire.refusal)
+        except KestrelError as error:
+            raise InvalidProof(str(error)) from None
+        root = _root(_request_leaf(wire, operation), wire.path)
+        _require(root == header.requests_root, "the contents are not those in the header")
+        self.signers = _signers(wire.finality, profile)
+        self.member: int = wire.member
+        self.recorded = Recorded(wire.client, wire.request.seq, operation, decision)
+        self.time_us: int = header.time_us
+        self._wire = wire
+
+    @classmethod
+    def from_json(cls, text: str, profile: Profile) -> Self:
+        """Verifies what `to_json`, `kestrel receipt` or the HTTP API wrote."""
+        return cls(_load(proof_pb2.Receipt, text), profile)
+
+    def to_json(self) -> str:
+        """The receipt, to keep or to hand on."""
+        return jsonform.dumps(self._wire)
+
+
+class BalanceProof:
+    """Proof that an account stood so after a final block. One that exists has been verified."""
+
+    def __init__(self, wire: proof_pb2.BalanceProof, profile: Profile) -> None:
+        account, header = wire.account, wire.finality.header
+        _require(1 <= account.state <= 3, "the account's state is unknown")
+        sums = struct.pack("<qQQ", account.balance, account.held, account.overdraft)
+        leaf = _sized(wire.blind, BLIND_BYTES) + _numbers(account.id, account.owner) + sums
+        leaf += _currency(account.currency) + bytes([account.state - 1, 0, 0, 0, 0])
+        accounts = _root(_hash("account", leaf), wire.path)
+        state = _hash("state", accounts + _sized(wire.rest, DIGEST_BYTES))
+        _require(state == header.state, "the contents are not those in the header")
+        self.signers = _signers(wire.finality, profile)
+        self.account = model.account(account, header.height)
+        self.time_us: int = header.time_us
+        self._wire = wire
+
+    @classmethod
+    def from_json(cls, text: str, profile: Profile) -> Self:
+        """Verifies what `to_json`, `kestrel balance --proof` or the HTTP API wrote."""
+        return cls(_load(proof_pb2.BalanceProof, text), profile)
+
+    def to_json(self) -> str:
+        """The proof, to keep or to hand on."""
+        return jsonform.dumps(self._wire)
+
+
+def _load(kind: type[jsonform.M], text: str) -> jsonform.M:
+    try:
+        return jsonform.loads(kind, text)
+    except ValueError as error:
+        raise InvalidProof(str(error)) from None
+
+
+def _require(condition: object, otherwise: str) -> None:
+    if not condition:
+        raise InvalidProof(otherwise)
+
+
+def _sized(data: bytes, size: int) -> bytes:
+    """Fields are hashed end to end, so one of the wrong size could borrow from its neighbour."""
+    _require(len(data) == size, f"a field of {len(data)} bytes should have {size}")
+    return data
+
+
+def _hash(domain: str, message: bytes) -> bytes:
+    return blake3(message, key=f"kestrel {domain} v1".encode().ljust(32, b"\0")).digest()
+
+
+def _numbers(*numbers: int) -> bytes:
+    return struct.pack(f"<{len(numbers)}Q", *numbers)
+
+
+def _text(text: str) -> bytes:
+    return _numbers(len(text.encode())) + text.encode()
+
+
+def _currency(code: str) -> bytes:
+    return _sized(code.encode(), 3)
+
+
+def _transfer(transfer: Transfer) -> bytes:
+    reference = b"\1" + _text(transfer.reference) if transfer.reference else b"\0"
+    return _numbers(transfer.payer, transfer.payee, transfer.amount) + reference
+
+
+def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
+    _require(wire.refusal <= 256, "the refusal is unknown")
+    _require(isinstance(operation, Linked) or not wire.legs, "only a link has legs")
+    leaf = _sized(wire.blind, BLIND_BYTES) + bytes(
+        [1, wire.refusal - 1] if wire.refusal else [0, 0]
+    )
+    leaf += _numbers(wire.member, wire.client, wire.request.seq)
+    match operation:
+        case Transfer():
+            leaf += b"\0" + _transfer(operation)
+        case Linked(shown):
+            leaf += b"\1" + _numbers(len(wire.legs)) + _legs(wire, shown)
+        case Hold(id, transfer, lifetime_ms):
+            leaf += b"\2" + _numbers(id, lifetime_ms) + _transfer(transfer)
+        case Confirm(id, transfer):
+            leaf += b"\3" + _numbers(id) + _transfer(transfer)
+        case Release(id):
+            leaf += b"\4" + _numbers(id)
+        case _:
+            leaf += _admin(operation)
+    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+
+
+def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> bytes:
+    blinded = sum(leg.HasField("blind") for leg in wire.legs)
+    _require(blinded == len(shown), "the legs and the transfers disagree")
+    transfers = iter(shown)
+    return b"".join(
+        _hash("leg", _sized(leg.blind, BLIND_BYTES) + _transfer(next(transfers)))
+        if leg.HasField("blind")
+        else _sized(leg.hash, DIGEST_BYTES)
+        for leg in wire.legs
+    )
+
+
+def _admin(admin: operation_pb2.Admin) -> bytes:
+    kind = admin.WhichOneof("command")
+    it: Any = kind and getattr(admin, kind)
+    match kind:
+        case "add_member":
+            return b"\x10" + _numbers(it.member) + _text(it.name)
+        case "add_key":
+            return b"\x11" + _numbers(it.member, it.key) + _sized(it.hash, DIGEST_BYTES)
+        case "revoke_key":
+            return b"\x12" + _numbers(it.member, it.key)
+        case "open_account":
+            return b"\x13" + _numbers(it.account, it.owner) + _currency(it.currency)
+        case "set_frozen":
+            return b"\x14" + _numbers(it.account) + bytes([it.frozen])
+        case "close_account":
+            return b"\x15" + _numbers(it.account)
+        case "issue":
+            return b"\x16" + _numbers(it.account, it.amount)
+        case "set_overdraft":
+            return b"\x17" + _numbers(it.account, it.limit)
+        case "set_debit_cap":
+            cap = bytes([it.HasField("cap")]) + _numbers(it.cap)
+            return b"\x18" + _numbers(it.member) + _currency(it.currency) + cap
+    raise InvalidProof("the operator's command is unknown")
+
+
+def _root(leaf: bytes, path: proof_pb2.Path) -> bytes:
+    siblings = [_sized(sibling, DIGEST_BYTES) for sibling in path.siblings]
+    _require(len(siblings) % (ARITY - 1) == 0, "a path has three siblings at each level")
+    node, position = leaf, path.index
+    for level in range(0, len(siblings), ARITY - 1):
+        children = siblings[level : level + ARITY - 1]
+        children.insert(position % ARITY, node)
+        node, position = _hash("node", b"".join(children)), position // ARITY
+    _require(position == 0, "the index lies outside the tree")
+    return node
+
+
+def _header_hash(header: proof_pb2.Header) -> bytes:
+    digests = (header.parent, header.requests_root, header.state)
+    message = b"kestrel header v1" + _sized(header.cluster, DIGEST_BYTES)
+    message += _numbers(header.term, header.height, header.time_us, header.requests_total)
+    return blake3(message + b"".join(_sized(one, DIGEST_BYTES) for one in digests)).digest()
+
+
+def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
+    """The majority whose signatures make the header final."""
+    last = finality.header
+    for header in finality.descendants:
+        _require(header.parent == _header_hash(last), "the headers do not form a chain")
+        last = header
+    vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
+    vote += _header_hash(last)
+    signers = [signed.replica for signed in finality.votes]
+    _require(len(set(signers)) == len(signers), "a replica is listed twice among the signers")
+    _require(2 * len(signers) > len(profile.replicas), "fewer than a majority signed")
+    for signed in finality.votes:
+        try:
+            key = Ed25519PublicKey.from_public_bytes(profile.replicas[signed.replica].public_key)
+            key.verify(signed.signature, vote)
+        except (IndexError, InvalidSignature):
+            why = f"the signature of replica {signed.replica} is not valid for this cluster"
+            raise InvalidProof(why) from None
+    return signers

@@ -1,0 +1,137 @@
+"""The client against real replicas."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cluster import KESTREL, PATIENCE_S, Dev, dev
+
+import kestrel
+from kestrel import Client, Confirm, Decision, Hold, Linked, Logbook, Place, Release, Transfer
+from kestrel.v1 import operation_pb2 as wire
+
+FUNDS = 100_000_000
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Dev]:
+    with dev(tmp_path, replicas=3) as running:
+        yield running
+
+
+def test_settled_refused_and_conflict_are_told_apart(cluster: Dev) -> None:
+    pay = Transfer(101, 201, 5, "invoice-1")
+    with cluster.client(1) as bank:
+        batch = [(1, pay), (2, Transfer(201, 101, 5)), (1, pay), (1, Transfer(101, 201, 6))]
+        first, theft, repeat, reuse = bank.submit_batch(7, batch)
+        assert isinstance(first, Decision) and first.settled and repeat == first
+        assert isinstance(theft, Decision) and theft.refusal == "not_owner"
+        assert isinstance(reuse, kestrel.Conflict)
+        assert bank.token >= first.place.height
+        assert bank.balance(101).balance == FUNDS - 5
+        assert bank.status(7, 1) == kestrel.Recorded(7, 1, pay, first)
+        assert (bank.status(7, 3), bank.next_seq(7)) == (None, 3)
+        with pytest.raises(kestrel.NotFound):
+            bank.balance(201)
+        with pytest.raises(kestrel.Invalid):
+            bank.submit(7, 3, Transfer(101, 201, 5, "x" * 65))
+    with Client(cluster.profile, "kestrel_1_1_" + "0" * 64, PATIENCE_S) as stranger:
+        with pytest.raises(kestrel.Unauthenticated):
+            stranger.balance(101)
+
+
+@pytest.mark.parametrize("failure", [signal.SIGKILL, signal.SIGSTOP])
+def test_calls_fail_over_and_the_feed_goes_on(cluster: Dev, failure: signal.Signals) -> None:
+    with cluster.client(1) as bank:
+        feed = bank.feed()
+        assert bank.submit(7, 1, Transfer(101, 201, 1)).settled
+        failed = bank.replica
+        assert failed is not None
+        os.kill(cluster.pids[failed], failure)
+        for seq in range(2, 20):
+            assert bank.submit(7, seq, Transfer(101, 201, 1)).settled
+            assert bank.balance(101).balance == FUNDS - seq
+        seqs: list[int] = []
+        give_up_at = time.monotonic() + PATIENCE_S
+        while len(seqs) < 19 and time.monotonic() < give_up_at:
+            seqs += [entry.sent.seq for entry in feed.next() if entry.sent]
+        assert seqs == list(range(1, 20))
+
+
+def test_without_a_majority_the_deadline_says_why_and_a_retry_pays_once(cluster: Dev) -> None:
+    for pid in cluster.pids[1:]:
+        os.kill(pid, signal.SIGSTOP)
+    with (
+        cluster.client(1, deadline_s=2) as hasty,
+        pytest.raises(kestrel.Unknown, match="replica 2"),
+    ):
+        hasty.submit(7, 1, Transfer(101, 201, 5))
+    for pid in cluster.pids[1:]:
+        os.kill(pid, signal.SIGCONT)
+    with cluster.client(1) as bank:
+        assert bank.submit(7, 1, Transfer(101, 201, 5)).settled
+        assert bank.balance(101).balance == FUNDS - 5
+
+
+def test_a_statement_adds_up_over_its_pages(cluster: Dev) -> None:
+    with cluster.client(1) as bank:
+        bank.submit_batch(7, [(seq, Transfer(101, 201, seq)) for seq in range(1, 26)])
+        pages = list(bank.statement(101, limit=10))
+    assert len(pages) > 1
+    assert [entry.change for page in pages for entry in page.entries] == list(range(-1, -26, -1))
+    assert (pages[0].opening_balance, pages[-1].closing_balance) == (FUNDS, FUNDS - 325)
+
+
+def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
+    path, pay = cluster.home / "logbook", Transfer(101, 201, 5)
+    with cluster.client(1) as bank:
+        with Logbook(bank, 7, path) as logbook:
+            first = logbook.submit("a", pay)
+            with pytest.raises(kestrel.LogbookError, match="another process"):
+                Logbook(bank, 7, path)
+        old = path.read_bytes()
+        assert old == b"kestrel logbook v1 member 1 client 7 first 1\na\n"
+        path.write_bytes(old + b"tor")
+        with Logbook(bank, 7, path) as logbook:
+            assert logbook.submit("a", pay) == first
+            assert logbook.submit("b", pay).settled
+        assert (path.read_bytes(), bank.balance(101).balance) == (old + b"b\n", FUNDS - 10)
+        path.write_bytes(old)
+        with pytest.raises(kestrel.LogbookError, match="old copy"):
+            Logbook(bank, 7, path)
+
+
+def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: Dev) -> None:
+    pay = Transfer(101, 201, 5, "ü" * 32)
+    operations: list[kestrel.Operation] = [
+        Linked((pay, Transfer(101, 1, 1))),
+        pay,
+        Hold(1, pay, 60_000),
+        Confirm(1, pay),
+        Release(1),
+        wire.Admin(add_member=wire.AddMember(member=9, name="Nine")),
+        wire.Admin(add_key=wire.AddKey(member=9, key=1, hash=bytes(32))),
+        wire.Admin(revoke_key=wire.RevokeKey(member=9, key=1)),
+        wire.Admin(open_account=wire.OpenAccount(account=9, owner=9, currency="CHF")),
+        wire.Admin(set_frozen=wire.SetFrozen(account=9, frozen=True)),
+        wire.Admin(close_account=wire.CloseAccount(account=9)),
+        wire.Admin(issue=wire.Issue(account=9, amount=3)),
+        wire.Admin(set_overdraft=wire.SetOverdraft(account=9, limit=3)),
+        wire.Admin(set_debit_cap=wire.SetDebitCap(member=9, currency="CHF", cap=0)),
+        wire.Admin(set_debit_cap=wire.SetDebitCap(member=9, currency="CHF")),
+    ]
+    with cluster.client(1) as bank, cluster.client(2) as payee:
+        proofs, places = [bank.balance_proof(101).to_json()], list[Place]()
+        for seq, operation in enumerate(operations, 1):
+            decision = bank.submit(7, seq, operation)
+            receipt = bank.receipt(decision.place)
+            assert receipt.recorded == kestrel.Recorded(7, seq, operation, decision)
+            proofs.append(receipt.to_json())
+            places.append(decision.place)
+        assert payee.receipt(places[0]).recorded.operation == Linked((pay,))
+    for proof in proofs:
+        subprocess.run([KESTREL, "verify"], input=proof.encode(), cwd=cluster.home, check=True)
