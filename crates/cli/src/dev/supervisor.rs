@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
 };
@@ -46,7 +46,7 @@ impl Supervisor {
             .stderr(File::options().create(true).append(true).open(&log)?)
             // Out of reach of the terminal's Ctrl-C, which would look like a crash from here.
             .process_group(0);
-        let process = command.spawn()?;
+        let process = spawn(&mut command, &log)?;
         self.replicas.push(Replica { id, command, log, process, restart_at: None });
         Ok(())
     }
@@ -73,6 +73,15 @@ impl Supervisor {
     }
 }
 
+/// Leaves the process id in `replica.pid` beside the log, for scripts that kill a replica.
+fn spawn(command: &mut Command, log: &Path) -> Result<Child> {
+    let process = command.spawn()?;
+    if let Some(pid) = process.id() {
+        fs::write(log.with_extension("pid"), format!("{pid}\n"))?;
+    }
+    Ok(process)
+}
+
 impl Replica {
     fn check(&mut self) -> Result<()> {
         let id = self.id;
@@ -88,7 +97,7 @@ impl Replica {
                 self.restart_at = Some(Instant::now() + RESTART_DELAY);
             }
             Some(due) if due <= Instant::now() => {
-                (self.process, self.restart_at) = (self.command.spawn()?, None);
+                (self.process, self.restart_at) = (spawn(&mut self.command, &self.log)?, None);
                 eprintln!("Replica {id} is back, as process {}.", self.process.id().unwrap_or(0));
             }
             Some(_) => {}
