@@ -49,7 +49,8 @@ impl World {
         };
         let latencies = self.scenario.latencies_max.map(|limit| self.dice.up_to(limit));
         let process = Process::new(node, signed, latencies, (self.now(), clock));
-        self.trace.note(self.now(), format_args!("r{replica} START {:?}", process.provenance));
+        let found = (process.provenance, process.final_height, process.node.history.gaps());
+        self.trace.note(self.now(), format_args!("r{replica} START {found:?}"));
         self.machines[replica.index()].process = Some(process);
         self.check_start(replica)?;
         self.wake_all(replica);

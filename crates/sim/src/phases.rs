@@ -43,6 +43,9 @@ pub(crate) struct Demand {
     height: Height,
     /// The least that has been owed so far, and since when.
     best: (Debt, Moment),
+    /// How many processes had died by then. A replica may yet die of what the storm did to it, and
+    /// then has more to do.
+    deaths: u32,
 }
 
 /// What a cluster owes, gravest kind first. Any of it that is paid counts as progress.
@@ -86,7 +89,7 @@ impl World {
             demand.healed.iter().for_each(|replica| self.vouch_for(*replica));
         }
         let [absent, short, errands, ..] = self.debt(&demand);
-        if !demand.is_met([absent, short, errands, 0, 0, 0], self.now())? {
+        if !demand.is_met([absent, short, errands, 0, 0, 0], self)? {
             return Ok(Phase::Majority(demand));
         }
         if alone {
@@ -97,7 +100,7 @@ impl World {
     }
 
     fn review_calm(&mut self, mut demand: Demand) -> Checked<Phase> {
-        if !demand.is_met(self.debt(&demand), self.now())? {
+        if !demand.is_met(self.debt(&demand), self)? {
             return Ok(Phase::Calm(demand));
         }
         self.replicas().try_for_each(|replica| self.check_history(replica))?;
@@ -160,7 +163,7 @@ impl World {
         self.clients.gateways.clone_from(&healed);
         self.demand_service();
         let (errands, height) = (self.clients.last_errand(), self.chain.height());
-        Demand { healed, errands, height, best: ([u64::MAX; _], now) }
+        Demand { healed, errands, height, best: ([u64::MAX; _], now), deaths: 0 }
     }
 
     fn debt(&self, demand: &Demand) -> Debt {
@@ -196,9 +199,10 @@ impl World {
 }
 
 impl Demand {
-    fn is_met(&mut self, debt: Debt, now: Moment) -> Checked<bool> {
-        if debt < self.best.0 {
-            self.best = (debt, now);
+    fn is_met(&mut self, debt: Debt, world: &World) -> Checked<bool> {
+        let (now, deaths) = (world.now(), world.machines.iter().map(|it| it.lives).sum());
+        if debt < self.best.0 || deaths > self.deaths {
+            (self.best, self.deaths) = ((debt, now), deaths);
         }
         let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
         let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
