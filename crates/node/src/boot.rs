@@ -65,6 +65,8 @@ pub fn boot<D: Disk>(
     history.skip_to(start);
     let mut execution = ExecutionWorker::new(ledger, finality, &options);
     let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
+    // The next snapshot will remove the older one, which that replay may have needed.
+    history.sync()?;
     let final_header = *execution.final_state().header();
     let certificate = execution.finality().map(|finality| finality.certificate.clone());
 

@@ -160,11 +160,13 @@ impl Certifier {
             self.votes = self.votes.split_off(&height.next());
             self.newest = Some(certificate.clone());
         }
-        // A replica that lags needs the lowest ones next, and the newest comes with every pulse.
-        if self.waiting.len() >= self.heights_max {
-            self.waiting.pop_last();
-        }
         self.waiting.insert(height, certificate);
+        // A replica that lags needs the lowest ones next, and the highest to get to the end.
+        if self.waiting.len() > self.heights_max
+            && let Some(&spare) = self.waiting.keys().nth_back(1)
+        {
+            self.waiting.remove(&spare);
+        }
     }
 
     /// The lowest certificate above the final header, once its block is executed here. If another

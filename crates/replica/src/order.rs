@@ -266,7 +266,11 @@ impl Order {
     fn mend_progress(&mut self, follower: ReplicaId, kind: &RaftKind) {
         let Some(progress) = self.node.raft.prs().get(raft_id(follower)) else { return };
         match *kind {
-            RaftKind::Mismatch { height, .. } if progress.state == ProgressState::Replicate => {
+            // Once it has matched anything, raft-rs knows where to resume, and which rejections
+            // are stale. Heeding those would send the same blocks again and again.
+            RaftKind::Mismatch { height, .. }
+                if progress.state == ProgressState::Replicate && progress.matched == 0 =>
+            {
                 self.probe_at(follower, height);
             }
             RaftKind::HeartbeatReply if progress.next_idx <= self.node.store().base().height.0 => {

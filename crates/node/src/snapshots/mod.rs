@@ -57,9 +57,9 @@ impl Default for SnapshotOptions {
 pub enum SnapshotWork {
     /// From the replica.
     Job(SnapshotJob),
-    /// Save this state, unless the last is still being written.
+    /// Save this state, unless the last is not done with.
     Save(Box<(Checkpoint, Finality)>),
-    /// Durably remove these segments of the log, in order.
+    /// The history has reached the last snapshot: durably remove these segments of the log.
     Discard(Vec<String>),
 }
 
@@ -74,6 +74,9 @@ pub struct SnapshotWorker<D: Disk> {
     discards: VecDeque<String>,
     /// Neither of those two goes on before this time.
     rest_until: Duration,
+    /// Whether the history may be durable only short of the last snapshot. A boot would mend that
+    /// from the snapshot before, so no new one may push that off the shelf.
+    history_lags: bool,
     fetch: Option<Fetch<D>>,
 }
 
@@ -93,6 +96,7 @@ impl<D: Disk> SnapshotWorker<D> {
             saving: None,
             discards: VecDeque::new(),
             rest_until: Duration::ZERO,
+            history_lags: false,
             fetch: None,
         };
         if let Some(SnapshotWork::Save(snapshot)) = save {
@@ -102,7 +106,7 @@ impl<D: Disk> SnapshotWorker<D> {
     }
 
     fn save(&mut self, (checkpoint, finality): (Checkpoint, Finality)) -> Result<(), Fatal> {
-        if self.saving.is_none() {
+        if self.saving.is_none() && !self.history_lags {
             let anchor = Anchor::Certified(finality);
             self.saving =
                 Some(Saving::begin(self.shelf.disk(), shelf::SAVING, checkpoint, anchor)?);
@@ -123,6 +127,7 @@ impl<D: Disk> SnapshotWorker<D> {
             let (height, draft) = saving.finish();
             self.shelf.add(height, draft)?;
             tracing::info!(%height, "saved a snapshot");
+            self.history_lags = true;
             out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
         }
         Ok(Duration::from_micros(bytes * 1_000_000 / self.options.bytes_per_second))
@@ -189,7 +194,10 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     self.receive(now, route, &bytes, out)?;
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
-                SnapshotWork::Discard(names) => self.discards.extend(names),
+                SnapshotWork::Discard(names) => {
+                    self.discards.extend(names);
+                    self.history_lags = false;
+                }
             }
         }
         self.drive_fetch(now, out)?;
