@@ -1,12 +1,15 @@
 //! Kestrel's laboratory: everything that measures the system or tries to break it.
 
 pub mod bench;
+pub mod chaos;
 pub mod cluster;
 pub mod exec;
 pub mod floor;
 pub mod history;
+mod model;
 mod progress;
 pub mod sim;
+pub mod readback;
 
 use std::fmt::Display;
 

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kestrel_lab::{Report, bench};
+use kestrel_lab::{Report, bench, chaos};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,8 @@ struct Cli {
 enum Command {
     /// Measure how long members wait, on real processes, and check every answer
     Bench(Box<bench::Args>),
+    /// Strike random faults under load, then hold all that clients saw against the promises
+    Chaos(chaos::Args),
     /// Measure how a replica that is far behind catches up under load
     Catchup(Box<bench::catchup::Args>),
     /// Time the executors side by side on the same blocks
@@ -41,6 +43,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Bench(args) => {
             bench::run(&args)?.map_or(Ok(ExitCode::SUCCESS), |report| print(&report, json))
         }
+        Command::Chaos(args) => print(&chaos::run(&args)?, json),
         Command::Catchup(args) => print(&bench::catchup::run(&args)?, json),
         Command::Exec(args) => print(&kestrel_lab::exec::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),

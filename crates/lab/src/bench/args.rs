@@ -4,12 +4,13 @@ use std::{num::NonZeroU64, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::MemberId;
-use kestrel_wan::{Conditions, Delays};
+use kestrel_wan::Conditions;
 
 use super::{
     drawn::{Plan, Population, Stream},
     faults::Fault,
 };
+use crate::cluster::delays;
 
 /// The flags of `kestrel-lab bench`.
 #[derive(Clone, clap::Args)]
@@ -225,18 +226,7 @@ impl LoadArgs {
 
 impl ClusterArgs {
     pub(super) fn network(&self, replicas: usize) -> Result<Conditions> {
-        let delays = match &self.wan {
-            None => Delays::reference(),
-            Some(path) if path.as_os_str() == "none" => Delays::none(replicas),
-            Some(path) => {
-                Delays::load(path).with_context(|| format!("--wan {}", path.display()))?
-            }
-        };
-        ensure!(
-            (1..=delays.sites()).contains(&replicas),
-            "the network has {} sites",
-            delays.sites()
-        );
+        let delays = delays(self.wan.as_deref(), replicas)?;
         let uplink_bits_per_second =
             self.link_mbit.and_then(|mbit| NonZeroU64::new(u64::from(mbit) * 1_000_000));
         Ok(Conditions { delays, jitter: self.jitter_ms, uplink_bits_per_second })

@@ -9,14 +9,15 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use kestrel_client::{Client, Error, Freshness, LogBlock};
-use kestrel_types::{AccountId, Balance, Effect, Header, Height, Outcome, Place, ReplicaId};
+use kestrel_client::{Client, Error, LogBlock};
+use kestrel_types::{Effect, Header, Height, Outcome, Place, ReplicaId};
 
 use super::{
     record::{self, LogFile},
     replay::{Replay, Wrongs},
     traffic::Traffic,
 };
+use crate::readback;
 
 /// The log is fetched in stretches of this many blocks, several at a time.
 const STRETCH_BLOCKS: u64 = 64;
@@ -53,8 +54,8 @@ impl Audit {
         let mut replay = Replay::new(&*traffic);
         let (header, _) = operator.header(None).await?;
         if has_past {
-            for (account, balance) in balances(&operator, header.height).await? {
-                replay.reopen(account, balance);
+            for (account, balance) in readback::balances(&operator, header.height).await? {
+                replay.books.set_balance(account, balance);
             }
         }
         Ok(Self {
@@ -122,7 +123,7 @@ impl Audit {
         let starts = (self.header.height.0 + 1..=newest.height.0).step_by(STRETCH_BLOCKS as usize);
         let fetch = |from| {
             let through = Height(from + STRETCH_BLOCKS - 1).min(newest.height);
-            tokio::spawn(stretch(operator.clone(), Height(from), through))
+            tokio::spawn(readback::log(operator.clone(), Height(from), through))
         };
         let mut stretches = stream::iter(starts).map(fetch).buffered(STRETCHES_AHEAD);
         while let Some(blocks) = stretches.next().await {
@@ -162,7 +163,10 @@ impl Audit {
             let replica = operator.pinned(id);
             tokio::spawn(async move {
                 let both = async {
-                    Ok((balances(&replica, height).await?, replica.header(Some(height)).await?.0))
+                    Ok((
+                        readback::balances(&replica, height).await?,
+                        replica.header(Some(height)).await?.0,
+                    ))
                 };
                 (id, both.await)
             })
@@ -184,37 +188,8 @@ impl Audit {
                 wrongs.add(format_args!("replica {id} has {header:?}, not {:?}", self.header));
             }
             self.record_dir.iter().try_for_each(|dir| record::balances(dir, id, &balances))?;
-            wrongs.merge(self.replay.check_balances(format_args!("replica {id}"), balances));
+            wrongs.merge(self.replay.check_balances(format_args!("replica {id}"), &balances));
         }
         Ok(wrongs)
     }
-}
-
-/// The blocks from one height through another.
-pub(crate) async fn stretch(
-    operator: Client,
-    mut from: Height,
-    through: Height,
-) -> Result<Vec<LogBlock>, Error> {
-    let mut blocks = Vec::new();
-    while from <= through {
-        let page = operator.log(from, Some(through)).await?;
-        blocks.extend(page.blocks);
-        from = page.next;
-    }
-    Ok(blocks)
-}
-
-/// Every balance, from a replica that is final at least this far.
-pub(crate) async fn balances(
-    operator: &Client,
-    height: Height,
-) -> Result<Vec<(AccountId, Balance)>, Error> {
-    let (mut all, mut next) = (Vec::new(), Some(0));
-    while let Some(cursor) = next {
-        let page = operator.balances(cursor, Freshness::AtLeast(height)).await?;
-        all.extend(page.balances);
-        next = page.next;
-    }
-    Ok(all)
 }

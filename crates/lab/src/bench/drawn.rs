@@ -13,7 +13,8 @@ use std::io;
 use anyhow::{Result, ensure};
 use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Seq};
 
-use super::traffic::{Opening, Payment, Row, RowId, Traffic};
+use super::traffic::{Row, RowId, Traffic};
+use crate::model::{Opening, Payment};
 
 const FEE_ACCOUNT: AccountId = AccountId(1);
 const UNKNOWN_ACCOUNT: AccountId = AccountId(2);
@@ -53,10 +54,7 @@ impl Population {
     }
 
     pub(super) fn write_genesis(self, file: &mut dyn io::Write) -> io::Result<()> {
-        writeln!(file, "account,member,balance")?;
-        self.openings().try_for_each(|Opening { account, member, balance }| {
-            writeln!(file, "{account},{member},{balance}")
-        })
+        Opening::write_all(self.openings(), file)
     }
 
     pub(super) fn member(self, dice: &mut Dice) -> MemberId {

@@ -9,7 +9,7 @@
 
 mod answers;
 mod args;
-pub(crate) mod audit;
+mod audit;
 pub mod catchup;
 mod drawn;
 mod faults;

@@ -1,19 +1,14 @@
 //! The judge of `wrong`: the final log, replayed one transfer at a time.
-//!
-//! It shares no code with the ledger. It knows plain transfers in one currency, which is all that
-//! the benchmark sends.
 
 use std::fmt;
 
-use foldhash::HashMap;
-use kestrel_types::{
-    AccountId, Balance, ClientId, Effect, MemberId, Operation, Outcome, Place, Refusal, Request,
-};
+use kestrel_types::{AccountId, Balance, ClientId, Effect, MemberId, Operation, Place, Request};
 
 use super::{
     answers::{Packed, Verdict},
-    traffic::{Opening, Payment, RowId, Traffic},
+    traffic::{RowId, Traffic},
 };
+use crate::model::{Books, Payment};
 
 /// How many things were wrong, and the first few in words.
 #[derive(Default)]
@@ -40,7 +35,7 @@ impl Wrongs {
 }
 
 pub(super) struct Replay {
-    accounts: HashMap<AccountId, (MemberId, Balance)>,
+    pub(super) books: Books,
     /// What each row should have been told, once its number is in the log.
     truths: Vec<Packed>,
     rows_decided: RowId,
@@ -48,14 +43,8 @@ pub(super) struct Replay {
 
 impl Replay {
     pub(super) fn new(traffic: &dyn Traffic) -> Self {
-        let entry = |Opening { account, member, balance }| (account, (member, balance));
         let truths = vec![Packed::default(); traffic.rows() as usize];
-        Self { accounts: traffic.openings().map(entry).collect(), truths, rows_decided: 0 }
-    }
-
-    /// Starts an account from another balance than the genesis gave it.
-    pub(super) fn reopen(&mut self, account: AccountId, balance: Balance) {
-        self.accounts.entry(account).and_modify(|(_, opening)| *opening = balance);
+        Self { books: traffic.openings().collect(), truths, rows_decided: 0 }
     }
 
     pub(super) fn truth(&self, id: RowId) -> Option<Verdict> {
@@ -75,12 +64,11 @@ impl Replay {
         wrongs: &mut Wrongs,
     ) {
         let mut wrong = |why| wrongs.add(format_args!("{place:?}: {client:?} {request:?} {why}"));
-        let payment = match &request.operation {
-            Operation::Transfer(one) => Payment { from: one.from, to: one.to, amount: one.amount },
-            // The benchmark admits members that own no account before it starts.
-            Operation::Admin(_) if client.member == MemberId::OPERATOR => return,
-            _ => return wrong("was never sent"),
-        };
+        // The benchmark admits members that own no account before it starts.
+        if client.member == MemberId::OPERATOR && matches!(request.operation, Operation::Admin(_)) {
+            return;
+        }
+        let Some(payment) = Payment::of(&request.operation) else { return wrong("was never sent") };
         let attempts = traffic.attempts(*client, request.seq);
         let is_this = |id: RowId| traffic.row(id).payment == payment;
         if !attempts.iter().any(|&id| is_this(id)) {
@@ -93,7 +81,7 @@ impl Replay {
             Effect::Duplicate if !used => return wrong("was taken for a repeat"),
             Effect::Duplicate | Effect::OverBound | Effect::KeyRevoked => return,
         };
-        if !self.decide(client.member, payment, outcome) {
+        if !self.books.apply(client.member, payment, outcome) {
             wrong(&format!("should not have been {outcome}"));
         }
         for &id in attempts {
@@ -104,56 +92,21 @@ impl Replay {
         }
     }
 
-    /// Applies a payment unless it breaks a rule, and says whether the ledger agreed. Of several
-    /// broken rules the ledger may name any.
-    fn decide(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
-        let Payment { from, to, amount } = payment;
-        let payer = self.accounts.get(&from).copied();
-        let rules = [
-            (Refusal::ZeroAmount, amount.0 == 0),
-            (Refusal::SameAccount, from == to),
-            (Refusal::UnknownPayer, payer.is_none()),
-            (Refusal::UnknownPayee, !self.accounts.contains_key(&to)),
-            (Refusal::NotOwner, payer.is_none_or(|(owner, _)| owner != sender)),
-            (
-                Refusal::InsufficientFunds,
-                payer.is_some_and(|(_, has)| i128::from(has.0) < amount.0.into()),
-            ),
-        ];
-        if rules.iter().any(|&(_, broken)| broken) {
-            return rules.iter().any(|&(rule, broken)| broken && claimed == Outcome::Refused(rule));
-        }
-        let amount = amount.0.cast_signed();
-        self.accounts.entry(from).and_modify(|(_, balance)| balance.0 -= amount);
-        self.accounts.entry(to).and_modify(|(_, balance)| balance.0 += amount);
-        claimed == Outcome::Settled
-    }
-
     /// Holds a replica's whole list of balances against the replay's.
     pub(super) fn check_balances(
         &self,
         whose: impl fmt::Display,
-        mut listed: Vec<(AccountId, Balance)>,
+        listed: &[(AccountId, Balance)],
     ) -> Wrongs {
         let mut wrongs = Wrongs::default();
-        for &(account, balance) in &listed {
-            let expected = self.accounts.get(&account).map(|&(_, balance)| balance);
-            if expected != Some(balance) {
-                wrongs.add(format_args!("{whose} has {balance} in {account}, not {expected:?}"));
-            }
-        }
-        listed.sort_unstable();
-        listed.dedup_by_key(|(account, _)| *account);
-        if listed.len() != self.accounts.len() {
-            wrongs.add(format_args!("{whose} lists {} accounts", listed.len()));
-        }
+        self.books.compare(listed, |difference| wrongs.add(format_args!("{whose} {difference}")));
         wrongs
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Amount, Height, Seq};
+    use kestrel_types::{Amount, Height, Outcome, Refusal, Seq};
 
     use super::{super::trace::Trace, super::traffic::Row, *};
 
@@ -167,15 +120,10 @@ mod tests {
 
     /// Account 10 holds 100. Number 1 is sent twice for 60 and once for 5, and number 2 for 60.
     fn replay(log: &[(u64, u64, Effect)]) -> (Replay, u64) {
-        let opening = |account, member, balance| Opening {
-            account: AccountId(account),
-            member: MemberId(member),
-            balance: Balance(balance),
-        };
         let row =
             |(seq, sum)| Row { due_us: 0, client: CLIENT, seq: Seq(seq), payment: payment(sum) };
         let rows = [(1, 60), (1, 60), (1, 5), (2, 60)].map(row);
-        let trace = Trace::new(vec![opening(10, 1, 100), opening(20, 2, 0)], rows.into());
+        let trace = Trace::new(vec![(10, 1, 100).into(), (20, 2, 0).into()], rows.into());
         let (mut replay, mut wrongs) = (Replay::new(&trace), Wrongs::default());
         for (index, &(seq, amount, effect)) in (0..).zip(log) {
             let request = Request { seq: Seq(seq), operation: payment(amount).into() };
@@ -222,7 +170,7 @@ mod tests {
         let (replay, _) = replay(&[(1, 60, SETTLED)]);
         let wrong = |listed: [(u64, i64); 2]| {
             let listed = listed.map(|(account, balance)| (AccountId(account), Balance(balance)));
-            replay.check_balances("replica 0", listed.into()).count
+            replay.check_balances("replica 0", &listed).count
         };
         assert_eq!(wrong([(10, 40), (20, 60)]), 0);
         assert_eq!(wrong([(10, 40), (20, 61)]), 1);

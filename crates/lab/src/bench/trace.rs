@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use kestrel_types::{AccountId, Amount, ClientId, MemberId, Seq};
 use serde::{Deserialize, de::DeserializeOwned};
 
-use super::traffic::{Opening, Payment, Row, RowId, Traffic};
+use super::traffic::{Row, RowId, Traffic};
+use crate::model::{Opening, Payment};
 
 pub(super) struct Trace {
     openings: Vec<Opening>,

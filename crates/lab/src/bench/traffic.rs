@@ -1,6 +1,8 @@
 //! What the members send: rows, each due at a fixed time whatever became of the others.
 
-use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Operation, Seq, Transfer};
+use kestrel_types::{ClientId, MemberId, Seq};
+
+use crate::model::{Opening, Payment};
 
 /// A row's number, from 0. Four bytes, because a run may keep hundreds of millions.
 pub(super) type RowId = u32;
@@ -12,27 +14,6 @@ pub(super) struct Row {
     pub(super) client: ClientId,
     pub(super) seq: Seq,
     pub(super) payment: Payment,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Payment {
-    pub(super) from: AccountId,
-    pub(super) to: AccountId,
-    pub(super) amount: Amount,
-}
-
-impl From<Payment> for Operation {
-    fn from(Payment { from, to, amount }: Payment) -> Self {
-        Self::Transfer(Transfer::new(from, to, amount))
-    }
-}
-
-/// A line of the genesis.
-#[derive(Clone, Copy, Debug, serde::Deserialize)]
-pub(super) struct Opening {
-    pub(super) account: AccountId,
-    pub(super) member: MemberId,
-    pub(super) balance: Balance,
 }
 
 /// The accounts and the rows of one run.

@@ -13,6 +13,7 @@
 //!
 //! The binary is the one beside the running executable, so build the whole workspace first.
 
+mod direct;
 mod network;
 mod ports;
 mod process;
@@ -20,7 +21,6 @@ mod sandbox;
 mod status;
 
 use std::{
-    fmt::Write as _,
     fs, io,
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -34,13 +34,16 @@ use kestrel_types::{MemberId, MemberKey, ReplicaId};
 use kestrel_wan::{Conditions, Delays, Site};
 use parking_lot::Mutex;
 
+pub(crate) use self::network::delays;
 pub use self::{
+    direct::Direct,
     network::Network,
     ports::{Addresses, Ports},
     process::kestrel_binary,
     status::{Counters, ReplicaView, Status, eventually},
 };
 use self::{process::Process, sandbox::Sandbox, status::Admin};
+use crate::model::Opening;
 
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -80,14 +83,11 @@ impl Spec {
     /// A cluster with no delays and these `(account, member, balance)`s, light enough that many
     /// can run side by side.
     pub fn with_accounts(replicas: usize, accounts: &[(u64, u64, i64)]) -> Self {
-        let mut csv = String::from("account,member,balance\n");
-        for (account, member, balance) in accounts {
-            writeln!(csv, "{account},{member},{balance}").expect("a string takes any text");
-        }
+        let openings: Vec<_> = accounts.iter().map(|&line| Opening::from(line)).collect();
         Self {
             replicas,
             network: Delays::none(replicas).into(),
-            genesis: Genesis::Written(Box::new(move |file| file.write_all(csv.as_bytes()))),
+            genesis: Genesis::Written(Box::new(|file| Opening::write_all(openings, file))),
             members: 1,
             settings: vec!["execution.threads=2".into()],
             cores: None,
@@ -322,9 +322,20 @@ impl Cluster {
         remove_dir(&self.data_dir(id))
     }
 
-    /// Copies a replica's disk, replacing the last copy. The replica must be paused or down.
+    /// Copies a replica's disk, replacing the last copy. The replica is paused meanwhile.
     pub fn copy_disk(&self, id: ReplicaId) -> Result<()> {
-        copy_dir(&self.data_dir(id), &self.replica_dir(id).join("old-data"))
+        /// A signal takes a moment to stop every thread.
+        const SETTLING: Duration = Duration::from_millis(20);
+        let was_awake = self.with_process(id, |process| !process.is_paused()) == Some(true);
+        self.pause(id);
+        std::thread::sleep(SETTLING);
+        let copy = || copy_dir(&self.data_dir(id), &self.replica_dir(id).join("old-data"));
+        // A file can still vanish from under the first attempt, if its removal had begun.
+        let copied = copy().or_else(|_| copy());
+        if was_awake {
+            self.resume(id);
+        }
+        copied
     }
 
     /// Kills a replica and gives it back the disk that [`copy_disk`](Self::copy_disk) saw.

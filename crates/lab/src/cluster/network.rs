@@ -6,12 +6,25 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::Path,
 };
 
+use anyhow::{Context, ensure};
 use kestrel_types::ReplicaId;
-use kestrel_wan::{Conditions, Direction, Link, Site, Wan};
+use kestrel_wan::{Conditions, Delays, Direction, Link, Site, Wan};
 
 use super::Addresses;
+
+/// The delays that `--wan FILE|none` asks for: by default those of the reference network.
+pub(crate) fn delays(wan: Option<&Path>, replicas: usize) -> anyhow::Result<Delays> {
+    let delays = match wan {
+        None => Delays::reference(),
+        Some(path) if path.as_os_str() == "none" => Delays::none(replicas),
+        Some(path) => Delays::load(path).with_context(|| format!("--wan {}", path.display()))?,
+    };
+    ensure!((1..=delays.sites()).contains(&replicas), "the network has {} sites", delays.sites());
+    Ok(delays)
+}
 
 /// A delay proxy for every way from one site to another.
 pub struct Network {

@@ -35,6 +35,22 @@ pub struct Status {
     pub replica: ReplicaView,
     /// What it has done in this life.
     pub counters: Counters,
+    reports: Vec<HistoryReport>,
+}
+
+/// A replica passes on what it has heard from its peers, beside its own.
+#[derive(Clone, Debug, Deserialize)]
+struct HistoryReport {
+    id: ReplicaId,
+    history_missing_blocks: u64,
+}
+
+impl Status {
+    /// Whether it serves and has filled in all its history, so that it counts as no failure.
+    pub fn is_whole(&self) -> bool {
+        let own = self.reports.iter().find(|report| report.id == self.replica.id);
+        self.replica.serving && own.is_some_and(|own| own.history_missing_blocks == 0)
+    }
 }
 
 /// Where a replica stands.
@@ -162,6 +178,17 @@ impl Cluster {
             (all_follow && statuses.len() == self.running().len()).then_some(leader)
         };
         self.wait_for("every replica to serve under a placed leader", placed).await
+    }
+
+    /// Whether every replica [is whole](Status::is_whole).
+    pub async fn is_whole(&self) -> bool {
+        self.statuses().await.iter().filter(|status| status.is_whole()).count() == self.ids().len()
+    }
+
+    /// Waits until every replica is whole.
+    pub async fn whole(&self) -> Result<()> {
+        let whole = || async { self.is_whole().await.then_some(()) };
+        self.wait_for("every replica to serve with all its history", whole).await
     }
 
     /// As [`eventually`], but gives up once a replica crashes, and then explains itself.

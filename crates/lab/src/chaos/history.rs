@@ -1,0 +1,94 @@
+//! All that the members sent and got back, and what the replicas held at the end.
+
+use std::collections::BTreeMap;
+
+use kestrel_types::{
+    AccountId, Balance, ClientId, Header, Height, MemberId, Outcome, Place, ReplicaId, Seq,
+};
+
+use crate::model::{Opening, Payment};
+
+/// A client's number for one request.
+pub(super) type Number = (ClientId, Seq);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    pub(super) openings: Vec<Opening>,
+    pub(super) calls: Vec<Call>,
+    /// What each replica held once the faults had ended and the members were done.
+    pub(super) endings: Vec<Ending>,
+    /// The final headers at the heights that members asked about.
+    pub(super) headers: BTreeMap<Height, Header>,
+}
+
+/// One question and its answer. The times are taken before it left and after the answer came.
+#[derive(Clone, Debug)]
+pub(super) struct Call {
+    pub(super) begun_us: u64,
+    pub(super) ended_us: u64,
+    /// `None` if the client library chose.
+    pub(super) replica: Option<ReplicaId>,
+    pub(super) exchange: Exchange,
+}
+
+/// Reads that failed retryably say nothing, and are left out.
+#[derive(Clone, Debug)]
+pub(super) enum Exchange {
+    Submit {
+        number: Number,
+        payment: Payment,
+        reply: Reply,
+    },
+    /// A read with no token must be linearizable.
+    Read {
+        token: Option<Height>,
+        height: Height,
+        seen: Seen,
+    },
+    /// An error that is not retryable, where none was called for.
+    Failed(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reply {
+    Decided(Outcome, Place),
+    Conflict,
+    /// A retryable error, or silence. It may still take effect.
+    Unknown,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Seen {
+    Balance {
+        reader: MemberId,
+        account: AccountId,
+        balance: Balance,
+    },
+    Status {
+        number: Number,
+        entry: Option<Entry>,
+    },
+    /// `proven` if it came with the valid signatures of a majority.
+    Header {
+        header: Header,
+        proven: bool,
+    },
+}
+
+/// A request that used up its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub(super) place: Place,
+    pub(super) number: Number,
+    pub(super) payment: Payment,
+    pub(super) outcome: Outcome,
+}
+
+/// One replica's state at the height that all are compared at.
+#[derive(Clone, Debug)]
+pub(super) struct Ending {
+    pub(super) replica: ReplicaId,
+    pub(super) header: Header,
+    pub(super) log: Vec<Entry>,
+    pub(super) balances: Vec<(AccountId, Balance)>,
+}

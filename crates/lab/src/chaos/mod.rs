@@ -1,0 +1,247 @@
+//! `kestrel-lab chaos`: real processes under load and random faults, and then the history checker.
+//!
+//! The `members` record all that they send and hear while the `nemesis` strikes. When it has
+//! repaired the cluster, each replica's log and balances complete the `history`, and `check` holds
+//! that against the promises. A seed fixes the draws but not the timing: unlike the simulator's, a
+//! run does not repeat exactly.
+
+mod check;
+mod history;
+mod members;
+mod nemesis;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use kestrel_client::Client;
+use kestrel_types::{Effect, Height, MemberId, Place, ReplicaId};
+use kestrel_wan::Conditions;
+use rand::{SeedableRng, rngs::StdRng};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use self::{
+    check::{Promise, Violation},
+    history::{Call, Ending, Entry, Exchange, History, Reply, Seen},
+    members::{MEMBERS, Member, Recorder},
+    nemesis::{Kind, Nemesis},
+};
+use crate::{
+    cluster::{Cluster, Genesis, PATIENCE, Spec, delays},
+    model::{Opening, Payment},
+    progress::Progress,
+    readback,
+};
+
+/// Of the violations of one promise, this many are spelled out.
+const EXAMPLES_MAX: usize = 5;
+
+/// The flags of `kestrel-lab chaos`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Decides the faults and the transfers [default: random]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    seed: u64,
+    /// For how long faults are struck
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// New transfers a second. Retries and reads come on top
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    #[arg(long, default_value_t = 7)]
+    replicas: usize,
+    /// One-way delays in ms, as a square of CSV [default: the reference network]
+    #[arg(long, value_name = "FILE|none")]
+    wan: Option<PathBuf>,
+    /// A random extra of up to this much on each one-way delay
+    #[arg(long, value_name = "MS", default_value_t = 5)]
+    jitter_ms: u64,
+    /// Strike only these [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// Override a key of every replica's configuration. Repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+}
+
+/// What was done, and what the checker made of it.
+#[derive(Serialize)]
+pub struct Report {
+    seed: u64,
+    /// The faults in order, if anything was violated.
+    diary: Vec<String>,
+    examples: Vec<Violation>,
+    faults: BTreeMap<Kind, u64>,
+    /// Transfers that some attempt was told the outcome of.
+    acknowledged: usize,
+    attempts: usize,
+    /// Attempts that timed out or failed retryably.
+    unknown: usize,
+    conflicts: usize,
+    reads: usize,
+    violations: usize,
+}
+
+/// Runs the faults and the check.
+pub fn run(args: &Args) -> Result<Report> {
+    crate::block_on(async {
+        let progress = Progress::start();
+        progress.say("starting the cluster");
+        let cluster = Cluster::launch(spec(args)?).await?;
+        let mut rng = StdRng::seed_from_u64(args.seed);
+        let start = Instant::now();
+        let recorder =
+            Arc::new(Recorder { start, calls: Default::default(), give_up_at: OnceLock::new() });
+        let mut members = JoinSet::new();
+        for id in (1..=MEMBERS).map(MemberId) {
+            let member = Arc::new(Member::connect(&cluster, id, recorder.clone())?);
+            members.spawn(
+                member.run(StdRng::from_rng(&mut rng), f64::from(args.rate) / MEMBERS as f64),
+            );
+        }
+
+        let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
+        let mut nemesis = Nemesis::new(&cluster, kinds, rng, start);
+        while start.elapsed().as_secs() < args.seconds {
+            nemesis.round().await?;
+            let (now_s, faults) = (start.elapsed().as_secs(), nemesis.counts.values().sum::<u64>());
+            progress.update(&format!("{now_s} of {} s: {faults} faults", args.seconds));
+        }
+
+        progress.say("waiting for every replica and every answer");
+        recorder.give_up_at.get_or_init(|| Instant::now() + PATIENCE);
+        let (whole, _) = tokio::join!(cluster.whole(), members.join_all());
+        progress.say("checking the history");
+        let calls = std::mem::take(&mut *recorder.calls.lock());
+        let mut history = History { openings: members::openings(), calls, ..History::default() };
+        let unread = read_endings(&cluster, &mut history).await;
+        nemesis.note_crashes();
+        let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
+        let troubles = std::mem::take(&mut nemesis.crashes).into_iter().chain(errors);
+        let troubles = troubles.map(|what| Violation { promise: Promise::ComesBack, what });
+        let violations = troubles.chain(check::check(&history)).collect();
+        Ok(Report::new(args.seed, nemesis, &history.calls, violations))
+    })
+}
+
+fn spec(args: &Args) -> Result<Spec> {
+    let delays = delays(args.wan.as_deref(), args.replicas)?;
+    let mut spec = Spec {
+        network: Conditions { jitter: Duration::from_millis(args.jitter_ms), ..delays.into() },
+        genesis: Genesis::Written(Box::new(|file| Opening::write_all(members::openings(), file))),
+        ..Spec::with_accounts(args.replicas, &[]).set("storage.snapshot_interval_blocks=700")
+    };
+    spec.settings.extend_from_slice(&args.settings);
+    Ok(spec)
+}
+
+/// Completes the history with what the replicas hold. Returns why any part could not be read.
+async fn read_endings(cluster: &Cluster, history: &mut History) -> Vec<anyhow::Error> {
+    let mut errors = Vec::new();
+    let read = async {
+        let operator = cluster.client(MemberId::OPERATOR)?;
+        let height = operator.header(None).await?.0.height;
+        let endings =
+            cluster.running().into_iter().map(|id| ending(operator.pinned(id), id, height));
+        for ending in join_all(endings).await {
+            ending.map_or_else(|error| errors.push(error), |ending| history.endings.push(ending));
+        }
+        let asked = history.calls.iter().filter_map(|call| match call.exchange {
+            Exchange::Read { height, seen: Seen::Header { .. }, .. } => Some(height),
+            _ => None,
+        });
+        let asked: BTreeSet<_> = asked.filter(|&asked| asked <= height).collect();
+        let header = async |height| anyhow::Ok((height, operator.header(Some(height)).await?.0));
+        history.headers = stream::iter(asked).map(header).buffered(32).try_collect().await?;
+        anyhow::Ok(())
+    };
+    let failed = read.await.err();
+    errors.into_iter().chain(failed).collect()
+}
+
+async fn ending(operator: Client, replica: ReplicaId, height: Height) -> Result<Ending> {
+    let read = async {
+        let mut log = Vec::new();
+        for block in readback::log(operator.clone(), Height(1), height).await? {
+            for (index, (client, request, effect)) in (0..).zip(block.entries) {
+                let payment = Payment::of(&request.operation).context("an unknown operation")?;
+                if let Effect::Recorded(outcome) = effect {
+                    let place = Place { height: block.height, index };
+                    log.push(Entry { place, number: (client, request.seq), payment, outcome });
+                }
+            }
+        }
+        let (header, _) = operator.header(Some(height)).await?;
+        let balances = readback::balances(&operator, height).await?;
+        anyhow::Ok(Ending { replica, header, log, balances })
+    };
+    read.await.with_context(|| format!("reading replica {replica}"))
+}
+
+impl Report {
+    fn new(
+        seed: u64,
+        nemesis: Nemesis<'_>,
+        calls: &[Call],
+        mut violations: Vec<Violation>,
+    ) -> Self {
+        let attempts = calls.iter().filter_map(|call| match call.exchange {
+            Exchange::Submit { number, reply, .. } => Some((number, reply)),
+            _ => None,
+        });
+        let decided = attempts.clone().filter(|(_, reply)| matches!(reply, Reply::Decided(..)));
+        let count = |wanted| attempts.clone().filter(|&(_, reply)| reply == wanted).count();
+        violations.sort_by_key(|violation| violation.promise);
+        let by_promise = violations.chunk_by(|one, next| one.promise == next.promise);
+        Self {
+            seed,
+            diary: if violations.is_empty() { Vec::new() } else { nemesis.diary },
+            examples: by_promise
+                .flat_map(|alike| alike.iter().take(EXAMPLES_MAX))
+                .cloned()
+                .collect(),
+            faults: nemesis.counts,
+            acknowledged: decided.map(|(number, _)| number).collect::<BTreeSet<_>>().len(),
+            attempts: attempts.clone().count(),
+            unknown: count(Reply::Unknown),
+            conflicts: count(Reply::Conflict),
+            reads: calls
+                .iter()
+                .filter(|call| matches!(call.exchange, Exchange::Read { .. }))
+                .count(),
+            violations: violations.len(),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.diary.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        for Violation { promise, what } in &self.examples {
+            writeln!(f, "VIOLATED {promise:?}: {what}")?;
+        }
+        let faults: Vec<_> =
+            self.faults.iter().map(|(kind, count)| format!("{count} {kind:?}")).collect();
+        let Self { seed, acknowledged, attempts, unknown, conflicts, reads, violations, .. } = self;
+        writeln!(f, "seed          {seed}")?;
+        writeln!(f, "faults        {}", faults.join(", "))?;
+        writeln!(f, "acknowledged  {acknowledged} transfers")?;
+        writeln!(f, "attempts      {attempts}: {unknown} left unknown, {conflicts} conflicts")?;
+        writeln!(f, "reads         {reads}")?;
+        writeln!(f, "violations    {violations}")
+    }
+}
+
+impl crate::Report for Report {
+    fn passed(&self) -> bool {
+        self.violations == 0
+    }
+}

@@ -1,0 +1,278 @@
+//! Draws faults and strikes them, in rounds: one to three faults on top of each other, then repairs.
+//!
+//! Any number of replicas may be stopped, since that may only cost time. But the promises hold only
+//! while at most a minority of disks have gone back since all replicas were last whole, so the
+//! nemesis keeps count of those.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    ops::Range,
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use kestrel_types::ReplicaId;
+use rand::{
+    RngExt,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Kind {
+    /// SIGKILL
+    Kill,
+    /// SIGTERM
+    Term,
+    /// SIGSTOP
+    Pause,
+    /// Some replicas are cut off from the rest
+    Partition,
+    /// Some replicas are deaf, or mute
+    OneWay,
+    /// Links are cut at random
+    Tangle,
+    /// SIGKILL, and the witness is lost
+    Reboot,
+    /// The disk is emptied
+    Wipe,
+    /// The disk is replaced by an old copy of itself
+    Restore,
+    /// A file on the disk loses its end, or has a bit flipped
+    Corrupt,
+    /// All are killed at once
+    RestartAll,
+    /// All are killed at once, and all witnesses lost
+    Blackout,
+}
+
+pub(super) struct Nemesis<'a> {
+    cluster: &'a Cluster,
+    rng: StdRng,
+    start: Instant,
+    kinds: &'a [Kind],
+    /// Kinds are dealt from a shuffled deck, so that a short run meets as many as it can.
+    deck: Vec<Kind>,
+    gone_back: BTreeSet<ReplicaId>,
+    copied: BTreeSet<ReplicaId>,
+    pub(super) counts: BTreeMap<Kind, u64>,
+    /// What was done when, for whoever has to explain a violation.
+    pub(super) diary: Vec<String>,
+    /// Replicas that ended by themselves, or did not end well when asked to.
+    pub(super) crashes: Vec<String>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub(super) fn new(
+        cluster: &'a Cluster,
+        kinds: &'a [Kind],
+        rng: StdRng,
+        start: Instant,
+    ) -> Self {
+        Self {
+            cluster,
+            rng,
+            start,
+            kinds,
+            deck: Vec::new(),
+            gone_back: BTreeSet::new(),
+            copied: BTreeSet::new(),
+            counts: BTreeMap::new(),
+            diary: Vec::new(),
+            crashes: Vec::new(),
+        }
+    }
+
+    /// Leaves every replica running and connected, though perhaps not yet caught up.
+    pub(super) async fn round(&mut self) -> Result<()> {
+        for _ in 0..self.rng.random_range(1..=3) {
+            if self.deck.is_empty() {
+                self.deck = self.kinds.into();
+                self.deck.shuffle(&mut self.rng);
+            }
+            let kind = self.deck.pop().expect("at least one kind is asked for");
+            self.strike(kind).await?;
+            self.wait(50..1200).await;
+        }
+        self.repair().await?;
+        // Half of the rounds fall on replicas that are still finding their way back.
+        if self.rng.random() {
+            self.wait(100..1500).await;
+        } else {
+            let _ = timeout(Duration::from_secs(6), self.cluster.whole()).await;
+            self.wait(100..500).await;
+        }
+        if self.cluster.is_whole().await {
+            self.gone_back.clear();
+        }
+        Ok(())
+    }
+
+    async fn strike(&mut self, kind: Kind) -> Result<()> {
+        let cluster = self.cluster;
+        let victims = self.victims(kind).await;
+        if victims.is_empty() {
+            return Ok(());
+        }
+        if kind == Kind::Restore {
+            self.copy_disks(&victims).await?;
+        }
+        self.note_crashes();
+        self.note(format_args!("{kind:?} {:?}", victims.iter().map(|id| id.0).collect::<Vec<_>>()));
+        *self.counts.entry(kind).or_default() += 1;
+        if matches!(kind, Kind::RestartAll | Kind::Blackout | Kind::Kill | Kind::Reboot) {
+            // Stopped first, so that they all end at one moment.
+            victims.iter().for_each(|&id| cluster.pause(id));
+        }
+        let deaf = self.rng.random();
+        for &id in &victims {
+            let others = cluster.ids().filter(|other| !victims.contains(other));
+            match kind {
+                Kind::Kill | Kind::RestartAll => cluster.kill(id),
+                Kind::Term => self.terminate(id).await?,
+                Kind::Pause => cluster.pause(id),
+                Kind::Partition => cluster.network().partition(&victims),
+                Kind::OneWay if deaf => others.for_each(|other| cluster.network().cut(other, id)),
+                Kind::OneWay => others.for_each(|other| cluster.network().cut(id, other)),
+                Kind::Tangle => cluster
+                    .ids()
+                    .filter(|_| self.rng.random_ratio(1, 4))
+                    .for_each(|to| cluster.network().cut(id, to)),
+                Kind::Reboot | Kind::Blackout => cluster.reboot(id)?,
+                Kind::Wipe => cluster.wipe(id)?,
+                Kind::Restore => cluster.restore_disk(id)?,
+                Kind::Corrupt => self.corrupt(id)?,
+            }
+        }
+        if kind.loses_data() {
+            self.gone_back.extend(&victims);
+            // A damaged replica often comes back while the other faults still hold.
+            for &id in &victims {
+                if self.rng.random() {
+                    cluster.reboot(id)?;
+                }
+                if self.rng.random() {
+                    cluster.start(id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Usually a minority, and half of the time the leader among them.
+    async fn victims(&mut self, kind: Kind) -> Vec<ReplicaId> {
+        let mut ids: Vec<_> = self.cluster.ids().collect();
+        let minority = ids.len() / 2;
+        ids.shuffle(&mut self.rng);
+        if self.rng.random() {
+            let leader = timeout(Duration::from_millis(300), self.cluster.leader()).await;
+            let leader = leader.ok().and_then(Result::ok);
+            ids.sort_by_key(|&id| Some(id) != leader);
+        }
+        let count = match kind {
+            Kind::RestartAll | Kind::Blackout | Kind::Tangle => ids.len(),
+            Kind::Term => 1,
+            _ if self.rng.random_ratio(1, 8) => minority + 1,
+            _ => self.rng.random_range(1..=minority.max(1)),
+        };
+        let mut gone_back = self.gone_back.clone();
+        ids.retain(|&id| match kind {
+            Kind::Term => self.cluster.pid(id).is_some(),
+            _ if kind.loses_data() => {
+                gone_back.contains(&id) || gone_back.len() < minority && gone_back.insert(id)
+            }
+            _ => true,
+        });
+        ids.truncate(count);
+        ids
+    }
+
+    /// Some copies are left from earlier rounds. The others are only a moment old when restored.
+    async fn copy_disks(&mut self, victims: &[ReplicaId]) -> Result<()> {
+        for &id in victims {
+            if self.copied.insert(id) || self.rng.random() {
+                self.cluster.copy_disk(id)?;
+            }
+        }
+        self.wait(100..1000).await;
+        Ok(())
+    }
+
+    async fn terminate(&mut self, id: ReplicaId) -> Result<()> {
+        // One that is still starting has no handler for the signal yet.
+        let had_started = self.cluster.status(id).await.is_some();
+        let status = self.cluster.terminate(id).await?;
+        if had_started && !status.success() {
+            self.crashes.push(format!("replica {id} answered SIGTERM with {status}"));
+        }
+        Ok(())
+    }
+
+    fn corrupt(&mut self, id: ReplicaId) -> Result<()> {
+        self.cluster.kill(id);
+        let entries = fs::read_dir(self.cluster.data_dir(id)).into_iter().flatten().flatten();
+        let sound =
+            |entry: &fs::DirEntry| entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        let mut paths: Vec<_> = entries.filter(sound).map(|entry| entry.path()).collect();
+        paths.sort();
+        let Some(path) = paths.choose(&mut self.rng) else { return Ok(()) };
+        let file = fs::File::options().read(true).write(true).open(path)?;
+        let offset = self.rng.random_range(0..file.metadata()?.len());
+        let name = path.file_name().unwrap_or_default().display();
+        if self.rng.random() {
+            self.note(format_args!("  replica {id}'s {name} ends at {offset}"));
+            return Ok(file.set_len(offset)?);
+        }
+        self.note(format_args!("  replica {id}'s {name} has a bit flipped at {offset}"));
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset)?;
+        Ok(file.write_all_at(&[byte[0] ^ 1 << self.rng.random_range(0..8)], offset)?)
+    }
+
+    /// In random order and not at once, so that each replica meets another part of the cluster.
+    async fn repair(&mut self) -> Result<()> {
+        let mut steps: Vec<_> = self.cluster.ids().map(Some).chain([None]).collect();
+        steps.shuffle(&mut self.rng);
+        for step in steps {
+            self.note_crashes();
+            match step {
+                Some(id) => {
+                    self.cluster.resume(id);
+                    self.cluster.start(id)?;
+                }
+                None => self.cluster.network().heal(),
+            }
+            self.wait(0..100).await;
+        }
+        self.note(format_args!("repaired"));
+        Ok(())
+    }
+
+    /// Clears the dead away too, so that each is noted once.
+    pub(super) fn note_crashes(&mut self) {
+        self.crashes.extend(self.cluster.crashes());
+        let crashed = self.cluster.ids().filter(|&id| self.cluster.crashed(id).is_some());
+        crashed.for_each(|id| self.cluster.kill(id));
+    }
+
+    fn note(&mut self, what: std::fmt::Arguments<'_>) {
+        self.diary.push(format!("{:.3} s: {what}", self.start.elapsed().as_secs_f64()));
+    }
+
+    async fn wait(&mut self, ms: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(ms))).await;
+    }
+}
+
+impl Kind {
+    fn loses_data(self) -> bool {
+        matches!(self, Self::Wipe | Self::Restore | Self::Corrupt)
+    }
+}

@@ -1,0 +1,113 @@
+//! The ledger's rules for plain transfers in one currency, as simply as they can be written.
+//!
+//! The benchmark and the history checker both judge by this. It shares no code with the ledger.
+
+use foldhash::HashMap;
+use kestrel_types::{AccountId, Amount, Balance, MemberId, Operation, Outcome, Refusal, Transfer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Payment {
+    pub(crate) from: AccountId,
+    pub(crate) to: AccountId,
+    pub(crate) amount: Amount,
+}
+
+impl Payment {
+    pub(crate) fn of(operation: &Operation) -> Option<Self> {
+        let &Operation::Transfer(Transfer { from, to, amount, .. }) = operation else {
+            return None;
+        };
+        Some(Self { from, to, amount })
+    }
+}
+
+impl From<Payment> for Operation {
+    fn from(Payment { from, to, amount }: Payment) -> Self {
+        Self::Transfer(Transfer::new(from, to, amount))
+    }
+}
+
+/// A line of the genesis.
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
+pub(crate) struct Opening {
+    pub(crate) account: AccountId,
+    pub(crate) member: MemberId,
+    pub(crate) balance: Balance,
+}
+
+impl Opening {
+    /// Writes a whole genesis file.
+    pub(crate) fn write_all(
+        openings: impl IntoIterator<Item = Self>,
+        file: &mut dyn std::io::Write,
+    ) -> std::io::Result<()> {
+        writeln!(file, "account,member,balance")?;
+        openings.into_iter().try_for_each(|Self { account, member, balance }| {
+            writeln!(file, "{account},{member},{balance}")
+        })
+    }
+}
+
+impl From<(u64, u64, i64)> for Opening {
+    fn from((account, member, balance): (u64, u64, i64)) -> Self {
+        Self { account: AccountId(account), member: MemberId(member), balance: Balance(balance) }
+    }
+}
+
+/// Each account's owner and balance.
+pub(crate) struct Books(HashMap<AccountId, (MemberId, Balance)>);
+
+impl FromIterator<Opening> for Books {
+    fn from_iter<I: IntoIterator<Item = Opening>>(openings: I) -> Self {
+        Self(openings.into_iter().map(|one| (one.account, (one.member, one.balance))).collect())
+    }
+}
+
+impl Books {
+    pub(crate) fn get(&self, account: AccountId) -> Option<(MemberId, Balance)> {
+        self.0.get(&account).copied()
+    }
+
+    pub(crate) fn set_balance(&mut self, account: AccountId, balance: Balance) {
+        self.0.entry(account).and_modify(|entry| entry.1 = balance);
+    }
+
+    /// Applies a payment unless it breaks a rule, and says whether the ledger agreed. Of several
+    /// broken rules the ledger may name any.
+    pub(crate) fn apply(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
+        let Payment { from, to, amount } = payment;
+        let payer = self.get(from);
+        let short = |(_, balance): (_, Balance)| i128::from(balance.0) < amount.0.into();
+        let rules = [
+            (Refusal::ZeroAmount, amount.0 == 0),
+            (Refusal::SameAccount, from == to),
+            (Refusal::UnknownPayer, payer.is_none()),
+            (Refusal::UnknownPayee, self.get(to).is_none()),
+            (Refusal::NotOwner, payer.is_none_or(|(owner, _)| owner != sender)),
+            (Refusal::InsufficientFunds, payer.is_some_and(short)),
+        ];
+        if rules.iter().any(|&(_, broken)| broken) {
+            return rules.iter().any(|&(rule, broken)| broken && claimed == Outcome::Refused(rule));
+        }
+        let amount = amount.0.cast_signed();
+        self.0.entry(from).and_modify(|(_, balance)| balance.0 -= amount);
+        self.0.entry(to).and_modify(|(_, balance)| balance.0 += amount);
+        claimed == Outcome::Settled
+    }
+
+    /// Describes each way in which a list of all balances differs from the books.
+    pub(crate) fn compare(&self, listed: &[(AccountId, Balance)], mut differs: impl FnMut(String)) {
+        for &(account, balance) in listed {
+            let expected = self.get(account).map(|(_, balance)| balance);
+            if expected != Some(balance) {
+                differs(format!("has {balance} in account {account}, not {expected:?}"));
+            }
+        }
+        let mut accounts: Vec<_> = listed.iter().map(|&(account, _)| account).collect();
+        accounts.sort_unstable();
+        accounts.dedup();
+        if accounts.len() != self.0.len() {
+            differs(format!("lists {} accounts, not {}", accounts.len(), self.0.len()));
+        }
+    }
+}

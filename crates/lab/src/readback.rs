@@ -1,0 +1,33 @@
+//! The operator's paged reads, read to their ends.
+
+use kestrel_client::{Client, Error, Freshness, LogBlock};
+use kestrel_types::{AccountId, Balance, Height};
+
+/// The blocks from one height through another.
+pub async fn log(
+    operator: Client,
+    mut from: Height,
+    through: Height,
+) -> Result<Vec<LogBlock>, Error> {
+    let mut blocks = Vec::new();
+    while from <= through {
+        let page = operator.log(from, Some(through)).await?;
+        blocks.extend(page.blocks);
+        from = page.next;
+    }
+    Ok(blocks)
+}
+
+/// Every balance, from a replica that is final at least this far.
+pub async fn balances(
+    operator: &Client,
+    height: Height,
+) -> Result<Vec<(AccountId, Balance)>, Error> {
+    let (mut all, mut next) = (Vec::new(), Some(0));
+    while let Some(cursor) = next {
+        let page = operator.balances(cursor, Freshness::AtLeast(height)).await?;
+        all.extend(page.balances);
+        next = page.next;
+    }
+    Ok(all)
+}
