@@ -8,8 +8,8 @@ pub mod floor;
 pub mod history;
 mod model;
 mod progress;
-pub mod sim;
 pub mod readback;
+pub mod sim;
 
 use std::fmt::Display;
 

@@ -129,7 +129,7 @@ impl<'a> Monitor<'a> {
         }
     }
 
-    fn note(&mut self, Status { replica, counters }: &Status) {
+    fn note(&mut self, Status { replica, counters, .. }: &Status) {
         let costs = &mut self.costs;
         costs.rollback_blocks_max = costs.rollback_blocks_max.max(counters.rollback_blocks_max);
         if let Some(leader) = replica.leader

@@ -1,6 +1,6 @@
 //! All that the members sent and got back, and what the replicas held at the end.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use kestrel_types::{
     AccountId, Balance, ClientId, Header, Height, MemberId, Outcome, Place, ReplicaId, Seq,
@@ -29,6 +29,21 @@ pub(super) struct Call {
     /// `None` if the client library chose.
     pub(super) replica: Option<ReplicaId>,
     pub(super) exchange: Exchange,
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [begun_s, ended_s] = [self.begun_us, self.ended_us].map(|us| us as f64 / 1e6);
+        write!(f, "{begun_s:.3} to {ended_s:.3} s, ")?;
+        match self.replica {
+            Some(id) => write!(f, "replica {id}: ")?,
+            None => write!(f, "the library: ")?,
+        }
+        match &self.exchange {
+            Exchange::Failed(why) => write!(f, "failed with {why}"),
+            exchange => write!(f, "{exchange:?}"),
+        }
+    }
 }
 
 /// Reads that failed retryably say nothing, and are left out.

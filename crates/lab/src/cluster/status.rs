@@ -35,7 +35,7 @@ pub struct Status {
     pub replica: ReplicaView,
     /// What it has done in this life.
     pub counters: Counters,
-    reports: Vec<HistoryReport>,
+    reports: Vec<Option<HistoryReport>>,
 }
 
 /// A replica passes on what it has heard from its peers, beside its own.
@@ -48,7 +48,7 @@ struct HistoryReport {
 impl Status {
     /// Whether it serves and has filled in all its history, so that it counts as no failure.
     pub fn is_whole(&self) -> bool {
-        let own = self.reports.iter().find(|report| report.id == self.replica.id);
+        let own = self.reports.iter().flatten().find(|report| report.id == self.replica.id);
         self.replica.serving && own.is_some_and(|own| own.history_missing_blocks == 0)
     }
 }

@@ -154,11 +154,11 @@ impl Checker<'_> {
 
     fn the_log_explains(&mut self, call: &Call) {
         match call.exchange {
-            Exchange::Failed(_) => self.require(false, Promise::NeverLost, || format!("{call:?}")),
+            Exchange::Failed(_) => self.require(false, Promise::NeverLost, || call.to_string()),
             Exchange::Submit { number, payment, reply } => {
                 let logged = self.logged.get(&number).copied();
                 let same_payment = logged.map(|entry| entry.payment == payment);
-                let what = || format!("{call:?}, but the log has {logged:?}");
+                let what = || format!("{call}, but the log has {logged:?}");
                 match reply {
                     Reply::Decided(outcome, place) => {
                         let told = Entry { place, number, payment, outcome };
@@ -176,7 +176,7 @@ impl Checker<'_> {
                 let floor = token.or(self.frontier.before(call.begun_us)).unwrap_or_default();
                 let in_range = (floor..=self.ending.header.height).contains(&height);
                 self.require(in_range, Promise::FinalReads, || {
-                    format!("{call:?} had to be final, and at height {floor} or above")
+                    format!("{call} had to be final, and at height {floor} or above")
                 });
                 self.the_log_explains_read(call, height, seen);
             }
@@ -191,15 +191,15 @@ impl Checker<'_> {
                 let not_yet =
                     entry.is_none() && logged.is_some_and(|one| one.place.height > height);
                 self.require(entry == logged || not_yet, Promise::FinalReads, || {
-                    format!("{call:?}, but the log has {logged:?}")
+                    format!("{call}, but the log has {logged:?}")
                 });
             }
             Seen::Header { header, proven } => {
                 let last = self.history.headers.get(&height);
                 self.require(last == Some(&header), Promise::OneOrder, || {
-                    format!("{call:?}, but in the end that header was {last:?}")
+                    format!("{call}, but in the end that header was {last:?}")
                 });
-                self.require(proven, Promise::Durable, || format!("{call:?} lacks a majority"));
+                self.require(proven, Promise::Durable, || format!("{call} lacks a majority"));
             }
         }
     }
@@ -223,9 +223,9 @@ impl Checker<'_> {
                 self.apply(&mut books, entry);
             }
             let (owner, expected) = books.get(account).unzip();
-            self.require(owner == Some(reader), Promise::Private, || format!("{call:?}"));
+            self.require(owner == Some(reader), Promise::Private, || call.to_string());
             self.require(expected == Some(balance), Promise::FinalReads, || {
-                format!("{call:?}, but the log gives {expected:?}")
+                format!("{call}, but the log gives {expected:?}")
             });
         }
         log.for_each(|entry| self.apply(&mut books, entry));
