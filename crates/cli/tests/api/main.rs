@@ -6,6 +6,7 @@ mod caller;
 mod history;
 mod hostile;
 mod http;
+mod schemathesis;
 mod stream;
 
 use kestrel_lab::cluster::{Cluster, Spec};
