@@ -211,6 +211,13 @@ impl World {
         ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
         match (reply, asked) {
             (Reply::Answered(_, answers), Asked::Batch(batch)) => {
+                let places = answers.iter().filter_map(|answer| match answer {
+                    Answer::Final(_, place) => Some(place.height),
+                    _ => None,
+                });
+                if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
+                    self.check_acknowledged(height)?;
+                }
                 self.answers.check_batch(&self.chain, &batch, &answers, &mut self.marks)?;
                 self.take_answers(client, errand, &batch, &answers);
             }

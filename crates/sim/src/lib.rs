@@ -103,7 +103,7 @@ pub fn run_seed(seed: u64, verbose: bool) -> Tally {
         trace_hash: world.trace.hash(),
         steps: world.steps,
         simulated: world.now(),
-        blocks: world.chain.height().0,
+        blocks: world.chain.height().above(world.chain.genesis()),
         acknowledged: world.answers.acknowledged,
         reads: world.answers.reads,
         marks: world.marks,

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_store::SimDisk;
+use kestrel_store::{Disk, SimDisk};
 
-use crate::{nemesis::Fault, oracle::Word, process::Process};
+use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process};
 
 /// What stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,13 +18,13 @@ pub(crate) enum Death {
 pub(crate) enum Loss {
     Emptied,
     Restored,
-    Flipped,
+    Damaged,
 }
 
 /// Damage that may show itself at any later start, and travels with copies of the disk.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Taint {
-    pub(crate) flipped_bit: bool,
+    pub(crate) damaged: bool,
     pub(crate) wrong_headers: bool,
 }
 
@@ -66,7 +66,7 @@ impl Machine {
     }
 
     fn is_tainted(&self) -> bool {
-        self.taint.flipped_bit || self.taint.wrong_headers
+        self.taint.damaged || self.taint.wrong_headers
     }
 
     /// Its replica is trusted again. Returns what it has come back from.
@@ -107,10 +107,16 @@ impl Machine {
     }
 
     /// Returns the name of the damaged file.
-    pub(crate) fn flip_bit(&mut self, seed: u64) -> Option<String> {
-        let file = self.disk.flip_any_bit(seed)?;
-        self.taint.flipped_bit = true;
-        self.go_back(Loss::Flipped);
+    pub(crate) fn damage(&mut self, fault: Fault, dice: &mut Dice) -> Option<String> {
+        let file = if fault == Fault::FlipBit {
+            self.disk.flip_any_bit(dice.any())?
+        } else {
+            let file = dice.shuffled(self.disk.list().ok()?).pop()?;
+            self.disk.remove(&file).ok()?;
+            file
+        };
+        self.taint.damaged = true;
+        self.go_back(Loss::Damaged);
         Some(file)
     }
 

@@ -37,7 +37,7 @@ marks! {
     SnapshotInstalled,
     /// A replica died between asking for a snapshot and having fetched it.
     CrashInSnapshotFetch,
-    /// A replica died between having fetched a snapshot and having logged its installation.
+    /// A replica died between having fetched a snapshot and having finalised a block on top.
     CrashInSnapshotInstall,
     /// A disk stopped in the middle of a worker's job.
     CrashInJob,
@@ -63,8 +63,8 @@ marks! {
     BackFromEmptyDisk,
     /// A replica came back from an old copy of its disk.
     BackFromOldDisk,
-    /// A replica came back from a disk with a flipped bit.
-    BackFromFlippedBit,
+    /// A replica came back from a disk with a flipped bit or a missing file.
+    BackFromDamagedDisk,
     /// A replica that was asked to stop finished what it held.
     Drained,
     /// A gateway sent parcels again.

@@ -110,6 +110,8 @@ pub(crate) struct Process {
     pub(crate) miscomputes: bool,
     /// The highest term that it has given to its log.
     pub(crate) term: Term,
+    /// The last term that it won.
+    pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
 }
@@ -134,6 +136,7 @@ impl Process {
             trusted: false,
             miscomputes: false,
             term: status.term,
+            led: None,
             final_height: status.final_header.height,
             transfer: None,
         }

@@ -6,12 +6,16 @@ use std::time::Duration;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Quota};
 use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
-use kestrel_store::{HistoryOptions, LogOptions, Retention};
-use kestrel_types::{AccountId, Amount, ClusterId, Currency, Digest, MemberId, Timestamp};
+use kestrel_store::{History, HistoryOptions, LogOptions, Retention};
+use kestrel_types::{
+    AccountId, Amount, Block, BlockId, ClusterId, Currency, Digest, Height, MemberId, Term,
+    Timestamp,
+};
 
 use crate::{
     agenda::Moment,
     dice::{Dice, ms, us},
+    machine::Machine,
     nemesis::Mischief,
     network::Weather,
     process::Lane,
@@ -31,6 +35,8 @@ pub(crate) struct Scenario {
     pub(crate) tuning: Tuning,
     options: Options,
     limits: Limits,
+    /// Whether the cluster was founded from a backup, and so begins at some height and term.
+    restored: bool,
     pub(crate) real_signatures: bool,
     /// Whether messages are encoded and decoded on their way.
     pub(crate) through_codec: bool,
@@ -68,6 +74,7 @@ impl Scenario {
             tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
             options: draw_options(dice),
             limits: if dice.chance(0.1) { TIGHT_LIMITS } else { Limits::default() },
+            restored: dice.chance(0.1),
             real_signatures: replicas <= 3 && dice.chance(0.02),
             through_codec: dice.chance(0.2),
             delay_max: dice.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
@@ -95,6 +102,18 @@ impl Scenario {
         self.options.history.retention != Retention::default()
     }
 
+    /// A machine as `kestrel init` or `kestrel restore` leaves it.
+    pub(crate) fn new_machine(&self) -> Machine {
+        let machine = Machine::default();
+        if self.restored {
+            let genesis = self.genesis_ledger().final_header().height;
+            History::open(machine.disk.clone(), self.options.history)
+                .and_then(|mut history| history.give_up_through(genesis))
+                .expect("a new disk works");
+        }
+        machine
+    }
+
     pub(crate) fn genesis_ledger(&self) -> Ledger {
         let member = |id| GenesisMember {
             id,
@@ -115,7 +134,16 @@ impl Scenario {
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
         };
-        Ledger::genesis(genesis, self.options.ledger).expect("this genesis is sound")
+        let mut ledger = Ledger::genesis(genesis, self.options.ledger).expect("it is sound");
+        if !self.restored {
+            return ledger;
+        }
+        for height in (1..=7).map(Height) {
+            let id = BlockId { term: Term(4), height };
+            ledger.execute(&[Block { id, bytes: Default::default() }]);
+            ledger.finalize(height);
+        }
+        ledger.refound(CLUSTER)
     }
 }
 

@@ -74,7 +74,7 @@ impl World {
             agenda: Agenda::new(),
             phase: Phase::Storm,
             network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
-            machines: (0..replicas).map(|_| Machine::default()).collect(),
+            machines: (0..replicas).map(|_| scenario.new_machine()).collect(),
             clients: Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect()),
             nemesis: Nemesis::default(),
             chain: Chain::new(scenario.genesis_ledger(), keys.replicas()),

@@ -26,6 +26,8 @@ pub(crate) enum Fault {
     BackUp,
     Restore,
     FlipBit,
+    /// One file of the directory vanishes.
+    LoseFile,
     Pause,
     Isolate,
     /// Its messages are held up, and then all arrive.
@@ -51,6 +53,7 @@ impl Fault {
         Self::Wipe,
         Self::Restore,
         Self::FlipBit,
+        Self::LoseFile,
         Self::Pause,
         Self::Isolate,
         Self::Clog,
@@ -92,7 +95,9 @@ impl World {
                 machine.back_up();
                 self.agenda.at(until, Happening::Strike(victim, fault));
             }
-            Fault::Wipe | Fault::Restore | Fault::FlipBit => self.set_back(victim, fault, death),
+            Fault::Wipe | Fault::Restore | Fault::FlipBit | Fault::LoseFile => {
+                self.set_back(victim, fault, death)
+            }
             Fault::Isolate => self.partition(&[victim], until),
             Fault::Clog => {
                 let inbound = self.dice.chance(0.5);
@@ -153,8 +158,8 @@ impl World {
             Fault::Wipe => machine.replace_disk(SimDisk::new(), Loss::Emptied),
             Fault::Restore => machine.restore(),
             _ => {
-                let file = machine.flip_bit(self.dice.any());
-                self.trace.note(self.agenda.now(), format_args!("r{victim} flipped in {file:?}"));
+                let file = machine.damage(fault, &mut self.dice);
+                self.trace.note(self.agenda.now(), format_args!("r{victim} damage in {file:?}"));
             }
         }
     }

@@ -86,6 +86,10 @@ impl Chain {
         self.tip().header.height
     }
 
+    pub(crate) fn genesis(&self) -> Height {
+        self.links[0].header.height
+    }
+
     /// Depends on every final block.
     pub(crate) fn fingerprint(&self) -> u64 {
         u64::from_le_bytes(*self.tip().hash.0.first_chunk().expect("a digest has 32 bytes"))
@@ -101,6 +105,10 @@ impl Chain {
 
     pub(crate) fn accounts_at(&self, height: Height) -> Option<&Accounts> {
         self.link(height).map(|link| &link.accounts)
+    }
+
+    pub(crate) fn header(&self, height: Height) -> Option<&Header> {
+        self.link(height).map(|link| &link.header)
     }
 
     pub(crate) fn is_final(&self, claim: &Claim) -> bool {
@@ -242,7 +250,7 @@ impl Chain {
     }
 
     fn link(&self, height: Height) -> Option<&Link> {
-        self.links.get(height.0 as usize)
+        self.links.get(height.0.checked_sub(self.genesis().0)? as usize)
     }
 
     fn candidate(&self, height: Height, hash: Digest) -> Option<&Candidate> {

@@ -7,13 +7,14 @@ use kestrel_replica::{
     Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, SnapshotJob,
     Standing, Status, TrustedBy,
 };
-use kestrel_types::{BlockId, Claim, Record, ReplicaId, Term, codec};
+use kestrel_store::snapshot;
+use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
     Mark,
-    machine::Loss,
+    machine::{Loss, Machine},
     process::Transfer,
-    violation::{Checked, ensure},
+    violation::{Checked, Promise, ensure},
     world::World,
 };
 
@@ -70,7 +71,7 @@ impl World {
             let records = [Record::Block(executed.block.clone()), Record::Header(executed.header)];
             let synced = records.iter().all(|it| machine.disk.holds_durably(&codec::encode(it)));
             ensure!(
-                synced || machine.taint.flipped_bit,
+                synced || machine.taint.damaged,
                 Durable,
                 "replica {replica} signed {block:?} before the block and its header were synced"
             );
@@ -91,19 +92,10 @@ impl World {
                     self.chain.check_final(replica, &block.executed.header)?;
                     self.process(replica).final_height = block.executed.header.height;
                 }
+                self.process(replica).transfer.take_if(|stage| *stage == Transfer::Installing);
             }
             Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
-                for record in records {
-                    if let Record::Promise(promise) = record {
-                        let before =
-                            std::mem::replace(&mut self.process(replica).term, promise.term);
-                        ensure!(
-                            promise.term >= before,
-                            OneOrder,
-                            "the term of {replica} fell from {before}"
-                        );
-                    }
-                }
+                records.iter().try_for_each(|record| self.check_record(replica, record))?;
             }
             Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(_))) => {
                 self.process(replica).transfer = Some(Transfer::Fetching);
@@ -115,6 +107,55 @@ impl World {
                     self.chain.check_final(replica, &finality.header)?;
                     self.ambush(replica);
                 }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A client is about to hear of this block for the first time. A majority of disks must be sure
+    /// to hold its header, or a later snapshot, if the power failed now. Those that went back since
+    /// they signed are the failures that the promise allows for.
+    pub(crate) fn check_acknowledged(&self, height: Height) -> Checked {
+        let Some(header) = self.chain.header(height) else {
+            return Promise::OnlyFinal
+                .broken(format!("block {height} is acknowledged, but not final"));
+        };
+        let header = codec::encode(header);
+        let holds = |machine: &&Machine| {
+            let snapshots = || snapshot::heights(&machine.disk.durable()).unwrap_or_default();
+            machine.counts_as_lost()
+                || machine.disk.holds_durably(&header)
+                || snapshots().iter().any(|snapshot| *snapshot >= height)
+        };
+        let needed = quorum(self.scenario.replicas);
+        let holders = self.machines.iter().filter(holds).take(needed).count();
+        ensure!(holders == needed, Durable, "block {height} is acknowledged from {holders} disks");
+        Ok(())
+    }
+
+    fn check_record(&mut self, replica: ReplicaId, record: &Record) -> Checked {
+        let window = self.scenario.tuning.window_blocks_max;
+        let process = self.process(replica);
+        match record {
+            Record::Promise(promise) => {
+                let before = std::mem::replace(&mut process.term, promise.term);
+                ensure!(
+                    promise.term >= before,
+                    OneOrder,
+                    "the term of {replica} fell from {before}"
+                );
+            }
+            Record::Block(block)
+                if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
+            {
+                // Its first, empty block bypasses the window.
+                let ahead = block.id.height.above(process.final_height);
+                ensure!(
+                    ahead <= window + 1,
+                    NeverLost,
+                    "leader {replica} is {ahead} blocks beyond final"
+                );
             }
             _ => {}
         }
@@ -144,7 +185,8 @@ impl World {
     fn take_notice(&mut self, replica: ReplicaId, notice: Notice) -> Checked {
         let mark = match notice {
             Notice::Trusted(by) => return self.check_return(replica, by),
-            Notice::Leader { leader, .. } if leader == replica => {
+            Notice::Leader { leader, term } if leader == replica => {
+                self.process(replica).led = Some(term);
                 self.on_elected(leader);
                 return Ok(());
             }
@@ -154,7 +196,10 @@ impl World {
             Notice::SteppedDown => Mark::SteppedDown,
             Notice::InheritedFinal { .. } => Mark::InheritedFinal,
             Notice::CaughtUp { .. } => Mark::CaughtUp,
-            Notice::SnapshotInstalled { .. } => Mark::SnapshotInstalled,
+            Notice::SnapshotInstalled { at } => {
+                self.process(replica).final_height = at.height;
+                Mark::SnapshotInstalled
+            }
             Notice::VouchRefused => Mark::VouchRefused,
             Notice::Resent { .. } => Mark::Resent,
             _ => return Ok(()),
@@ -185,7 +230,7 @@ impl World {
         match machine.regain_trust() {
             Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
             Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
-            Some(Loss::Flipped) => self.marks.hit(Mark::BackFromFlippedBit),
+            Some(Loss::Damaged) => self.marks.hit(Mark::BackFromDamagedDisk),
             None => {}
         }
         self.ambush(replica);
@@ -231,10 +276,6 @@ impl World {
         self.chain.check_final(replica, &status.final_header)?;
         if status.drained {
             self.marks.hit(Mark::Drained);
-        }
-        let process = self.process(replica);
-        if process.transfer == Some(Transfer::Installing) && status.durable > process.final_height {
-            process.transfer = None;
         }
         ensure!(
             !status.serving || status.standing != Standing::Suspect,

@@ -61,20 +61,21 @@ impl World {
                 "replica {replica} showed balances that are not the final ones at {height}"
             );
             self.chain.check_final(replica, &header)?;
-            let proven = finality.map_or(height == Height(0), |it| self.proves(&it, &header));
+            let proven =
+                finality.map_or(height == self.chain.genesis(), |it| self.proves(&it, &header));
             ensure!(proven, OnlyFinal, "replica {replica} cannot prove its state at {height}");
             self.answers.reveal(height);
         }
         Ok(())
     }
 
-    /// Checks the whole history of a replica. It may lack blocks only where retention or a flipped
-    /// bit excuses it.
+    /// Checks the whole history of a replica. It may lack blocks only where retention or damage
+    /// excuses it.
     pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
         let history = self.process(replica).node.history.clone();
         let expires = self.scenario.history_expires();
-        let damaged = self.machines[replica.index()].taint.flipped_bit;
-        for height in (1..=history.newest().0).map(Height) {
+        let damaged = self.machines[replica.index()].taint.damaged;
+        for height in (self.chain.genesis().next().0..=history.newest().0).map(Height) {
             match history.finality(height) {
                 Ok(finality) => {
                     self.chain.check_final(replica, &finality.header)?;
