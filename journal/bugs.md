@@ -16,3 +16,5 @@ What the simulator, chaos, the fuzzers and the tests found.
 | After a power loss two final blocks were missing from the history for good. In a blackout of all replicas, their outcomes and receipts could have been lost. | The archive had lagged behind two snapshots. The second pushed off the shelf the one from which a boot would have replayed those blocks. | No snapshot is begun until the history is durable up to the last, and a boot syncs what it replayed. |
 | A replica that had caught up stayed a few blocks short of final while the cluster was idle. | Its bounded store of certificates dropped the highest to make room, and pulses bring only higher ones. | The second highest is dropped. |
 | Millions of appends in a fraction of a second, on a link that reorders and repeats. | The leader started over at every rejection, stale ones too, and sent everything again, which drew more rejections. | It overrides raft-rs only for a follower that has matched nothing yet. |
+| **A replica that had lost blocks it had signed for was trusted on its witness.** | The first segment of its log was gone, and the second held no block. That looked like a compacted log with nothing in it. | Compaction always leaves a block, so such a log has gone back. |
+| Linearizable reads never succeeded while writes did, slowly. | A read gave up after 2 s, and its barrier was queued behind more than 2 s of writes. | It waits for as long as its gateway's parcels keep becoming final. |

@@ -20,7 +20,7 @@ use crate::{
 
 /// The most reads that may wait at once.
 const READS_MAX: usize = 1 << 16;
-/// How long each may wait.
+/// How long each may wait while nothing moves for it.
 const READ_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Reads that are waiting, and how far the state that they wait for has come.
@@ -29,6 +29,9 @@ pub(crate) struct Reads {
     for_barrier: VecDeque<(u64, CallId, Duration)>,
     /// Waiting for the history to reach a height. The ledger is told of finality before it is.
     for_height: BTreeMap<(Height, CallId), Duration>,
+    /// When a parcel of this gateway last became final. While they do, the barrier is on its way:
+    /// giving up on it would starve reads whenever writes queue for longer than a read waits.
+    moved_at: Duration,
     archived: Height,
     /// The final blocks that the archive has yet to take, with their sizes.
     unarchived: VecDeque<(Height, usize)>,
@@ -53,7 +56,7 @@ impl Replica {
             if !self.forwarder.issued(ticket) {
                 continue;
             }
-            self.reads.pass_barrier(ticket.number, height);
+            self.reads.pass_barrier(ticket.number, height, now);
             self.on_barrier_final();
             let Some(parcel) = self.forwarder.finish(ticket.number) else { continue };
             if let Some(trip) = parcel.trip(now) {
@@ -109,7 +112,9 @@ impl Replica {
     pub(crate) fn expire_reads(&mut self) {
         let now = self.now();
         let stalled = |call| Command::Reply(Reply::Retry(call, Retry::Stalled));
-        while let Some((_, call, _)) = self.reads.for_barrier.pop_front_if(|read| read.2 <= now) {
+        while self.reads.moved_at + READ_WAIT_MAX <= now
+            && let Some((_, call, _)) = self.reads.for_barrier.pop_front_if(|read| read.2 <= now)
+        {
             self.out.push(stalled(call));
         }
         let expired = self.reads.for_height.extract_if(.., |_, expires_at| *expires_at <= now);
@@ -137,7 +142,14 @@ fn answer_batch(batch: Submission, first: Place, effects: &[Effect]) -> Command 
 impl Reads {
     pub(crate) fn new(archived: Height) -> Self {
         let (for_barrier, for_height, unarchived) = Default::default();
-        Self { for_barrier, for_height, archived, unarchived, unarchived_bytes: 0 }
+        Self {
+            for_barrier,
+            for_height,
+            moved_at: Duration::ZERO,
+            archived,
+            unarchived,
+            unarchived_bytes: 0,
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -152,9 +164,10 @@ impl Reads {
         Backlog { blocks: self.unarchived.len() as u64, bytes: self.unarchived_bytes }
     }
 
-    fn pass_barrier(&mut self, number: u64, height: Height) {
-        while let Some((_, call, expires_at)) = self.for_barrier.pop_front_if(|it| it.0 <= number) {
-            self.for_height.insert((height, call), expires_at);
+    fn pass_barrier(&mut self, number: u64, height: Height, now: Duration) {
+        self.moved_at = now;
+        while let Some((_, call, _)) = self.for_barrier.pop_front_if(|it| it.0 <= number) {
+            self.for_height.insert((height, call), now + READ_WAIT_MAX);
         }
     }
 }

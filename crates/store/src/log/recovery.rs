@@ -22,6 +22,8 @@ pub(super) struct Scan {
     pub(super) contents: LogContents,
     /// How the log itself shows that synced data is gone, if it does.
     pub(super) loss: Option<&'static str>,
+    /// Whether writes came before its first segment.
+    headless: bool,
     /// Where the last sound write of the last sound segment begins.
     last_write: Option<u64>,
     /// The segments that follow the cut.
@@ -43,6 +45,10 @@ pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
     if scan.segments.is_empty() {
         scan.loss.get_or_insert("it was empty");
     }
+    // Compaction always leaves a block or a restart, which says what the log follows.
+    if scan.headless && scan.contents.start().is_none() {
+        scan.loss.get_or_insert("the beginning of its log is missing");
+    }
     scan.contents.promise = scan.carried.promise;
     Ok(scan)
 }
@@ -63,6 +69,7 @@ impl Scan {
         if !follows || head.carried.writes > WRITES_MAX {
             return Ok(false);
         }
+        self.headless |= self.segments.is_empty() && head.carried.writes > 0;
         let mut offset = bytes.len() - rest.len();
         let mut segment = Segment::new(name.into(), &head, offset);
         (self.carried, self.last_write) = (head.carried, None);

@@ -248,6 +248,17 @@ fn a_missing_segment_is_a_loss() {
 }
 
 #[test]
+fn a_missing_first_segment_is_a_loss_even_if_no_block_follows_it() {
+    let mut machine = Machine::default();
+    let mut log = machine.write([]);
+    (1..=10).for_each(|height| log.append(block(1, height)));
+    log.sync().unwrap();
+    drop(log);
+    machine.disk.remove(&machine.segments()[0]).unwrap();
+    assert_eq!(machine.provenance(), WentBack);
+}
+
+#[test]
 fn compaction_keeps_the_promise_the_witness_and_the_snapshots_own_block() {
     for height in 1..=30 {
         let mut machine = Machine::default();
