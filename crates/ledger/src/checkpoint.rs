@@ -163,8 +163,7 @@ impl Restore {
         }
         let (table, forest) = (&mut self.state.tables_mut()[nth], &mut self.forest);
         table.decode_chunk(chunk, bytes).map_err(|_| wrong)?;
-        self.pool
-            .run(usize::MAX, |lanes| forest.load(nth, table.chunk_changes(chunk, lanes), lanes));
+        self.pool.run(usize::MAX, |lanes| forest.load(nth, table.chunk_changes(chunk), lanes));
         self.is_added[index] =
             forest.trees[nth].chunk_root(chunk) == self.manifest.roots[nth][chunk];
         if self.is_added[index] { Ok(()) } else { Err(wrong) }

@@ -19,15 +19,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Limits,
     lanes::Lanes,
-    state::TABLES,
+    state::{ACCOUNTS, TABLES},
     storage::{Changes, Leaf, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
 const REST: Domain = Domain::named("kestrel rest v1");
-
-/// The fewest leaves that are worth handing to another thread.
-const GRAIN: usize = 256;
 
 /// What genesis fixes for ever, besides rows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,15 +44,18 @@ impl Charter {
     pub(crate) fn rest(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
         let mut bytes = Vec::with_capacity(512);
         codec::encode_into(&(self, lens), &mut bytes);
-        roots[1..].iter().for_each(|root| bytes.extend_from_slice(&root.0));
+        roots[ACCOUNTS + 1..].iter().for_each(|root| bytes.extend_from_slice(&root.0));
         Digest(REST.hash(&bytes))
     }
 
     pub(crate) fn state(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
-        state_digest(roots[0], self.rest(lens, roots))
+        state_digest(roots[ACCOUNTS], self.rest(lens, roots))
     }
 
-    fn hash_accounts(&self, leaves: &mut [Leaf], hashes: &mut [Node]) {
+    fn hash(&self, table: usize, leaves: &mut [Leaf], hashes: &mut [Node]) {
+        if table != ACCOUNTS {
+            return ROW.hash_each(leaves.iter(), hashes);
+        }
         let rounds = leaves.chunks_mut(HASHES_AT_ONCE).zip(hashes.chunks_mut(HASHES_AT_ONCE));
         for (leaves, hashes) in rounds {
             Domain(self.secret).hash_each(leaves.iter(), hashes);
@@ -83,33 +83,23 @@ impl Forest {
     pub(crate) fn update(&mut self, changes: [Changes; TABLES], lanes: Lanes) -> Digest {
         let lens = changes.each_ref().map(|changes| changes.len);
         let Self { charter, trees } = self;
-        lanes.each(trees.iter_mut().zip(changes).enumerate(), |(table, (tree, changes))| {
-            update(charter, table, tree, changes, lanes);
-        });
+        let mut tables = trees.iter_mut().zip(changes).enumerate();
+        let accounts = tables.next().into_iter();
+        let update = |(table, (tree, changes)): (usize, (&mut Tree, Changes))| {
+            tree.update(changes, |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
+        };
+        lanes.join(|| accounts.for_each(update), || tables.for_each(update));
         charter.state(lens, trees.each_ref().map(Tree::root))
     }
 
     /// Puts rows into a blank tree for good, or in place of others that proved wrong.
     pub(crate) fn load(&mut self, table: usize, changes: Changes, lanes: Lanes) {
-        update(&self.charter, table, &mut self.trees[table], changes, lanes);
+        let hash = |leaves: &mut _, nodes: &mut _| self.charter.hash(table, leaves, nodes);
+        self.trees[table].update(changes, hash, lanes);
         self.trees[table].finalize();
     }
 
     pub(crate) fn final_roots(&self) -> [Digest; TABLES] {
         self.trees.each_ref().map(Tree::final_root)
     }
-}
-
-fn update(charter: &Charter, table: usize, tree: &mut Tree, changes: Changes, lanes: Lanes) {
-    let Changes { len, slots, mut leaves } = changes;
-    let mut hashes = vec![Node::default(); slots.len()];
-    let piece = lanes.piece(leaves.len(), GRAIN);
-    let present = &mut hashes[..leaves.len()];
-    lanes.each(leaves.chunks_mut(piece).zip(present.chunks_mut(piece)), |(leaves, hashes)| {
-        match table {
-            0 => charter.hash_accounts(leaves, hashes),
-            _ => ROW.hash_each(leaves.iter(), hashes),
-        }
-    });
-    tree.update(len, slots, hashes, lanes);
 }

@@ -5,25 +5,50 @@
 //! deciding on one, with each account fetched a few transfers before it is needed. Nothing is ever
 //! executed twice, and a hot account is the cheapest of all.
 
-use kestrel_types::{AccountId, Body, Effect, Identity, MemberId, Operation, Outcome, Request};
+use kestrel_types::{
+    AccountId, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
+};
 
 use crate::{
     lanes::Lanes,
     rules::{Guess, Rules, Verdict},
-    state::State,
+    storage::Directory,
 };
 
 /// The fewest lookups that are worth handing to another thread.
-const GRAIN: usize = 1024;
+const GRAIN: usize = 4096;
 
 /// How many transfers ahead to fetch accounts.
 const LOOKAHEAD: usize = 8;
 
-/// Applies `body`, and returns the effect of each request.
-pub(crate) fn execute(rules: &mut Rules<'_>, body: &Body, lanes: Lanes) -> Vec<Effect> {
-    let guesses = guess(rules.state, body, lanes);
+/// A block that has been decoded, with a guess for each transfer that it names, in order.
+pub(crate) struct Prepared {
+    pub(crate) block: Block,
+    pub(crate) body: Body,
+    pub(crate) guesses: Vec<Guess>,
+}
+
+impl Prepared {
+    pub(crate) fn new(block: &Block, directory: &Directory, lanes: Lanes) -> Self {
+        let body = block.open();
+        let mut ids: Vec<[AccountId; 2]> = Vec::with_capacity(body.batches.len());
+        body.requests().for_each(|(_, request)| {
+            ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
+        });
+        let mut guesses = vec![Guess::default(); ids.len()];
+        let piece = lanes.piece(ids.len(), GRAIN);
+        lanes.each(ids.chunks(piece).zip(guesses.chunks_mut(piece)), |(ids, guesses)| {
+            directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
+        });
+        Self { block: block.clone(), body, guesses }
+    }
+}
+
+/// Applies a block, and returns the effect of each request.
+pub(crate) fn execute(rules: &mut Rules<'_>, prepared: &Prepared) -> Vec<Effect> {
+    let Prepared { body, guesses, .. } = prepared;
     guesses.iter().take(LOOKAHEAD).for_each(|guess| prefetch(rules, guess));
-    admit(rules, body, &guesses, |rules, sender, operation, guesses, _| {
+    admit(rules, body, guesses, |rules, sender, operation, guesses, _| {
         let upcoming = guesses.iter().skip(LOOKAHEAD).take(operation.transfers().len());
         upcoming.for_each(|guess| prefetch(rules, guess));
         rules.apply(sender, operation, guesses)
@@ -65,20 +90,6 @@ pub(crate) fn admit<'a>(
 
 pub(crate) fn recorded(verdict: Verdict) -> Effect {
     Effect::Recorded(verdict.map_or_else(Outcome::Refused, |()| Outcome::Settled))
-}
-
-/// A guess for each transfer that the block names, in order.
-pub(crate) fn guess(state: &State, body: &Body, lanes: Lanes) -> Vec<Guess> {
-    let mut ids: Vec<[AccountId; 2]> = Vec::with_capacity(body.batches.len());
-    body.requests().for_each(|(_, request)| {
-        ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
-    });
-    let mut guesses = vec![Guess::default(); ids.len()];
-    let piece = lanes.piece(ids.len(), GRAIN);
-    lanes.each(ids.chunks(piece).zip(guesses.chunks_mut(piece)), |(ids, guesses)| {
-        state.accounts.slots().guess(ids.as_flattened(), guesses.as_flattened_mut());
-    });
-    guesses
 }
 
 #[inline]

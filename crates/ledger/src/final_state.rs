@@ -11,7 +11,7 @@ use parking_lot::RwLockReadGuard;
 use crate::{
     digest::Forest,
     rows::{KeyRow, PositionRow},
-    state::State,
+    state::{ACCOUNTS, State},
     storage::{AnyTable, Row, Slot, Table},
 };
 
@@ -166,7 +166,7 @@ impl<'a> FinalState<'a> {
         Some(BalanceProof {
             account,
             blind: charter.blind(&account),
-            path: trees[0].final_path(slot),
+            path: trees[ACCOUNTS].final_path(slot),
             rest: charter.rest(lens, self.forest.final_roots()),
             finality: finality.clone(),
         })

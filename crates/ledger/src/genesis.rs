@@ -149,7 +149,7 @@ impl Ledger {
         pool.run(usize::MAX, |lanes| {
             for (nth, table) in state.tables().into_iter().enumerate() {
                 for chunk in 0..lens[nth].div_ceil(CHUNK_ROWS) {
-                    forest.load(nth, table.chunk_changes(chunk, lanes), lanes);
+                    forest.load(nth, table.chunk_changes(chunk), lanes);
                 }
             }
         });

@@ -52,11 +52,6 @@ impl Lanes {
         }
     }
 
-    /// Sorts `items`.
-    pub(crate) fn sort(self, items: &mut [u64]) {
-        if self.0 == 1 { items.sort_unstable() } else { items.par_sort_unstable() }
-    }
-
     /// Does both: `here` on this thread, and `aside` on another if one is free.
     pub(crate) fn join<A: Send, B: Send>(
         self,

@@ -1,12 +1,13 @@
 //! The chain of speculative blocks, and the stages that each goes through.
 //!
 //! ```text
-//! decode     n+1 | n+2 |
+//! prepare    n+1 | n+2 |      decoding; looking up accounts
 //! apply      n   | n+1 |      the tables; requests in order
 //! seal       n-1 | n   |      the trees; both roots and the header
 //! ```
 //!
-//! The stages share nothing, so when several blocks wait they run side by side.
+//! The stages share nothing, so when several blocks wait they run side by side. Applying is the
+//! longest step that cannot be shared, so it stays on one thread and never waits for another.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -20,7 +21,7 @@ use parking_lot::RwLock;
 use crate::{
     Checkpoint, FinalState,
     digest::Forest,
-    execute::execute,
+    execute::{Prepared, execute},
     lanes::{Lanes, Pool},
     rules::{Openings, Rules},
     state::{State, TABLES},
@@ -31,7 +32,7 @@ use crate::{
 const THREAD_BYTES_MIN: usize = 8 << 10;
 
 /// The fewest requests whose leaves are worth handing to another thread.
-const GRAIN: usize = 512;
+const GRAIN: usize = 2048;
 
 /// How a ledger runs. None of it bears on any result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,13 +90,13 @@ impl Ledger {
     ///
     /// If their heights do not follow the [`tip`](Self::tip)'s one by one.
     pub fn execute(&mut self, blocks: &[Block]) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, execute)
+        self.execute_by(blocks, |rules, block, _| execute(rules, block))
     }
 
     pub(crate) fn execute_by(
         &mut self,
         blocks: &[Block],
-        executor: impl Fn(&mut Rules<'_>, &Body, Lanes) -> Vec<Effect> + Sync,
+        executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
     ) -> Vec<Arc<Executed>> {
         let mut parent = *self.tip();
         let heights = (parent.height.0 + 1..).map(Height).take(blocks.len());
@@ -104,21 +105,21 @@ impl Ledger {
         let Self { state, forest, openings, pool, .. } = self;
         let (limits, mut time) = (forest.charter.limits, parent.time);
         let mut executed = Vec::with_capacity(blocks.len());
-        let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
-        pool.run(bytes / blocks.len().max(1) / THREAD_BYTES_MIN, |lanes| {
-            let (mut decoded, mut applied) = (None, None);
+        let directory = state.read().accounts.slots().directory().clone();
+        pool.run(threads_worth_waking(blocks), |lanes| {
+            let (mut prepared, mut applied) = (None, None);
             for step in 0..blocks.len() + 2 {
-                let (to_apply, to_seal) = (decoded.take(), applied.take());
-                let decode = || blocks.get(step).map(|block| (block.clone(), block.open()));
+                let (to_apply, to_seal) = (prepared.take(), applied.take());
+                let prepare = || Some(Prepared::new(blocks.get(step)?, &directory, lanes));
                 let apply = || {
-                    let (block, body): (Block, Body) = to_apply?;
-                    time = time.max(body.time);
+                    let prepared: Prepared = to_apply?;
+                    time = time.max(prepared.body.time);
                     let rules = Rules { state: &mut state.write(), limits, now: time, openings };
-                    Some(apply(rules, block, body, &executor, lanes))
+                    Some(apply(rules, prepared, &executor, lanes))
                 };
-                let seal = || to_seal.map(|applied| seal(forest, &parent, applied, lanes));
+                let seal = || Some(seal(forest, &parent, to_seal?, lanes));
                 let sealed;
-                (applied, (sealed, decoded)) = lanes.join(apply, || lanes.join(seal, decode));
+                (applied, (prepared, sealed)) = lanes.join(apply, || lanes.join(prepare, seal));
                 if let Some(sealed) = sealed {
                     parent = sealed.header;
                     executed.push(Arc::new(sealed));
@@ -183,16 +184,21 @@ impl Ledger {
     }
 }
 
+fn threads_worth_waking(blocks: &[Block]) -> usize {
+    let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+    bytes / blocks.len().max(1) / THREAD_BYTES_MIN
+}
+
 fn apply(
     mut rules: Rules<'_>,
-    block: Block,
-    body: Body,
-    executor: impl Fn(&mut Rules<'_>, &Body, Lanes) -> Vec<Effect>,
+    prepared: Prepared,
+    executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect>,
     lanes: Lanes,
 ) -> Applied {
     rules.expire_holds();
-    let effects = executor(&mut rules, &body, lanes);
-    let changes = rules.state.tables_mut().map(|table| table.commit(lanes));
+    let effects = executor(&mut rules, &prepared, lanes);
+    let Prepared { block, body, .. } = prepared;
+    let changes = rules.state.tables_mut().map(|table| table.commit());
     Applied { block, body, time: rules.now, effects, openings: rules.openings.take(), changes }
 }
 

@@ -8,12 +8,12 @@
 use std::sync::Arc;
 
 use kestrel_types::{
-    Block, Body, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, Transfer,
+    Block, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, Transfer,
 };
 
 use crate::{
     Ledger,
-    execute::{admit, guess, recorded},
+    execute::{Prepared, admit, recorded},
     rules::{Guess, Rules},
     storage::Slot,
 };
@@ -108,20 +108,19 @@ impl Ledger {
         rival: &dyn Rival,
         requests_min: usize,
     ) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, |rules, body, lanes| {
-            execute(rules, body, rival, requests_min, lanes)
+        self.execute_by(blocks, |rules, block, lanes| {
+            execute(rules, block, rival, requests_min, lanes)
         })
     }
 }
 
 fn execute(
     rules: &mut Rules<'_>,
-    body: &Body,
+    Prepared { body, guesses, .. }: &Prepared,
     rival: &dyn Rival,
     requests_min: usize,
     lanes: Lanes,
 ) -> Vec<Effect> {
-    let guesses = guess(rules.state, body, lanes);
     let (mut waiting, mut verdicts) = (Vec::new(), Vec::new());
     let mut flush = |rules: &mut Rules<'_>, waiting: &mut Vec<Waiting<'_>>| {
         let solved = if waiting.len() < requests_min.max(1) {
@@ -133,7 +132,7 @@ fn execute(
         };
         verdicts.extend(waiting.drain(..).map(|one| one.index).zip(solved));
     };
-    let mut effects = admit(rules, body, &guesses, |rules, sender, operation, guesses, index| {
+    let mut effects = admit(rules, body, guesses, |rules, sender, operation, guesses, index| {
         let transfers = operation.payments();
         let is_plain = matches!(operation, Operation::Transfer(_) | Operation::Linked(_));
         if is_plain && (1..=LINKED_TRANSFERS_MAX).contains(&transfers.len()) {

@@ -8,8 +8,11 @@ use crate::{
     storage::{AnyTable, Slot, Table},
 };
 
-/// How many tables the state has. Accounts are the first.
+/// How many tables the state has.
 pub(crate) const TABLES: usize = 7;
+
+/// The number of the accounts' table, which is the first.
+pub(crate) const ACCOUNTS: usize = 0;
 
 /// The most rows that the operator may put in any table.
 pub(crate) const ROWS_MAX: usize = 1 << 30;
@@ -74,7 +77,7 @@ impl State {
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Option<Slot> {
-        self.accounts.slots().candidates(id).find(|slot| self.accounts[*slot].id == id)
+        self.accounts.slots().directory().candidates(id).find(|slot| self.accounts[*slot].id == id)
     }
 
     pub(crate) fn member(&self, id: MemberId) -> Option<Slot> {

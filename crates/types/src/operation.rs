@@ -118,6 +118,7 @@ impl Transfer {
 
 impl Operation {
     /// The transfers that move money between accounts if this operation settles.
+    #[inline]
     pub fn payments(&self) -> &[Transfer] {
         match self {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
@@ -128,6 +129,7 @@ impl Operation {
     }
 
     /// The transfers that this operation names: its payments, or the one that it reserves for.
+    #[inline]
     pub fn transfers(&self) -> &[Transfer] {
         match self {
             Self::Hold(hold) => std::slice::from_ref(&hold.transfer),

@@ -1,7 +1,13 @@
 //! Ways to find a row by its key. They are derived from the rows, so no digest covers them, and
 //! nothing may depend on the order in which they hold their entries.
 
-use std::hash::Hash;
+use std::{
+    hash::Hash,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use hashbrown::HashMap;
 use kestrel_types::AccountId;
@@ -45,10 +51,16 @@ impl<K: Hash + Eq + Send + Sync> Index<K> for Hashed<K> {
 /// the rows. Only the operator chooses ids, so the hash needs no seed.
 #[derive(Default)]
 pub(crate) struct AccountIndex {
-    /// At most three quarters are in use.
-    entries: Vec<Entry>,
+    directory: Directory,
     len: usize,
 }
+
+/// The entries of an [`AccountIndex`], at most three quarters of them in use.
+///
+/// Another thread may read a clone while the index changes. Its candidates may then be out of date,
+/// which is harmless in a guess.
+#[derive(Clone, Default)]
+pub(crate) struct Directory(Arc<Vec<AtomicU64>>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Entry {
@@ -61,11 +73,11 @@ const VACANT: Entry = Entry { tag: 0, slot: Slot::MAX };
 /// How many lookups ahead to prefetch: about as many misses as a core can have in flight.
 const LOOKAHEAD: usize = 16;
 
-impl AccountIndex {
+impl Directory {
     /// The slots that may hold `id`. Nearly always the first does, if any.
     pub(crate) fn candidates(&self, id: AccountId) -> impl Iterator<Item = Slot> {
         let tag = tag(id);
-        let cluster = self.probe(tag).map(|at| self.entries[at]).take_while(|one| *one != VACANT);
+        let cluster = self.probe(tag).map(|at| self.get(at)).take_while(|entry| *entry != VACANT);
         cluster.filter(move |entry| entry.tag == tag).map(|entry| entry.slot)
     }
 
@@ -78,63 +90,83 @@ impl AccountIndex {
         }
     }
 
-    fn prefetch(&self, id: AccountId) {
-        self.entries.get(self.home(tag(id))).inspect(|entry| prefetch(*entry));
+    /// A copy that is half full when it holds `len` entries. Homes keep their order, so making it
+    /// is one pass through memory.
+    fn resized_for(&self, len: usize) -> Self {
+        let mut entries = Vec::new();
+        make_room(&mut entries, 2 * len);
+        entries.resize_with(2 * len, || AtomicU64::new(VACANT.slot.into()));
+        let resized = Self(Arc::new(entries));
+        let entries = (0..self.0.len()).map(|at| self.get(at));
+        entries.filter(|entry| *entry != VACANT).for_each(|entry| resized.place(entry));
+        resized
     }
 
-    fn home(&self, tag: u32) -> usize {
-        ((u64::from(tag) * self.entries.len() as u64) >> 32) as usize
+    fn place(&self, entry: Entry) {
+        let vacancy = self.probe(entry.tag).find(|at| self.get(*at) == VACANT);
+        self.set(vacancy.expect("the index is never full"), entry);
     }
 
     /// Every position, starting at the home of `tag`.
-    fn probe(&self, tag: u32) -> impl Iterator<Item = usize> + use<> {
-        let home = self.home(tag);
-        (home..self.entries.len()).chain(0..home)
+    fn probe(&self, tag: u32) -> impl Iterator<Item = usize> {
+        let (home, len) = (self.home(tag), self.0.len());
+        (home..home + len).map(move |at| if at < len { at } else { at - len })
     }
 
-    fn place(&mut self, entry: Entry) {
-        let vacancy = self.probe(entry.tag).find(|at| self.entries[*at] == VACANT);
-        self.entries[vacancy.expect("the index is never full")] = entry;
+    fn prefetch(&self, id: AccountId) {
+        self.0.get(self.home(tag(id))).inspect(|entry| prefetch(*entry));
     }
 
-    /// Leaves the index half full when it holds `len` entries. Homes keep their order, so this is
-    /// one pass through memory.
-    fn grow_for(&mut self, len: usize) {
-        let old = std::mem::take(&mut self.entries);
-        make_room(&mut self.entries, 2 * len);
-        self.entries.resize(2 * len, VACANT);
-        old.into_iter().filter(|entry| *entry != VACANT).for_each(|entry| self.place(entry));
+    fn home(&self, tag: u32) -> usize {
+        ((u64::from(tag) * self.0.len() as u64) >> 32) as usize
+    }
+
+    fn get(&self, at: usize) -> Entry {
+        let packed = self.0[at].load(Relaxed);
+        Entry { tag: (packed >> 32) as u32, slot: packed as Slot }
+    }
+
+    fn set(&self, at: usize, Entry { tag, slot }: Entry) {
+        self.0[at].store(u64::from(tag) << 32 | u64::from(slot), Relaxed);
+    }
+}
+
+impl AccountIndex {
+    pub(crate) fn directory(&self) -> &Directory {
+        &self.directory
     }
 }
 
 impl Index<AccountId> for AccountIndex {
     fn insert(&mut self, id: AccountId, slot: Slot) {
         self.len += 1;
-        if 4 * self.len > 3 * self.entries.len() {
-            self.grow_for(self.len);
+        if 4 * self.len > 3 * self.directory.0.len() {
+            self.directory = self.directory.resized_for(self.len);
         }
-        self.place(Entry { tag: tag(id), slot });
+        self.directory.place(Entry { tag: tag(id), slot });
     }
 
     fn remove(&mut self, id: AccountId, slot: Slot) {
         self.len -= 1;
-        let mut positions = self.probe(tag(id));
-        let found = positions.find(|at| self.entries[*at].slot == slot);
-        self.entries[found.expect("the account is indexed")] = VACANT;
+        let directory = &self.directory;
+        let mut positions = directory.probe(tag(id));
+        let found = positions.find(|at| directory.get(*at).slot == slot);
+        directory.set(found.expect("the account is indexed"), VACANT);
         // A vacancy ends a search, so whatever followed it must be placed anew.
-        for at in positions {
-            match std::mem::replace(&mut self.entries[at], VACANT) {
-                VACANT => break,
-                entry => self.place(entry),
+        for (at, entry) in positions.map(|at| (at, directory.get(at))) {
+            if entry == VACANT {
+                break;
             }
+            directory.set(at, VACANT);
+            directory.place(entry);
         }
     }
 
     fn fill(&mut self, ids: impl ExactSizeIterator<Item = AccountId> + Clone) {
-        self.grow_for(ids.len());
+        self.directory = self.directory.resized_for(ids.len());
         let mut ahead = ids.clone().skip(LOOKAHEAD);
         for (id, slot) in ids.zip(0..) {
-            ahead.next().inspect(|id| self.prefetch(*id));
+            ahead.next().inspect(|id| self.directory.prefetch(*id));
             self.insert(id, slot);
         }
     }
@@ -159,7 +191,10 @@ mod tests {
             (goal..len).rev().for_each(|slot| index.remove(id(slot), slot));
             len = goal;
             for slot in 0..3000 {
-                assert_eq!(index.candidates(id(slot)).any(|found| found == slot), slot < len);
+                assert_eq!(
+                    index.directory.candidates(id(slot)).any(|found| found == slot),
+                    slot < len
+                );
             }
         }
     }

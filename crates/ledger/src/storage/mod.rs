@@ -9,7 +9,7 @@ mod memory;
 mod table;
 mod tree;
 
-pub(crate) use index::{AccountIndex, Hashed, Index};
+pub(crate) use index::{AccountIndex, Directory, Hashed, Index};
 pub(crate) use memory::Bits;
 pub(crate) use table::{AnyTable, Changes, Leaf, Pin, Row, Table};
 pub(crate) use tree::Tree;

@@ -13,7 +13,6 @@ use super::{
     Bits, CHUNK_ROWS, Index, Slot,
     memory::{make_room, prefetch},
 };
-use crate::lanes::Lanes;
 
 /// A row as it is hashed: one BLAKE3 block.
 pub(crate) type Leaf = [u8; 64];
@@ -212,14 +211,10 @@ impl<R: Row> Table<R> {
         slots.into_iter().filter_map(|slot| self.final_row(slot)).filter(move |row| wanted(row))
     }
 
-    fn changes(&self, slots: Vec<Slot>, lanes: Lanes) -> Changes {
+    fn changes(&self, slots: Vec<Slot>) -> Changes {
         let len = self.rows.len();
         let present = &slots[..slots.partition_point(|slot| (*slot as usize) < len)];
-        let mut leaves = vec![[0; 64]; present.len()];
-        let piece = lanes.piece(present.len(), 4096);
-        lanes.each(present.chunks(piece).zip(leaves.chunks_mut(piece)), |(slots, leaves)| {
-            slots.iter().zip(leaves).for_each(|(slot, leaf)| *leaf = self[*slot].leaf());
-        });
+        let leaves = present.iter().map(|slot| self[*slot].leaf()).collect();
         Changes { len, slots, leaves }
     }
 }
@@ -235,7 +230,7 @@ pub(crate) trait AnyTable: Send + Sync {
     fn final_len(&self) -> usize;
 
     /// Ends the block being executed.
-    fn commit(&mut self, lanes: Lanes) -> Changes;
+    fn commit(&mut self) -> Changes;
 
     /// Takes back the newest block.
     fn undo(&mut self);
@@ -256,7 +251,7 @@ pub(crate) trait AnyTable: Send + Sync {
     fn decode_chunk(&mut self, chunk: usize, bytes: &[u8]) -> Result<(), Malformed>;
 
     /// A chunk of an unopened table, as if a block had just written it.
-    fn chunk_changes(&self, chunk: usize, lanes: Lanes) -> Changes;
+    fn chunk_changes(&self, chunk: usize) -> Changes;
 
     /// Indexes the rows and makes them the final state.
     fn open(&mut self);
@@ -267,10 +262,10 @@ impl<R: Row> AnyTable for Table<R> {
         self.undos.front().unwrap_or(&self.current).len
     }
 
-    fn commit(&mut self, lanes: Lanes) -> Changes {
+    fn commit(&mut self) -> Changes {
         let next = Undo::new(self.rows.len(), self.current.rows.len() * 9 / 8);
         let mut undo = std::mem::replace(&mut self.current, next);
-        lanes.sort(&mut undo.order);
+        undo.order.sort_unstable();
         // The guess at this block's size may have been far too large, and must not outlive it.
         undo.order.shrink_to(2 * undo.order.len());
         undo.rows.shrink_to(2 * undo.rows.len());
@@ -282,7 +277,7 @@ impl<R: Row> AnyTable for Table<R> {
         self.pinned.retain(|pinned| pinned.pin.strong_count() > 0);
         self.pinned.iter_mut().for_each(|pinned| pinned.save(&undo));
         self.undos.push_back(undo);
-        self.changes(slots, lanes)
+        self.changes(slots)
     }
 
     fn undo(&mut self) {
@@ -349,8 +344,8 @@ impl<R: Row> AnyTable for Table<R> {
         if bytes.is_empty() { Ok(()) } else { Err(Malformed) }
     }
 
-    fn chunk_changes(&self, chunk: usize, lanes: Lanes) -> Changes {
-        self.changes(chunk_slots(chunk, self.rows.len()).map(|slot| slot as Slot).collect(), lanes)
+    fn chunk_changes(&self, chunk: usize) -> Changes {
+        self.changes(chunk_slots(chunk, self.rows.len()).map(|slot| slot as Slot).collect())
     }
 
     fn open(&mut self) {

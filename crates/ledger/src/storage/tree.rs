@@ -1,7 +1,8 @@
 //! The Merkle tree over one table, kept whole in flat arrays.
 //!
-//! A block's changes climb it one level at a time. Each level is cut into equal pieces for the
-//! threads however unevenly the changes fall, and each piece is hashed many nodes at once.
+//! A block's changes are cut into one piece for each thread, at the borders of subtrees. Each piece
+//! climbs to the top of its subtrees on its own, a level at a time and many hashes at once. The
+//! threads meet only once, and then one of them climbs the last few levels.
 
 use std::collections::VecDeque;
 
@@ -11,13 +12,17 @@ use kestrel_types::{
 };
 
 use super::{
-    CHUNK_LEVEL, CHUNK_ROWS, Slot,
+    CHUNK_LEVEL, CHUNK_ROWS, Changes, Leaf, Slot,
     memory::{make_room, prefetch},
 };
 use crate::lanes::Lanes;
 
-/// The fewest nodes that are worth handing to another thread.
-const GRAIN: usize = 256;
+/// The fewest leaves that are worth handing to another thread.
+const GRAIN: usize = 384;
+
+/// The levels that one thread climbs alone: a few hundred hashes. The more there are, the smaller
+/// the subtrees below them, and the more evenly lopsided changes can be cut.
+const TOP_LEVELS: usize = 5;
 
 /// Aligned, so that it takes two cache lines and not three.
 #[derive(Clone, Copy, Default)]
@@ -25,7 +30,9 @@ const GRAIN: usize = 256;
 struct Family(Children);
 
 /// Some nodes of one level, by rising position.
+#[derive(Default)]
 struct Nodes {
+    level: usize,
     positions: Vec<u32>,
     hashes: Vec<Node>,
 }
@@ -33,8 +40,7 @@ struct Nodes {
 /// How to take one block back.
 struct Undo {
     len: usize,
-    /// The nodes that it overwrote, from the leaves up.
-    levels: Vec<Nodes>,
+    overwritten: Vec<Nodes>,
 }
 
 /// Up to the root's level, every node is right, and zero if no leaf lies below it. Levels above
@@ -60,22 +66,32 @@ impl Tree {
         Digest(self.node(merkle::height(self.len), 0))
     }
 
-    /// Applies one block. `slots` rise, and include every leaf that came or went.
-    pub(crate) fn update(&mut self, len: usize, slots: Vec<Slot>, leaves: Vec<Node>, lanes: Lanes) {
-        let mut undo = Undo { len: self.len, levels: Vec::new() };
-        let height = merkle::height(self.len.max(len));
-        self.len = len;
-        self.grow(len);
-        let mut nodes = Nodes { positions: slots, hashes: leaves };
-        for level in 0..=height {
-            if nodes.positions.is_empty() {
-                break;
+    /// Applies one block, with `hash` to turn its leaves into nodes.
+    pub(crate) fn update(
+        &mut self,
+        changes: Changes,
+        hash: impl Fn(&mut [Leaf], &mut [Node]) + Sync,
+        lanes: Lanes,
+    ) {
+        let Changes { len, slots, mut leaves } = changes;
+        let mut undo = Undo { len: std::mem::replace(&mut self.len, len), overwritten: Vec::new() };
+        if let (Some(first), Some(last)) = (slots.first(), slots.last()) {
+            self.grow(len);
+            let levels = &mut self.levels[..=merkle::height(undo.len.max(len))];
+            let low = merkle::height((last - first) as usize).saturating_sub(TOP_LEVELS);
+            let (low, high) = levels.split_at_mut(low);
+
+            let mut pieces = cut(low, &slots, &mut leaves, lanes.piece(slots.len(), GRAIN));
+            lanes.each(pieces.iter_mut(), |piece| piece.climb(&hash, len));
+            let mut top = Nodes { level: pieces[0].nodes.level, ..Nodes::default() };
+            for mut piece in pieces {
+                top.positions.append(&mut piece.nodes.positions);
+                top.hashes.append(&mut piece.nodes.hashes);
+                undo.overwritten.append(&mut piece.overwritten);
             }
-            let mut parents = climb(&mut self.levels[level], &mut nodes, lanes);
-            let width = len.div_ceil(ARITY.pow(level as u32 + 1));
-            let present = parents.positions.partition_point(|at| (*at as usize) < width);
-            parents.hashes[present..].fill(Node::default());
-            undo.levels.push(std::mem::replace(&mut nodes, parents));
+            for families in high {
+                undo.overwritten.push(top.climb(0, families, len));
+            }
         }
         self.undos.push_back(undo);
     }
@@ -84,8 +100,9 @@ impl Tree {
     pub(crate) fn undo(&mut self) {
         let undo = self.undos.pop_back().expect("there is a speculative block");
         self.len = undo.len;
-        for (families, nodes) in self.levels.iter_mut().zip(undo.levels) {
-            for (at, hash) in nodes.positions.into_iter().zip(nodes.hashes) {
+        for Nodes { level, positions, hashes } in undo.overwritten {
+            let families = &mut self.levels[level];
+            for (at, hash) in positions.into_iter().zip(hashes) {
                 families[at as usize / ARITY].0[at as usize % ARITY] = hash;
             }
         }
@@ -124,11 +141,11 @@ impl Tree {
     }
 
     fn final_node(&self, level: usize, position: usize) -> Node {
-        let mut overwritten = self.undos.iter().filter_map(|undo| {
-            let nodes = undo.levels.get(level)?;
+        let overwritten = self.undos.iter().flat_map(|undo| &undo.overwritten);
+        let mut older = overwritten.filter(|nodes| nodes.level == level).filter_map(|nodes| {
             Some(nodes.hashes[nodes.positions.binary_search(&(position as u32)).ok()?])
         });
-        overwritten.next().unwrap_or_else(|| self.node(level, position))
+        older.next().unwrap_or_else(|| self.node(level, position))
     }
 
     fn node(&self, level: usize, position: usize) -> Node {
@@ -150,62 +167,88 @@ impl Tree {
     }
 }
 
-/// One thread's share of a level.
+/// One thread's share of a block: some whole subtrees, and the changes that fall in them.
 struct Piece<'a> {
-    /// The position of the first of `families`.
-    first: usize,
-    families: &'a mut [Family],
-    positions: &'a [u32],
-    hashes: &'a mut [Node],
-    parents: &'a [u32],
-    parent_hashes: &'a mut [Node],
+    /// Its part of each low level, with the position of that part's first family.
+    levels: Vec<(usize, &'a mut [Family])>,
+    leaves: &'a mut [Leaf],
+    /// The changed nodes of the level that it has reached.
+    nodes: Nodes,
+    overwritten: Vec<Nodes>,
 }
 
-/// Swaps `nodes` into their level, and returns the parents that this changes.
-fn climb(mut families: &mut [Family], nodes: &mut Nodes, lanes: Lanes) -> Nodes {
-    let mut parents: Vec<_> = nodes.positions.iter().map(|at| at / ARITY as u32).collect();
-    parents.dedup();
-    let mut parent_hashes = vec![Node::default(); parents.len()];
+/// Cuts the `low` levels and the changes into pieces of about `length` slots.
+fn cut<'a>(
+    low: &'a mut [Vec<Family>],
+    mut slots: &[Slot],
+    mut leaves: &'a mut [Leaf],
+    length: usize,
+) -> Vec<Piece<'a>> {
+    let subtree = ARITY.pow(low.len() as u32);
+    let mut rest: Vec<_> = low.iter_mut().map(|families| (0, &mut families[..])).collect();
+    let mut pieces = Vec::new();
+    while let Some(last) = slots.get(length - 1).or(slots.last()) {
+        let end = (*last as usize + 1).next_multiple_of(subtree);
+        let own;
+        (own, slots) = slots.split_at(slots.partition_point(|slot| (*slot as usize) < end));
+        let levels = rest.iter_mut().zip(1..).map(|((first, families), above)| {
+            let count = end / ARITY.pow(above) - *first;
+            (std::mem::replace(first, *first + count), take_up_to(families, count))
+        });
+        pieces.push(Piece {
+            levels: levels.collect(),
+            leaves: take_up_to(&mut leaves, own.len()),
+            nodes: Nodes { positions: own.to_vec(), ..Nodes::default() },
+            overwritten: Vec::new(),
+        });
+    }
+    pieces
+}
 
-    let piece = lanes.piece(parents.len(), GRAIN);
-    let (mut positions, mut hashes) = (&nodes.positions[..], &mut nodes.hashes[..]);
-    let mut taken = 0;
-    let pieces = parents.chunks(piece).zip(parent_hashes.chunks_mut(piece));
-    let pieces = pieces.map(|(parents, parent_hashes)| {
-        let end = parents[parents.len() - 1] as usize + 1;
-        let first = std::mem::replace(&mut taken, end);
-        let children = positions.partition_point(|at| (*at as usize) < end * ARITY);
-        Piece {
-            first,
-            families: families.split_off_mut(..end - first).expect("the level has grown"),
-            positions: positions.split_off(..children).expect("they were counted"),
-            hashes: hashes.split_off_mut(..children).expect("each position has a hash"),
-            parents,
-            parent_hashes,
-        }
-    });
-    lanes.each(pieces, Piece::climb);
-    Nodes { positions: parents, hashes: parent_hashes }
+fn take_up_to<'a, T>(items: &mut &'a mut [T], count: usize) -> &'a mut [T] {
+    items.split_off_mut(..count.min(items.len())).unwrap_or_default()
 }
 
 impl Piece<'_> {
-    /// Works in rounds, so that the next round's families arrive while this one's are hashed.
-    fn climb(self) {
-        let Self { first, families, positions, hashes, parents, parent_hashes } = self;
-        let mut children = positions.iter().map(|at| *at as usize).zip(hashes).peekable();
-        let mut upcoming = parents.iter().map(|parent| *parent as usize - first);
-        upcoming.by_ref().take(HASHES_AT_ONCE).for_each(|at| prefetch(&families[at]));
+    fn climb(&mut self, hash: impl Fn(&mut [Leaf], &mut [Node]), len: usize) {
+        self.nodes.hashes = vec![Node::default(); self.nodes.positions.len()];
+        hash(self.leaves, &mut self.nodes.hashes[..self.leaves.len()]);
+        for (first, families) in &mut self.levels {
+            self.overwritten.push(self.nodes.climb(*first, families, len));
+        }
+    }
+}
 
-        let rounds = parents.chunks(HASHES_AT_ONCE).zip(parent_hashes.chunks_mut(HASHES_AT_ONCE));
-        for (parents, parent_hashes) in rounds {
+impl Nodes {
+    /// Writes these nodes into `families`, which start at position `first` of their level in a tree
+    /// of `len` leaves. Becomes the parents that this changes, and returns what it overwrote.
+    ///
+    /// It works in rounds, so that the next round's families arrive while this one's are hashed.
+    fn climb(&mut self, first: usize, families: &mut [Family], len: usize) -> Self {
+        let mut positions: Vec<_> = self.positions.iter().map(|at| at / ARITY as u32).collect();
+        positions.dedup();
+        let mut hashes = vec![Node::default(); positions.len()];
+
+        let mut children =
+            self.positions.iter().map(|at| *at as usize).zip(&mut self.hashes).peekable();
+        let mut upcoming = positions.iter().map(|parent| *parent as usize - first);
+        upcoming.by_ref().take(HASHES_AT_ONCE).for_each(|at| prefetch(&families[at]));
+        for (parents, hashes) in
+            positions.chunks(HASHES_AT_ONCE).zip(hashes.chunks_mut(HASHES_AT_ONCE))
+        {
             let end = (parents[parents.len() - 1] as usize + 1) * ARITY;
             while let Some((at, hash)) = children.next_if(|(at, _)| *at < end) {
                 std::mem::swap(&mut families[at / ARITY - first].0[at % ARITY], hash);
             }
             upcoming.by_ref().take(HASHES_AT_ONCE).for_each(|at| prefetch(&families[at]));
             let round = parents.iter().map(|parent| &families[*parent as usize - first].0);
-            merkle::hash_children(round, parent_hashes);
+            merkle::hash_children(round, hashes);
         }
+
+        let level = self.level + 1;
+        let width = len.div_ceil(ARITY.pow(level as u32));
+        hashes[positions.partition_point(|at| (*at as usize) < width)..].fill(Node::default());
+        std::mem::replace(self, Self { level, positions, hashes })
     }
 }
 
@@ -216,23 +259,33 @@ mod tests {
     use super::*;
     use crate::lanes::Pool;
 
+    fn update(tree: &mut Tree, old: &[Node], new: &[Node], lanes: Lanes) {
+        let changed = (0..old.len().max(new.len())).filter(|at| old.get(*at) != new.get(*at));
+        let leaves =
+            changed.clone().filter_map(|at| new.get(at)).map(|node| [node[0]; 64]).collect();
+        let changes =
+            Changes { len: new.len(), slots: changed.map(|at| at as Slot).collect(), leaves };
+        let hash = |leaves: &mut [Leaf], nodes: &mut [Node]| {
+            nodes.iter_mut().zip(leaves).for_each(|(node, leaf)| *node = [leaf[0]; 32]);
+        };
+        tree.update(changes, hash, lanes);
+    }
+
     proptest! {
         /// `None` undoes a block; a length may jump by several levels either way.
         #[test]
         fn it_grows_and_shrinks(
-            steps in prop::collection::vec(prop::option::of((0..300usize, 0..8u8)), 0..30),
+            steps in prop::collection::vec(prop::option::of((0..20_000usize, 0..14u8)), 0..20),
         ) {
             let (mut tree, mut history) = (Tree::default(), vec![Vec::<Node>::new()]);
+            let pool = Pool::new(3);
             for (step, mark) in steps.into_iter().zip(1..) {
-                let old = history[history.len() - 1].clone();
                 if let Some((len, shift)) = step {
+                    let old = &history[history.len() - 1];
                     let mut new = old.clone();
                     new.resize(len >> shift, [mark; 32]);
-                    new.iter_mut().skip(len % 7).step_by(61).for_each(|leaf| leaf[0] = mark);
-                    let slots = (0..old.len().max(new.len())).filter(|at| old.get(*at) != new.get(*at));
-                    let (slots, leaves) =
-                        slots.map(|at| (at as Slot, new.get(at).copied().unwrap_or_default())).unzip();
-                    Pool::new(1).run(1, |lanes| tree.update(new.len(), slots, leaves, lanes));
+                    new.iter_mut().skip(len % 7).step_by(61).for_each(|leaf| *leaf = [mark + 100; 32]);
+                    pool.run(3, |lanes| update(&mut tree, old, &new, lanes));
                     history.push(new);
                 } else if history.len() > 1 {
                     tree.undo();
