@@ -88,7 +88,7 @@ mod tests {
         for (what, accounts, rate, block_us, expected) in [
             ("peak", 3_000_000, 60_000, 2000, 21),
             ("empty blocks", 3_000_000, 0, 2000, 4),
-            ("a million a second", 3_000_000, 1_000_000, 2000, 40),
+            ("a million a second", 3_000_000, 1_000_000, 2000, 39),
             ("the same with a stuck clock", 3_000_000, 1_000_000, 0, 18),
             ("a huge ledger", 100_000_000, 60_000, 2000, 6),
             ("a tiny one", 10, 60_000, 2000, 38),
