@@ -8,12 +8,14 @@ Exits non-zero if the simulator misses any, or fails with none planted.
 import argparse
 import collections
 import json
+import os
 import pathlib
 import subprocess
 import sys
 import tempfile
 
 HERE = pathlib.Path(__file__).resolve().parent
+QUIET = os.environ | {"RUSTFLAGS": "-A warnings"}
 
 
 def run(*command, cwd, **options):
@@ -51,21 +53,30 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--chaos-runs", type=int, default=0)
     parser.add_argument("--chaos-seconds", type=int, default=30)
+    parser.add_argument(
+        "--outcomes-only", action="store_true", help="count only harm done: see outcomes-only.diff"
+    )
+    parser.add_argument("--scratch", type=pathlib.Path, help="keep the copy and its build here")
     options = parser.parse_args()
-    bugs = options.bugs or ["none", *sorted(patch.stem for patch in HERE.glob("*.patch"))]
+    names = sorted(str(patch.relative_to(HERE).with_suffix("")) for patch in HERE.rglob("*.patch"))
+    bugs = [name for name in ["none", *names] if not options.bugs or name in options.bugs]
 
     print(f"| Bug | Seeds that fail, of {options.seeds} | Typical evidence | Chaos runs that fail |")
     print("|---|---|---|---|", flush=True)
     surprises = 0
     with tempfile.TemporaryDirectory(prefix="kestrel-planted-") as directory:
-        scratch = pathlib.Path(directory)
-        run("git", "clone", "--quiet", "--shared", HERE.parents[1], ".", cwd=scratch)
+        scratch = (options.scratch or pathlib.Path(directory)).resolve()
+        run("git", "init", "--quiet", scratch, cwd=HERE)
+        run("git", "fetch", "--quiet", HERE.parents[1], "HEAD", cwd=scratch)
         for bug in bugs:
-            run("git", "checkout", "--quiet", ".", cwd=scratch)
+            run("git", "checkout", "--quiet", "--force", "FETCH_HEAD", cwd=scratch)
+            if options.outcomes_only:
+                run("git", "apply", HERE / "outcomes-only.diff", cwd=scratch)
             if bug != "none":
                 run("git", "apply", HERE / f"{bug}.patch", cwd=scratch)
+            packages = ["kestrel-lab", "kestrel-cli"] if options.chaos_runs else ["kestrel-lab"]
             build = ["cargo", "build", "--quiet", "--release", "--target-dir", "target"]
-            run(*build, "--bin", "kestrel-lab", "--bin", "kestrel", "--workspace", cwd=scratch)
+            run(*build, *(f"--package={name}" for name in packages), cwd=scratch, env=QUIET)
             failed, evidence = simulate(scratch, options.seeds)
             runs = options.chaos_runs
             real = chaos(scratch, runs, options.chaos_seconds) if runs else "not run"
