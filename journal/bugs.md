@@ -18,3 +18,4 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Millions of appends in a fraction of a second, on a link that reorders and repeats. | The leader started over at every rejection, stale ones too, and sent everything again, which drew more rejections. | It overrides raft-rs only for a follower that has matched nothing yet. |
 | **A replica that had lost blocks it had signed for was trusted on its witness.** | The first segment of its log was gone, and the second held no block. That looked like a compacted log with nothing in it. | Compaction always leaves a block, so such a log has gone back. |
 | Linearizable reads never succeeded while writes did, slowly. | A read gave up after 2 s, and its barrier was queued behind more than 2 s of writes. | It waits for as long as its gateway's parcels keep becoming final. |
+| One leader with its clock hours ahead expired every hold, put the history past its retention by age, and then froze the ledger's time for those hours. (Found by reading; then made a check, which 7 of 200 seeds failed.) | A block's time was its leader's clock, and never goes back. | Pulses carry wall clocks, and a block's time stays within a second of what a majority's have reached. |

@@ -23,6 +23,11 @@ longest round trip (160 ms): with three replicas down, a sound leader could step
 calls `campaign` and `ping` itself. That also takes its random number generator out of play. Ranking by id instead of by
 placement costs a second change of leader in the same scenario.
 
+**Ranking alone is not enough.** Two replicas whose maps disagree, or whose ranks are closer in time than they are in
+distance, stand at once; with fixed timers the simulator saw them split the vote in every term, for ever. So a
+pre-candidate withdraws for a better one, and one that has lost waits up to 300 ms more, drawn from its incarnation.
+The first round after a leader's loss has no random wait.
+
 **Handover does not wait.** raft-rs's own transfer stops proposals, waits a round trip for the successor to acknowledge
 the last entry, and only then tells it to stand. Links keep order, so we send the order to stand right behind the last
 block. If it overtakes the block, the successor loses an ordinary election, which is safe.

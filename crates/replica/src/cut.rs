@@ -11,9 +11,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_types::{Block, Parcel, ReplicaId, Term, Ticket, Timestamp};
+use kestrel_types::{Block, Parcel, ReplicaId, Term, Ticket, Timestamp, quorum};
 
 use crate::{Pipeline, Replica, order::Order};
+
+/// How far a block's time may lie from that of a majority's clocks.
+const SKEW_US_MAX: u64 = 1_000_000;
 
 pub(crate) struct Cutter {
     /// The term for which the parcels were sent. Gateways send them again for another.
@@ -43,7 +46,7 @@ impl Replica {
             self.cutter.enter(order.term());
         }
         while self.block_due().is_some_and(|due| due <= self.now()) {
-            let bytes = self.cutter.cut(self.now(), self.clock.wall, self.tuning.block_bytes_max);
+            let bytes = self.cutter.cut(self.now(), self.block_time(), self.tuning.block_bytes_max);
             self.order.as_mut().expect("only a leader has a block due").propose(bytes);
             self.order();
         }
@@ -59,6 +62,23 @@ impl Replica {
         }
         let full = self.cutter.queue_bytes >= self.tuning.block_bytes_max;
         Some(if full { Duration::ZERO } else { self.cutter.cut_at + self.tuning.block_interval })
+    }
+
+    /// The leader's clock, kept close to the time that a majority of clocks have reached. The
+    /// ledger's time never goes back, so one block from next year would expire every hold, put all
+    /// history past retention, and then stop time for a year. Zero takes the parent's time.
+    fn block_time(&self) -> Timestamp {
+        let mut clocks: Vec<_> =
+            self.peers.wall_clocks(self.now()).chain([self.clock.wall]).collect();
+        clocks.sort_unstable();
+        let Some(Timestamp(agreed)) =
+            clocks.into_iter().nth_back(quorum(self.peers.replicas()) - 1)
+        else {
+            return Timestamp(0);
+        };
+        let (earliest, latest) =
+            (agreed.saturating_sub(SKEW_US_MAX), agreed.saturating_add(SKEW_US_MAX));
+        Timestamp(self.clock.wall.0.clamp(earliest, latest))
     }
 
     fn window_has_room(&self) -> bool {

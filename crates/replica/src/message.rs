@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Height, Incarnation, Parcel, ReplicaId, Term, Vote,
+    Block, BlockId, Certificate, Height, Incarnation, Parcel, ReplicaId, Term, Timestamp, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,8 @@ pub struct Challenge(pub u64);
 pub struct Pulse {
     /// The sender's monotonic clock.
     pub sent: Duration,
+    /// Its wall clock.
+    pub wall: Timestamp,
     /// The `sent` of the receiver's latest pulse, plus the time that the sender has held it. `None`
     /// says that the sender has not heard from the receiver lately.
     pub echo: Option<Duration>,

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, Term};
+use kestrel_types::{Incarnation, ReplicaId, Term, Timestamp};
 
 use crate::{
     Challenge, Command, Endpoint, Envelope, Message, Pulse, Replica, Route, Standing, Tuning,
@@ -79,6 +79,7 @@ impl Replica {
         let (now, header) = (self.now(), self.chain.final_header());
         let pulse = Pulse {
             sent: now,
+            wall: self.clock.wall,
             echo: None,
             standing: self.standing(),
             leads: self.is_leader().then_some(self.promise.term),
@@ -171,6 +172,14 @@ impl Peers {
 
     pub(crate) fn standing(&self, id: ReplicaId, now: Duration) -> Option<Standing> {
         self.live_pulse(id, now).map(|pulse| pulse.standing)
+    }
+
+    /// What each peer's wall clock must say by now, going by its last pulse.
+    pub(crate) fn wall_clocks(&self, now: Duration) -> impl Iterator<Item = Timestamp> {
+        let heard = self.peers.iter().flat_map(|peer| &peer.heard);
+        heard.map(move |(pulse, at)| {
+            Timestamp(pulse.wall.0.saturating_add((now - *at).as_micros() as u64))
+        })
     }
 
     /// How many live peers are trusted.

@@ -170,9 +170,14 @@ impl World {
         self.agenda.now()
     }
 
+    /// What a right wall clock says.
+    pub(crate) fn true_time(&self) -> Duration {
+        EPOCH + self.now()
+    }
+
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
-        let wall = EPOCH + self.now() + self.machines[replica.index()].wall_offset;
+        let wall = self.true_time() + self.machines[replica.index()].wall_offset;
         Clock { monotonic: self.now() - started, wall: Timestamp(wall.as_micros() as u64) }
     }
 

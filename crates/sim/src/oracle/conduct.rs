@@ -1,6 +1,6 @@
 //! What replicas sign, promise and finalise.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
@@ -8,7 +8,7 @@ use kestrel_replica::{
     Standing, Status, TrustedBy,
 };
 use kestrel_store::snapshot;
-use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
+use kestrel_types::{BlockId, Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
     Mark,
@@ -17,6 +17,8 @@ use crate::{
     violation::{Checked, Promise, ensure},
     world::World,
 };
+
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
 /// What a replica has told the others, and so must stand by.
 #[derive(Default)]
@@ -86,7 +88,10 @@ impl World {
         match work {
             Work::Send(envelope) => self.check_message(replica, envelope)?,
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
-            Work::Replica(Event::Executed(executed)) => self.chain.learn(replica, executed)?,
+            Work::Replica(Event::Executed(executed)) => {
+                self.chain.learn(replica, executed)?;
+                self.check_time(&executed.header)?;
+            }
             Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
                 for block in blocks.iter() {
                     self.chain.check_final(replica, &block.executed.header)?;
@@ -131,6 +136,19 @@ impl World {
         let needed = quorum(self.scenario.replicas);
         let holders = self.machines.iter().filter(holds).take(needed).count();
         ensure!(holders == needed, Durable, "block {height} is acknowledged from {holders} disks");
+        Ok(())
+    }
+
+    /// The ledger's time never goes back, so a minority of wrong clocks must not carry it forward.
+    fn check_time(&self, header: &Header) -> Checked {
+        let wrong = self.machines.iter().filter(|it| !it.wall_offset.is_zero()).count();
+        let ahead = Duration::from_micros(header.time.0).saturating_sub(self.true_time());
+        ensure!(
+            ahead <= CLOCK_ERROR_MAX || wrong >= quorum(self.scenario.replicas),
+            OneOrder,
+            "{wrong} wrong clocks put block {} {ahead:?} into the future",
+            header.height
+        );
         Ok(())
     }
 
