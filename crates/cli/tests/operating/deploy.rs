@@ -1,0 +1,98 @@
+//! Founding, starting, restarting and moving.
+
+use std::os::unix::fs::PermissionsExt;
+
+use kestrel_lab::cluster::Ports;
+
+use super::*;
+
+#[test]
+fn init_keeps_secrets_private_and_never_overwrites_a_cluster() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let init = "init --dir c --hosts a.example,10.0.0.2,::1 --members 2";
+    assert_eq!(kestrel_json(home.path(), init)?["members"], 2);
+    let dir = home.path().join("c");
+    let secrets =
+        ["keys/operator.key", "keys/member-2.key", "authority/ca.key", "replica-2/tls.key", "replica-2/signing.key"];
+    for secret in secrets {
+        assert_eq!(fs::metadata(dir.join(secret))?.permissions().mode() & 0o777, 0o600, "{secret}");
+    }
+    let config = kestrel_server::Config::load(&dir.join("replica-1/replica.toml"), &[])?;
+    assert_eq!(config.peers, ["a.example:7400", "10.0.0.2:7403", "[::1]:7406"]);
+    assert!(config.listen.admin.ip().is_loopback());
+
+    let profile = fs::read(dir.join("cluster.toml"))?;
+    assert!(text(&kestrel(home.path(), init)?).contains("is not empty"));
+    assert_eq!(fs::read(dir.join("cluster.toml"))?, profile);
+    assert!(text(&kestrel(home.path(), "init --dir d --replicas 4")?).contains("1, 3, 5 or 7"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_start_says_why_and_exits_with_its_own_code() -> Result<()> {
+    let (cluster, other, id) = (launch(1).await?, launch(1).await?, ReplicaId(0));
+    let refusal = |settings: &[String]| {
+        let settings = settings.iter().flat_map(|setting| ["--set", setting]);
+        let output = cluster.command("start", id)?.args(settings).output()?;
+        anyhow::Ok((output.status.code(), text(&output)))
+    };
+    let (code, says) = refusal(&[])?;
+    assert!(code == Some(75) && says.contains("a running replica is using"), "{says}");
+    let (code, says) = refusal(&["storage.retention=3".into()])?;
+    assert!(code == Some(78) && says.contains("retention_days"), "{says}");
+
+    pay_a_while(&other).await?;
+    cluster.kill(id);
+    let (code, says) = refusal(&[format!("listen.clients={}", other.addresses(id).clients)])?;
+    assert!(code == Some(75) && says.contains("`listen.clients`"), "{says}");
+    other.kill(id);
+    let (code, says) = refusal(&[format!("data_dir={}", other.data_dir(id).display())])?;
+    assert!(code == Some(78) && says.contains("cluster"), "{says}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rolling_restart_of_all_seven_under_load_loses_nothing() -> Result<()> {
+    let cluster = launch(7).await?;
+    let load = Load::start(&cluster).await?;
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    let paid = load.finish().await?;
+    for id in cluster.ids() {
+        assert_eq!(received(&cluster, id).await?, paid);
+        let log = cluster.log(id);
+        assert!(log.contains("drained=true") && log.contains("trusted: its witness"), "{log}");
+    }
+    assert!(cluster.ids().any(|id| cluster.log(id).contains("handing the lead to")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_at_a_new_address_under_load() -> Result<()> {
+    let (cluster, dead) = (launch(5).await?, ReplicaId(4));
+    let load = Load::start(&cluster).await?;
+    cluster.reboot(dead)?;
+    cluster.wipe(dead)?;
+
+    let new_machine = Ports::claim()?;
+    let (old, new) = (cluster.addresses(dead), new_machine.addresses(dead));
+    let profile = cluster.dir().join("cluster.toml");
+    let moved = fs::read_to_string(&profile)?.replace(&old.clients.to_string(), &new.clients.to_string());
+    fs::write(profile, moved)?;
+    kestrel_json(&cluster.dir(), "certificate renew --replica 4")?;
+    cluster.set(dead, &format!("listen.peers={}", new.peers));
+    cluster.set(dead, &format!("listen.clients={}", new.clients));
+    cluster.start(dead)?;
+    let peers = cluster.ids().map(|id| if id == dead { new } else { cluster.addresses(id) }.peers);
+    let peers = format!("peers={:?}", Vec::from_iter(peers.map(|address| address.to_string())));
+    cluster.ids().for_each(|id| cluster.set(id, &peers));
+    restart_in_turn(&cluster, cluster.ids().filter(|&id| id != dead)).await?;
+    cluster.serving(dead).await?;
+    let paid = load.finish().await?;
+
+    // Now nothing settles without the new machine's vote.
+    cluster.kill(ReplicaId(0));
+    cluster.kill(ReplicaId(1));
+    let paid = paid + pay_a_while(&cluster).await?;
+    assert_eq!(received(&cluster, dead).await?, paid);
+    Ok(())
+}

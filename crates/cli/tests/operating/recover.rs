@@ -1,0 +1,147 @@
+//! Each way of coming back.
+
+use kestrel_lab::cluster::eventually;
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
+use kestrel_store::RealDisk;
+use kestrel_types::{Currency, KeyId};
+
+use super::*;
+
+/// Waits until `kestrel status` says this, and returns its exit code.
+async fn status_says(cluster: &Cluster, words: &str) -> Option<i32> {
+    let ask = || kestrel(&cluster.dir(), "status --dir .").expect("the binary runs");
+    let said = eventually(|| async { Some(ask()).filter(|output| text(output).contains(words)) });
+    let said = said.await.unwrap_or_else(|| panic!("never said `{words}`:\n{}", text(&ask())));
+    said.status.code()
+}
+
+/// The way by which a replica became trusted, in its latest life.
+async fn trusted_because(cluster: &Cluster, id: ReplicaId) -> Result<String> {
+    cluster.serving(id).await?;
+    let log = cluster.log(id);
+    let line = log.rsplit_once("trusted: ").and_then(|(_, rest)| rest.lines().next());
+    Ok(line.unwrap_or_default().into())
+}
+
+#[tokio::test]
+async fn a_crashed_a_rebooted_a_wiped_and_a_restored_replica_each_come_back_alone() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(1));
+    let load = Load::start(&cluster).await?;
+    cluster.kill(id);
+    cluster.copy_disk(id)?;
+    assert_eq!(status_says(&cluster, "Replica 1 cannot be reached").await, Some(0));
+    cluster.start(id)?;
+    assert!(trusted_because(&cluster, id).await?.contains("witness"));
+    for mishap in [Cluster::reboot, Cluster::wipe, Cluster::restore_disk] {
+        mishap(&cluster, id)?;
+        cluster.start(id)?;
+        assert!(!trusted_because(&cluster, id).await?.contains("witness"));
+    }
+    let paid = load.finish().await?;
+    assert_eq!(received(&cluster, id).await?, paid);
+    assert_eq!(status_says(&cluster, "is healthy").await, Some(0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn after_a_blackout_the_cluster_names_whom_it_waits_for() -> Result<()> {
+    let cluster = launch(3).await?;
+    let paid = pay_a_while(&cluster).await?;
+    cluster.ids().try_for_each(|id| cluster.reboot(id))?;
+    cluster.start(ReplicaId(0))?;
+    assert_eq!(status_says(&cluster, "Start replicas 1 and 2").await, Some(1));
+    cluster.start(ReplicaId(1))?;
+    assert_eq!(status_says(&cluster, "it waits for replica 2").await, Some(1));
+    cluster.wipe(ReplicaId(2))?;
+    cluster.start(ReplicaId(2))?;
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_owner_can_vouch_for_an_intact_disk_and_nobody_for_an_empty_one() -> Result<()> {
+    let cluster = launch(5).await?;
+    let [rebooted, wiped, dead] = [2, 3, 4].map(ReplicaId);
+    let paid = pay_a_while(&cluster).await?;
+    cluster.kill(dead);
+    cluster.reboot(rebooted)?;
+    cluster.wipe(wiped)?;
+    cluster.start(rebooted)?;
+    cluster.start(wiped)?;
+    assert_eq!(status_says(&cluster, "on 1 of replica 2,").await, Some(1));
+
+    let refused = cluster.command("vouch", wiped)?.output()?;
+    assert!(!refused.status.success() && text(&refused).contains("nobody can vouch"));
+    let operator = format!("Bearer {}", cluster.key(MemberId::OPERATOR)?.reveal());
+    let vouch = ureq::post(format!("http://{}/vouch", cluster.addresses(rebooted).admin));
+    let remote = vouch.header("authorization", operator).send_empty();
+    assert!(matches!(remote, Err(ureq::Error::StatusCode(401))), "{remote:?}");
+    assert_eq!(cluster.admin_get(rebooted, "/readyz").await?, (503, "not yet trusted\n".into()));
+
+    let vouched = cluster.command("vouch", rebooted)?.output()?;
+    assert!(vouched.status.success(), "{}", text(&vouched));
+    assert!(trusted_because(&cluster, rebooted).await?.contains("vouched"));
+    assert_eq!(received(&cluster, wiped).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_its_replica_and_loses_nothing() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(1));
+    let load = Load::start(&cluster).await?;
+    cluster.kill(id);
+    // No file may grow past a few KiB, and the signal that would say so is ignored.
+    let start = cluster.command("start", id)?;
+    let mut cramped = tokio::process::Command::new("sh");
+    cramped.args(["-c", r#"trap '' XFSZ; ulimit -f 16; exec "$@""#, "sh"]);
+    cramped.arg(start.get_program()).args(start.get_args()).kill_on_drop(true);
+    let ended = tokio::time::timeout(PATIENCE, cramped.output()).await??;
+    assert_eq!(ended.status.code(), Some(74), "{}", text(&ended));
+    assert!(text(&ended).contains("Free some space"));
+
+    cluster.start(id)?;
+    let paid = load.finish().await?;
+    assert_eq!(received(&cluster, id).await?, paid);
+    Ok(())
+}
+
+/// A genesis under the cluster's id in which the payee is rich, as if memory had failed.
+fn write_wrong_genesis(cluster: &Cluster, id: ReplicaId) -> Result<()> {
+    let (owner, currency) = (MemberId::OPERATOR, Currency::EUR);
+    let keys = vec![(KeyId(1), cluster.key(owner)?.hash())];
+    let genesis = Genesis {
+        cluster: cluster.profile().cluster,
+        secret: [0; 32],
+        time: Default::default(),
+        limits: Default::default(),
+        members: vec![GenesisMember { id: owner, name: "Operator".into(), keys }],
+        accounts: vec![GenesisAccount { id: PAYEE, owner, currency, balance: Amount(1 << 30) }],
+    };
+    let checkpoint = Ledger::genesis(genesis, kestrel_ledger::Options { threads: 1 })?.checkpoint();
+    let home = RealDisk::new(cluster.replica_dir(id))?;
+    kestrel_node::save_snapshot(&home, "wrong.snapshot", &checkpoint, None)?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_replica_that_diverges_stays_down_until_it_is_rebuilt() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(2));
+    let load = Load::start(&cluster).await?;
+    cluster.wipe(id)?;
+    write_wrong_genesis(&cluster, id)?;
+    cluster.set(id, "genesis=wrong.snapshot");
+    cluster.start(id)?;
+    assert_eq!(cluster.exited(id).await?.code(), Some(65));
+    assert!(cluster.log(id).contains("diverged at height"));
+    cluster.set(id, "genesis=genesis.snapshot");
+    cluster.start(id)?;
+    assert_eq!(cluster.exited(id).await?.code(), Some(65));
+
+    let aside = cluster.replica_dir(id).join("data.diverged");
+    fs::rename(cluster.data_dir(id), &aside)?;
+    cluster.start(id)?;
+    let paid = load.finish().await?;
+    assert_eq!(received(&cluster, id).await?, paid);
+    assert!(fs::read_to_string(aside.join("diverged"))?.contains("a majority certified"));
+    Ok(())
+}

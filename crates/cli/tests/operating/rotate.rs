@@ -1,0 +1,50 @@
+//! Replacing certificates and keys while the cluster works.
+
+use kestrel_lab::cluster::eventually;
+
+use super::*;
+
+#[tokio::test]
+async fn the_authority_is_replaced_under_load_and_its_certificates_are_then_refused() -> Result<()> {
+    let (cluster, victim) = (launch(3).await?, ReplicaId(2));
+    let (dir, home) = (cluster.dir(), cluster.replica_dir(victim));
+    kestrel_json(&dir, "certificate add-authority")?;
+    for file in ["ca.pem", "tls.pem", "tls.key"] {
+        fs::copy(home.join(file), home.join(format!("stolen-{file}")))?;
+    }
+    let load = Load::start(&cluster).await?;
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    for id in cluster.ids() {
+        kestrel_json(&dir, &format!("certificate renew --replica {id}"))?;
+        restart_in_turn(&cluster, [id]).await?;
+    }
+    kestrel_json(&dir, "certificate retire-authorities")?;
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    let paid = load.finish().await?;
+    assert_eq!(received(&cluster, victim).await?, paid);
+
+    cluster.kill(victim);
+    let stolen = "authorities='stolen-ca.pem', certificate='stolen-tls.pem', key='stolen-tls.key'";
+    cluster.set(victim, &format!("tls={{ {stolen} }}"));
+    cluster.start(victim)?;
+    let refusals = || async { (cluster.log(victim).matches("UnknownCA").count() >= 2).then_some(()) };
+    assert!(eventually(refusals).await.is_some(), "{}", cluster.log(victim));
+    assert!(!cluster.status(victim).await.is_some_and(|status| status.replica.serving));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_key_is_replaced_with_no_moment_at_which_neither_works() -> Result<()> {
+    let cluster = launch(3).await?;
+    let run = |command: &str| kestrel(&cluster.dir(), &format!("{command} --profile cluster.toml"));
+    let pays = |key: &str| {
+        let output = run(&format!("transfer --from {PAYER} --to {PAYEE} --amount 1 --key {key}"))?;
+        anyhow::Ok(output.status.success())
+    };
+    let added = run("member keys add 1 --out new.key")?;
+    assert!(added.status.success(), "{}", text(&added));
+    assert!(pays("keys/member-1.key")? && pays("new.key")?);
+    assert!(run("member keys revoke 1 1")?.status.success());
+    assert!(!pays("keys/member-1.key")? && pays("new.key")?);
+    Ok(())
+}

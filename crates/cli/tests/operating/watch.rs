@@ -1,0 +1,77 @@
+//! Metrics, alerts, logs, and who may use the console.
+
+use super::*;
+
+#[tokio::test]
+async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(0));
+    let paid = pay_a_while(&cluster).await?;
+    received(&cluster, id).await?;
+    assert_eq!(cluster.admin_get(id, "/healthz").await?.0, 200);
+    assert_eq!(cluster.admin_get(id, "/readyz").await?.0, 200);
+    let mut metrics = String::new();
+    for id in cluster.ids() {
+        metrics += &cluster.admin_get(id, "/metrics").await?.1;
+    }
+    let settled = metrics.lines().filter_map(|line| {
+        line.strip_prefix(r#"kestrel_answers_total{answer="settled"} "#)?.parse::<i64>().ok()
+    });
+    assert!(settled.sum::<i64>() >= paid);
+
+    let (alerts, manual) = (document("deploy/alerts.yml")?, document("docs/operating.md")?);
+    let words = || alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
+    for metric in words().filter(|word| word.starts_with("kestrel_")) {
+        assert!(metrics.lines().any(|line| line.starts_with(metric)), "{metric} is not exported");
+    }
+    for alert in words().filter(|word| word.starts_with("Kestrel")) {
+        assert!(manual.contains(&format!("### {alert}\n")), "{alert} has no runbook");
+    }
+    for name in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE kestrel_")?.split(' ').next()) {
+        assert!(manual.contains(&format!("`{name}")), "{name} is not documented");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_log_is_json_on_request_and_holds_no_secret_however_verbose() -> Result<()> {
+    let (cluster, id) = (launch(1).await?, ReplicaId(0));
+    cluster.kill(id);
+    let path = cluster.dir().join("verbose.log");
+    let mut start = tokio::process::Command::from(cluster.command("start", id)?);
+    start.args(["--set", "log.format=json"]).env("RUST_LOG", "trace").kill_on_drop(true);
+    let mut replica = start.stderr(fs::File::create(&path)?).spawn()?;
+    pay_a_while(&cluster).await?;
+    replica.kill().await?;
+
+    let log = fs::read_to_string(path)?;
+    let whole_lines = log.rsplit_once('\n').map_or("", |(whole, _)| whole).lines();
+    let lines: Vec<Value> = whole_lines.map(serde_json::from_str).collect::<Result<_, _>>()?;
+    assert!(lines.iter().any(|line| line["event"] == "trusted"));
+    let signing_key = fs::read_to_string(cluster.replica_dir(id).join("signing.key"))?;
+    for secret in [hex::encode(cluster.key(MemberId(1))?.secret), signing_key] {
+        assert!(!log.contains(&secret[..16]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> Result<()> {
+    let cluster = launch(1).await?;
+    let url = |path| format!("http://{}{path}", cluster.addresses(ReplicaId(0)).admin);
+    let code = |response: Result<ureq::http::Response<_>, _>| match response {
+        Ok(response) => response.status().as_u16(),
+        Err(ureq::Error::StatusCode(code)) => code,
+        Err(error) => panic!("{error}"),
+    };
+    let [operator, member] = [0, 1].map(|id| cluster.key(MemberId(id)).unwrap().reveal());
+    let forged = member.replace("kestrel_1_", "kestrel_0_");
+    for (key, expected) in [(&operator[..], 200), (&member, 401), (&forged, 401), ("", 401)] {
+        for path in ["/console/overview", "/v1/accounts/10"] {
+            let get = ureq::get(url(path)).header("authorization", format!("Bearer {key}"));
+            assert_eq!(code(get.call()), expected, "{path}");
+        }
+    }
+    let post = ureq::post(url("/v1/batches")).header("authorization", format!("Bearer {operator}"));
+    assert_eq!(code(post.send("{}")), 405);
+    Ok(())
+}
