@@ -15,16 +15,16 @@ const happenings = new Map();
 
 async function poll() {
   try {
-    if (sessionStorage.key) show(await ask("console/overview"));
+    if (sessionStorage.operatorKey) show(await ask("console/overview"));
   } catch (error) {
     if (error.status === 401) {
-      delete sessionStorage.key;
+      delete sessionStorage.operatorKey;
       byId("refusal").textContent = error.message;
     } else {
       showHealth("unreachable", "The replica that serves this page does not answer.");
     }
   }
-  byId("sign-in").hidden = Boolean(sessionStorage.key);
+  byId("sign-in").hidden = Boolean(sessionStorage.operatorKey);
   setTimeout(poll, INTERVAL_MS);
 }
 
@@ -126,7 +126,7 @@ function showHappenings(reports) {
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.key = event.target.elements.key.value.trim();
+  sessionStorage.operatorKey = event.target.elements.key.value.trim();
   event.target.reset();
 };
 
@@ -138,7 +138,7 @@ byId("look-up").onsubmit = async (event) => {
 
 // `kestrel dev` passes the key in the fragment, which a browser sends to no server.
 if (location.hash) {
-  sessionStorage.key = location.hash.slice(1);
+  sessionStorage.operatorKey = location.hash.slice(1);
   history.replaceState(null, "", location.pathname);
 }
 poll();

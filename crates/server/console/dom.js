@@ -19,7 +19,7 @@ export const clock = (micros) => new Date(micros / 1000).toLocaleTimeString("en-
 
 /** A GET with the operator's key. A failure carries the HTTP status and the replica's words. */
 export async function ask(path) {
-  const headers = { authorization: `Bearer ${sessionStorage.key}` };
+  const headers = { authorization: `Bearer ${sessionStorage.operatorKey}` };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(5000) });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });

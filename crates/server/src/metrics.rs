@@ -43,12 +43,15 @@ pub(crate) struct Metrics {
 impl Metrics {
     pub(crate) fn new() -> Self {
         let recent_waits = hdrhistogram::Histogram::new_with_max(3_600_000_000, 2);
+        let retries = Family::<Label, Counter>::default();
+        // Prometheus sees no rise in a series that it first meets above zero.
+        retries.get_or_create(&[("reason", "overloaded")]).inc_by(0);
         Self {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
             answers: Family::default(),
             refusals: Family::default(),
-            retries: Family::default(),
+            retries,
             notices: Family::default(),
             rolled_back_blocks: Counter::default(),
             waits: Histogram::new(WAIT_BUCKETS_MS.map(|ms| f64::from(ms) / 1e3)),

@@ -12,8 +12,13 @@ fn init_keeps_secrets_private_and_never_overwrites_a_cluster() -> Result<()> {
     let init = "init --dir c --hosts a.example,10.0.0.2,::1 --members 2";
     assert_eq!(kestrel_json(home.path(), init)?["members"], 2);
     let dir = home.path().join("c");
-    let secrets =
-        ["keys/operator.key", "keys/member-2.key", "authority/ca.key", "replica-2/tls.key", "replica-2/signing.key"];
+    let secrets = [
+        "keys/operator.key",
+        "keys/member-2.key",
+        "authority/ca.key",
+        "replica-2/tls.key",
+        "replica-2/signing.key",
+    ];
     for secret in secrets {
         assert_eq!(fs::metadata(dir.join(secret))?.permissions().mode() & 0o777, 0o600, "{secret}");
     }
@@ -76,7 +81,8 @@ async fn a_dead_machine_is_replaced_at_a_new_address_under_load() -> Result<()> 
     let new_machine = Ports::claim()?;
     let (old, new) = (cluster.addresses(dead), new_machine.addresses(dead));
     let profile = cluster.dir().join("cluster.toml");
-    let moved = fs::read_to_string(&profile)?.replace(&old.clients.to_string(), &new.clients.to_string());
+    let moved =
+        fs::read_to_string(&profile)?.replace(&old.clients.to_string(), &new.clients.to_string());
     fs::write(profile, moved)?;
     kestrel_json(&cluster.dir(), "certificate renew --replica 4")?;
     cluster.set(dead, &format!("listen.peers={}", new.peers));

@@ -18,7 +18,15 @@ async fn dev(home: &Path, ports: &Ports) -> Result<(Child, Value)> {
     let ports = addresses.flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports = Vec::from_iter(ports.map(|address| address.port().to_string())).join(",");
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    command.args(["dev", "--json", "--wan", "--traffic=100", "--console-port=0", "--ports", &ports]);
+    command.args([
+        "dev",
+        "--json",
+        "--wan",
+        "--traffic=100",
+        "--console-port=0",
+        "--ports",
+        &ports,
+    ]);
     let mut child = command.current_dir(home).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
     let mut lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
     let welcome = timeout(PATIENCE, lines.next_line()).await??.unwrap_or_default();

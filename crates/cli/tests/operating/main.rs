@@ -87,7 +87,10 @@ async fn pay_a_while(cluster: &Cluster) -> Result<i64> {
 }
 
 /// The runbook's rolling restart.
-async fn restart_in_turn(cluster: &Cluster, ids: impl IntoIterator<Item = ReplicaId>) -> Result<()> {
+async fn restart_in_turn(
+    cluster: &Cluster,
+    ids: impl IntoIterator<Item = ReplicaId>,
+) -> Result<()> {
     for id in ids {
         ensure!(cluster.terminate(id).await?.success(), "replica {id} did not stop cleanly");
         cluster.start(id)?;

@@ -5,7 +5,8 @@ use kestrel_lab::cluster::eventually;
 use super::*;
 
 #[tokio::test]
-async fn the_authority_is_replaced_under_load_and_its_certificates_are_then_refused() -> Result<()> {
+async fn the_authority_is_replaced_under_load_and_its_certificates_are_then_refused() -> Result<()>
+{
     let (cluster, victim) = (launch(3).await?, ReplicaId(2));
     let (dir, home) = (cluster.dir(), cluster.replica_dir(victim));
     kestrel_json(&dir, "certificate add-authority")?;
@@ -27,7 +28,8 @@ async fn the_authority_is_replaced_under_load_and_its_certificates_are_then_refu
     let stolen = "authorities='stolen-ca.pem', certificate='stolen-tls.pem', key='stolen-tls.key'";
     cluster.set(victim, &format!("tls={{ {stolen} }}"));
     cluster.start(victim)?;
-    let refusals = || async { (cluster.log(victim).matches("UnknownCA").count() >= 2).then_some(()) };
+    let refusals =
+        || async { (cluster.log(victim).matches("UnknownCA").count() >= 2).then_some(()) };
     assert!(eventually(refusals).await.is_some(), "{}", cluster.log(victim));
     assert!(!cluster.status(victim).await.is_some_and(|status| status.replica.serving));
     Ok(())

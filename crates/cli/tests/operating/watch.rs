@@ -26,7 +26,9 @@ async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
     for alert in words().filter(|word| word.starts_with("Kestrel")) {
         assert!(manual.contains(&format!("### {alert}\n")), "{alert} has no runbook");
     }
-    for name in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE kestrel_")?.split(' ').next()) {
+    for name in
+        metrics.lines().filter_map(|line| line.strip_prefix("# TYPE kestrel_")?.split(' ').next())
+    {
         assert!(manual.contains(&format!("`{name}")), "{name} is not documented");
     }
     Ok(())

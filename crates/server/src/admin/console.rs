@@ -45,8 +45,8 @@ const POLICY: &str =
 pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {
     let guarded = Router::new()
         .route("/console/overview", get(overview))
-        .route_service("/v1/{*call}", api)
-        .route_layer(middleware::from_fn_with_state(admin.clone(), only_the_operator_reading));
+        .fallback_service(api)
+        .layer(middleware::from_fn_with_state(admin.clone(), only_the_operator_reading));
     ASSETS.into_iter().fold(guarded, |router, (path, kind, text)| {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
         router.route(path, get((headers, text)))
