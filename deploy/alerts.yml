@@ -4,7 +4,10 @@ groups:
   - name: kestrel
     rules:
       - alert: KestrelStalled
-        expr: sum by (job) (kestrel_serving) == 0 or sum by (job) (up{job="kestrel"}) == 0
+        expr: |
+          sum by (job) (kestrel_serving) == 0
+            or min by (job) (kestrel_stuck_seconds and kestrel_serving == 1) > 2
+            or sum by (job) (up{job="kestrel"}) == 0
         for: 15s
         labels: { severity: page }
         annotations:

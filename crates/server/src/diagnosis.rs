@@ -8,6 +8,8 @@ use crate::Report;
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;
+/// Longer than any election takes.
+const STUCK_MS: u64 = 2000;
 
 /// How a cluster is, in a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -41,8 +43,9 @@ impl Diagnosis {
         let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
         let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
         let mut advice = cluster.troubles();
+        let is_moving = !cluster.those(|one| one.serving && !is_stuck(one)).is_empty();
         let (health, summary) = match leaders.last() {
-            Some(leader) if voters >= quorum(replicas) => {
+            Some(leader) if voters >= quorum(replicas) && is_moving => {
                 let sound = cluster.those(|one| is_voter(one) && one.history_missing_blocks == 0);
                 let spare = sound.len().saturating_sub(quorum(replicas));
                 let health = if advice.is_empty() { Health::Healthy } else { Health::Degraded };
@@ -63,6 +66,10 @@ impl Diagnosis {
 
 fn is_voter(report: &Report) -> bool {
     matches!(report.standing, Standing::Active | Standing::Draining)
+}
+
+fn is_stuck(report: &Report) -> bool {
+    report.stuck_ms > STUCK_MS
 }
 
 impl Cluster<'_> {
@@ -98,6 +105,11 @@ impl Cluster<'_> {
                 name(&missing)
             );
             return (why, way_out);
+        }
+        let held_up = self.those(|report| is_stuck(report) && report.durable < report.ordered);
+        if trusted >= needed && trusted < needed + held_up.len() {
+            let why = "Blocks are ordered, but too few replicas finish them.".into();
+            return (why, format!("Free the CPU or mend the disks of {}.", name(&held_up)));
         }
         if trusted >= needed {
             let why = "Enough replicas are trusted, but no leader has a majority yet.".into();
@@ -179,6 +191,12 @@ impl Cluster<'_> {
                 format!("is catching up: {} blocks to go.", newest.above(report.final_height))
             }
             Standing::Draining => "is shutting down.".into(),
+            Standing::Active if is_stuck(report) && report.executed < report.ordered => {
+                "has blocks that it does not execute. Is it short of CPU or memory?".into()
+            }
+            Standing::Active if is_stuck(report) && report.durable < report.ordered => {
+                "has blocks that it does not sync. Does its disk hang?".into()
+            }
             Standing::Active if execute_wait_ms > SLOW_MS => {
                 format!("takes {execute_wait_ms:.0} ms to execute a block. Is it short of CPU?")
             }
@@ -210,7 +228,8 @@ mod tests {
 
     use super::*;
 
-    /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow, or `-`.
+    /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
+    /// Hung, or `-`.
     fn cluster(sketch: &str) -> Vec<Option<Report>> {
         let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
         let report = |(id, letter)| {
@@ -230,14 +249,15 @@ mod tests {
                 serving: standing == Standing::Active && leader.is_some(),
                 term: Default::default(),
                 leader,
-                ordered: height,
-                executed: height,
+                ordered: if letter == 'H' { height.next() } else { height },
+                executed: if letter == 'H' { height.next() } else { height },
                 durable: height,
                 final_height: height,
                 final_digest: String::new(),
                 requests_total: 0,
                 execute_wait_ms: 1.0,
                 durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
+                stuck_ms: if sketch.contains('H') { 9000 } else { 0 },
                 wait_ms: None,
                 history_missing_blocks: 0,
                 waiting_for: Vec::new(),
@@ -259,6 +279,7 @@ mod tests {
             ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
             ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
             ("FFFF---", Health::Stalled, "no leader has a majority yet"),
+            ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),
             ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
             ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
             ("WWWWWW-", Health::Stalled, "it waits for replica 6"),

@@ -1,7 +1,7 @@
 //! The queue in front of each of a replica's threads.
 //!
-//! Its owner takes everything at once and sleeps on a futex in between. A general channel would
-//! spin and yield before it sleeps, which costs CPU on each of thousands of wake-ups a second.
+//! It is not a channel, because a round's jobs must reach several queues at one instant: see
+//! [`Mailbox::deliver`]. Its owner takes everything at once, and sleeps in between.
 //!
 //! A mailbox has no bound of its own. What comes from outside is bounded by a [`Budget`], and what
 //! comes from inside by the replica's window.

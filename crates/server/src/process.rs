@@ -72,10 +72,9 @@ pub fn run(config: &Config) -> Result<(), Failure> {
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
-    threads::spawn("peers", &board, move |board| {
-        links.block_on(board.peers.clone().run(for_peers))
-    });
     let clients = client_runtime()?;
+    let keep_links = board.peers.clone().run(for_peers, clients.handle().clone());
+    threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     let stopped = clients.block_on(async {
         let api = crate::api::routes(gateway);
         let port = ClientPort {

@@ -42,6 +42,8 @@ pub struct Report {
     pub execute_wait_ms: f64,
     /// Recent time from a block's arrival until it and its header are synced.
     pub durable_wait_ms: f64,
+    /// How long blocks have waited without any of them becoming final.
+    pub stuck_ms: u64,
     /// The median and the 99th percentile of its members' recent waits, if there were any.
     pub wait_ms: Option<[f64; 2]>,
     /// The blocks that its history still has to fill in from peers.

@@ -9,6 +9,7 @@ use std::{
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{Clock, Event, Status};
 use kestrel_types::{Height, Timestamp};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
@@ -47,6 +48,8 @@ pub(crate) struct Switchboard {
     pub(crate) metrics: Metrics,
     pub(crate) status: watch::Sender<Arc<Status>>,
     pub(crate) archived: watch::Sender<Height>,
+    /// When a block last became final, or there was last nothing to do.
+    moved: Mutex<Instant>,
 }
 
 impl Switchboard {
@@ -68,6 +71,7 @@ impl Switchboard {
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
             status: watch::Sender::new(Arc::new(status)),
+            moved: Mutex::new(Instant::now()),
         }
     }
 
@@ -124,9 +128,18 @@ impl Switchboard {
         let gist =
             |status: &Status| (status.serving, status.standing, status.leader, status.drained);
         self.status.send_if_modified(|known| {
+            let height = status.final_header.height;
+            if height > known.final_header.height || height >= status.ordered {
+                *self.moved.lock() = Instant::now();
+            }
             let is_news = gist(known) != gist(&status);
             *known = Arc::new(status);
             is_news
         });
+    }
+
+    /// How long blocks have waited without any of them becoming final.
+    pub(crate) fn stuck_for(&self) -> Duration {
+        self.moved.lock().elapsed()
     }
 }

@@ -59,6 +59,17 @@ async fn after_a_blackout_the_cluster_names_whom_it_waits_for() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_stall_is_named_even_while_every_replica_is_in_touch() -> Result<()> {
+    let cluster = launch(3).await?;
+    cluster.ids().for_each(|id| cluster.set(id, "execution.slowdown_ns=1000000000000"));
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    let member = client(&cluster)?;
+    let _never = member.sender(1).await?.number(one_cent()).send();
+    assert_eq!(status_says(&cluster, "too few replicas finish them").await, Some(1));
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_owner_can_vouch_for_an_intact_disk_and_nobody_for_an_empty_one() -> Result<()> {
     let cluster = launch(5).await?;
     let [rebooted, wiped, dead] = [2, 3, 4].map(ReplicaId);

@@ -31,6 +31,12 @@ impl Collector for Gauges {
         let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
         role(&mut page, &status)?;
         pipeline(&mut page, &status)?;
+        let stuck = self.board.stuck_for().as_secs_f64();
+        page.gauge(
+            "stuck_seconds",
+            "How long blocks have waited with none becoming final.",
+            stuck,
+        )?;
         self.queues(&mut page, &status)?;
         self.peers(&mut page, &status)?;
         self.machine(&mut page)

@@ -143,6 +143,7 @@ impl Admin {
             requests_total: status.final_header.requests_total,
             execute_wait_ms: status.execute_wait.as_secs_f64() * 1e3,
             durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
+            stuck_ms: board.stuck_for().as_millis() as u64,
             wait_ms,
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
             waiting_for: status.waiting_for.clone(),

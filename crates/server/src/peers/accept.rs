@@ -10,6 +10,7 @@ use kestrel_replica::{ENVELOPE_BYTES_MAX, Event};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    runtime::Handle,
     time::{sleep, timeout},
 };
 use tokio_rustls::server::TlsStream;
@@ -25,27 +26,35 @@ use crate::{
 
 const STRANGERS_MAX: usize = 256;
 
+type Greeted = (TlsStream<TcpStream>, Greeting);
+
 impl Peers {
-    pub(super) async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
+    pub(super) async fn keep_accepting(self: Arc<Self>, listener: TcpListener, doorman: Handle) {
         let mut lobby = Lobby::new(listener, STRANGERS_MAX);
         loop {
             let (stream, guest) = lobby.accept().await;
-            tokio::spawn(self.clone().serve(stream, guest));
+            let (peers, links) = (self.clone(), Handle::current());
+            doorman.spawn(async move {
+                if let Some((stream, greeting)) = peers.screen(stream, guest).await {
+                    links.spawn(peers.serve(stream, greeting));
+                }
+            });
         }
     }
 
-    async fn serve(self: Arc<Self>, stream: TcpStream, guest: Guest) {
+    async fn screen(&self, stream: TcpStream, guest: Guest) -> Option<Greeted> {
         let address = stream.peer_addr().ok();
         let greeted = guest.stay_for(timeout(HANDSHAKE_MAX, self.greet(stream))).await;
-        drop(guest);
-        let (stream, greeting) = match greeted.and_then(Result::ok).unwrap_or(Err(Broken::Silent)) {
-            Ok(greeted) => greeted,
-            Err(why) => {
-                // Anyone can cause this as often as they like, so it is counted and not logged.
-                self.turned_away.fetch_add(1, Ordering::Relaxed);
-                return tracing::debug!(?address, %why, "turned away at the peer port");
-            }
+        let greeted = greeted.and_then(Result::ok).unwrap_or(Err(Broken::Silent));
+        // Anyone can cause this as often as they like, so it is counted and not logged.
+        let turn_away = |why: &Broken| {
+            self.turned_away.fetch_add(1, Ordering::Relaxed);
+            tracing::debug!(?address, %why, "turned away at the peer port");
         };
+        greeted.inspect_err(turn_away).ok()
+    }
+
+    async fn serve(self: Arc<Self>, stream: TlsStream<TcpStream>, greeting: Greeting) {
         let peer = &self.peers[greeting.replica.index()];
         peer.seen.notify_waiters();
         let replaced = &peer.replaced[greeting.lane as usize];
@@ -62,10 +71,7 @@ impl Peers {
         }
     }
 
-    pub(super) async fn greet(
-        &self,
-        stream: TcpStream,
-    ) -> Result<(TlsStream<TcpStream>, Greeting), Broken> {
+    pub(super) async fn greet(&self, stream: TcpStream) -> Result<Greeted, Broken> {
         let mut stream = self.tls.accept_peer.accept(stream).await?;
         let greeting = Greeting::read(&mut stream).await;
         // Answered even if its version is unknown, so that the other end can say so too.

@@ -26,7 +26,7 @@ use std::{
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event};
 use kestrel_types::{ClusterId, ReplicaId};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{runtime::Handle, sync::Notify};
 
 use self::{outbox::Outbox, wire::Lane};
 use crate::{
@@ -95,14 +95,15 @@ impl Peers {
         Self { cluster, id, tls, inbox, unhandled, peers, turned_away: AtomicU64::new(0) }
     }
 
-    /// Keeps every link up, for ever.
-    pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
+    /// Keeps every link up, for ever. Anyone can make a replica spend CPU on a handshake, so those
+    /// run on the `doorman` runtime and not between votes.
+    pub(crate) async fn run(self: Arc<Self>, listener: TcpListener, doorman: Handle) {
         for peer in self.others() {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
         }
-        self.keep_accepting(listener).await;
+        self.keep_accepting(listener, doorman).await;
     }
 
     /// Queues a message, from any thread, without waiting.

@@ -42,7 +42,11 @@ impl Rig {
 
     fn run(&self, id: u8) -> Arc<Peers> {
         let peers = self.replica(id, id, &self.authority);
-        tokio::spawn(peers.clone().run(self.listeners[usize::from(id)].try_clone().unwrap()));
+        tokio::spawn(
+            peers
+                .clone()
+                .run(self.listeners[usize::from(id)].try_clone().unwrap(), Handle::current()),
+        );
         peers
     }
 }
@@ -139,7 +143,7 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
 async fn a_dialer_takes_no_other_replica_for_the_one_it_wants() {
     let rig = Rig::new();
     let impostor = rig.replica(0, 2, &rig.authority);
-    tokio::spawn(impostor.keep_accepting(rig.listeners[0].try_clone().unwrap()));
+    tokio::spawn(impostor.keep_accepting(rig.listeners[0].try_clone().unwrap(), Handle::current()));
     let dialed = rig.replica(1, 1, &rig.authority).dial(ReplicaId(0), Lane::Urgent).await;
     assert!(dialed.unwrap_err().to_string().contains("not valid for name"));
 }
