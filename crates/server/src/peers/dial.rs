@@ -73,6 +73,9 @@ impl Peers {
             ended = self.read_reports(id, reader) => ended,
         };
         outbox.close();
+        if lane == Lane::Urgent {
+            *self.peers[id.index()].report.lock() = None;
+        }
         broken
     }
 
