@@ -1,0 +1,24 @@
+"""This client's verifier agrees with docs/receipts.vectors.json, which the ledger produced."""
+
+import json
+from typing import Any
+
+import pytest
+from cluster import ROOT
+
+from kestrel import BalanceProof, InvalidProof, Profile, Receipt
+from kestrel.profile import Replica
+
+FILE = json.loads((ROOT / "docs/receipts.vectors.json").read_text(encoding="utf-8"))
+REPLICAS = tuple(Replica("", bytes.fromhex(key)) for key in FILE["public_keys"])
+PROFILE = Profile(bytes.fromhex(FILE["cluster"]), "", REPLICAS)
+
+
+@pytest.mark.parametrize("vector", FILE["vectors"], ids=lambda vector: vector["name"])
+def test_a_vector_verifies_or_fails_as_it_says(vector: dict[str, Any]) -> None:
+    kind = BalanceProof if "account" in vector["proof"] else Receipt
+    if vector["valid"]:
+        kind.from_json(json.dumps(vector["proof"]), PROFILE)
+    else:
+        with pytest.raises(InvalidProof):
+            kind.from_json(json.dumps(vector["proof"]), PROFILE)

@@ -1,0 +1,169 @@
+//! `docs/receipts.vectors.json` is what the ledger really produces, and each vector verifies or
+//! fails as it says. A change to it is a change of format: `KESTREL_BLESS=1` writes it anew.
+
+use std::error::Error;
+
+use kestrel_api::{json, pb};
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
+use kestrel_model::block;
+use kestrel_types::*;
+use serde_json::{Value, json};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/receipts.vectors.json");
+const CLUSTER: ClusterId = ClusterId(Digest([0xc1; 32]));
+const ACCOUNTS: &str = "account,member,balance\n1,0,0\n2,1,1000\n3,2,0\n4,2,7\n5,1,0";
+
+#[test]
+fn the_committed_vectors_are_current() {
+    let text = format!("{:#}\n", vectors());
+    if std::env::var_os("KESTREL_BLESS").is_some() {
+        std::fs::write(PATH, &text).unwrap();
+    }
+    assert!(std::fs::read_to_string(PATH).unwrap() == text, "the format has changed");
+}
+
+#[test]
+fn each_vector_verifies_or_fails_as_it_says() {
+    for vector in vectors()["vectors"].as_array().unwrap() {
+        assert_eq!(verify(&vector["proof"]).is_ok(), vector["valid"], "{}", vector["name"]);
+    }
+}
+
+fn verify(proof: &Value) -> Result<(), Box<dyn Error>> {
+    let keys = ClusterKeys { cluster: CLUSTER, keys: public_keys().collect() };
+    if proof.get("account").is_some() {
+        Ok(BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?)
+    } else {
+        Ok(Receipt::try_from(json::decode::<pb::Receipt>(proof)?)?.verify(&keys)?)
+    }
+}
+
+fn vectors() -> Value {
+    let mut ledger = genesis();
+    let requests = requests();
+    let batches = requests.iter().zip(1..).map(|((_, member, operation), seq)| Batch {
+        client: ClientId { member: MemberId(*member), number: 77 },
+        key: KeyId(0),
+        requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
+    });
+    let time = Timestamp(1_800_000_000_000_000);
+    let blocks =
+        [block(Height(1), time, &batches.collect::<Vec<_>>()), block(Height(2), time, &[])];
+    let executed = ledger.execute(&blocks);
+    ledger.finalize(Height(1));
+
+    let Executed { body, effects, header, .. } = &*executed[0];
+    let receipt = |index, finality, payee: Option<AccountId>| {
+        let is_shown = |leg: &Transfer| payee.is_none_or(|payee| payee == leg.to);
+        let receipt = Receipt::build(body, effects, index, finality, is_shown).unwrap();
+        json::encode(&pb::Receipt::from(&receipt))
+    };
+    let own = || certify(*header, None, CLUSTER);
+    let balance = ledger.final_state().prove_balance(AccountId(2), &own()).unwrap();
+    let balance = json::encode(&pb::BalanceProof::from(&balance));
+    let (link, payee) = (3, Some(AccountId(3)));
+    let inherited = receipt(0, certify(*header, Some(executed[1].header), CLUSTER), None);
+
+    let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
+    let valid = each.chain([
+        ("a link as one payee sees it", receipt(link, own(), payee)),
+        ("final through a descendant", inherited.clone()),
+        ("a balance", balance.clone()),
+    ]);
+    let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
+    let invalid =
+        forgeries(&receipt(0, own(), None), &receipt(link, own(), payee), &inherited, &balance);
+    let invalid = invalid.chain([("signed for another cluster", receipt(0, foreign, None))]);
+
+    let vector =
+        |valid| move |(name, proof)| json!({ "name": name, "valid": valid, "proof": proof });
+    json!({
+        "cluster": CLUSTER.0.to_string(),
+        "public_keys": public_keys().map(hex::encode).collect::<Vec<_>>(),
+        "vectors": valid.map(vector(true)).chain(invalid.map(vector(false))).collect::<Vec<_>>(),
+    })
+}
+
+fn forgeries(
+    plain: &Value,
+    link: &Value,
+    inherited: &Value,
+    balance: &Value,
+) -> impl Iterator<Item = (&'static str, Value)> + use<> {
+    let votes = plain["finality"]["votes"].as_array().unwrap();
+    let forgeries = [
+        ("another amount", plain, "/request/transfer/amount", json!("101")),
+        ("another sequence number", plain, "/request/seq", json!("2")),
+        ("an index beyond the tree", plain, "/path/index", json!(1 << 20)),
+        ("another time", plain, "/finality/header/time_us", json!("1")),
+        ("three signers", plain, "/finality/votes", json!(votes[..3])),
+        ("a repeated signer", plain, "/finality/votes/3", votes[0].clone()),
+        ("a signature under another's name", plain, "/finality/votes/3/replica", json!(5)),
+        ("a hidden leg left out", link, "/legs", json!([link["legs"][0]])),
+        ("a broken chain", inherited, "/finality/header/requests_total", json!("1")),
+        ("another balance", balance, "/account/balance", json!("1")),
+    ];
+    let forged = forgeries.map(|(name, proof, field, value)| {
+        let mut proof = proof.clone();
+        *proof.pointer_mut(field).expect(name) = value;
+        (name, proof)
+    });
+    forged.into_iter()
+}
+
+/// A name, a sender and an operation of every kind.
+fn requests() -> Vec<(&'static str, u64, Operation)> {
+    let pay = |to, amount| Transfer::new(AccountId(2), AccountId(to), Amount(amount));
+    let long = Transfer { reference: Some("é".repeat(32).into()), ..pay(3, 1) };
+    let hold = |id| Box::new(Hold { id: HoldId(id), transfer: pay(4, 50), lifetime_ms: 60_000 });
+    let confirm = Box::new(Confirm { id: HoldId(8), transfer: pay(4, 20) });
+    let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
+    let (member, key, account, currency) = (MemberId(3), KeyId(6), AccountId(9), Currency::EUR);
+    vec![
+        ("a transfer", 1, Operation::Transfer(pay(3, 100))),
+        ("a refused transfer", 1, Operation::Transfer(pay(3, u64::MAX))),
+        ("a transfer whose leaf takes 256 bytes", 1, Operation::Transfer(long)),
+        ("a link", 1, Operation::Linked([pay(3, 200), pay(1, 2)].into())),
+        ("a hold", 1, Operation::Hold(hold(8))),
+        ("a confirmation", 1, Operation::Confirm(confirm)),
+        ("a hold that stays open", 1, Operation::Hold(hold(9))),
+        ("a refused release", 1, Operation::Release(HoldId(8))),
+        admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
+        admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
+        admin("a revocation", Admin::RevokeKey { member, key }),
+        admin("a new account", Admin::OpenAccount { account, owner: member, currency }),
+        admin("a freeze", Admin::SetFrozen { account, frozen: true }),
+        admin("a closure", Admin::CloseAccount { account }),
+        admin("an issue", Admin::Issue { account: AccountId(5), amount: Amount(300) }),
+        admin("an overdraft", Admin::SetOverdraft { account: AccountId(2), limit: Amount(40) }),
+        admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
+        admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
+    ]
+}
+
+fn genesis() -> Ledger {
+    let keys = vec![(KeyId(0), Digest::default())];
+    let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+    let genesis = Genesis {
+        cluster: CLUSTER,
+        members: (0..3).map(member).collect(),
+        accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),
+        ..Genesis::default()
+    };
+    Ledger::genesis(genesis, Options::default()).unwrap()
+}
+
+fn signing_key(replica: u8) -> SigningKey {
+    SigningKey::from_bytes(&[replica; 32])
+}
+
+fn public_keys() -> impl Iterator<Item = VerifyingKey> {
+    (0..7).map(|replica| signing_key(replica).verifying_key())
+}
+
+fn certify(header: Header, descendant: Option<Header>, cluster: ClusterId) -> Finality {
+    let claim = Claim::of(&descendant.unwrap_or(header));
+    let votes = [0, 2, 3, 6].map(|id| (ReplicaId(id), claim.sign(cluster, &signing_key(id))));
+    let certificate = Certificate { claim, signatures: votes.into() };
+    Finality { header, descendants: descendant.into_iter().collect(), certificate }
+}
