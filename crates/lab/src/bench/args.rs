@@ -90,6 +90,9 @@ pub(super) struct LoadArgs {
     /// Make those reads linearizable, rather than as of the member's own token
     #[arg(long)]
     pub(super) linearizable_reads: bool,
+    /// How many members, the busiest first, read their feeds meanwhile
+    #[arg(long, default_value_t = 0)]
+    pub(super) feeds: u64,
     /// The least time between a member's sends, which counts towards its waits [default: the
     /// client's own, or above 100,000/s one millisecond for each 64,000/s]
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
@@ -221,6 +224,12 @@ impl LoadArgs {
         } else {
             kestrel_client::Options::default().linger
         })
+    }
+}
+
+impl RemoteArgs {
+    pub(super) fn sends_for(&self, site: usize) -> bool {
+        self.sites.is_empty() || self.sites.contains(&site)
     }
 }
 

@@ -2,6 +2,7 @@
 //! against the [`Replay`].
 
 use std::{
+    collections::HashMap,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -10,14 +11,17 @@ use std::{
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use kestrel_client::{Client, Error, LogBlock};
-use kestrel_types::{Effect, Header, Height, Outcome, Place, ReplicaId};
+use kestrel_types::{
+    ClientId, Effect, Header, Height, MemberId, Outcome, Place, ReplicaId, Request,
+};
 
 use super::{
+    args::Args,
     record::{self, LogFile},
     replay::{Replay, Wrongs},
     traffic::Traffic,
 };
-use crate::readback;
+use crate::{model::Payment, readback};
 
 /// The log is fetched in stretches of this many blocks, several at a time.
 const STRETCH_BLOCKS: u64 = 64;
@@ -37,6 +41,8 @@ pub(super) struct Audit {
     pub(super) refused: u64,
     /// Entries of the log that changed nothing, nearly all of them retries.
     pub(super) repeats: u64,
+    /// How many entries each member's feed should hold, if feeds are read.
+    feed_entries: Option<HashMap<MemberId, u64>>,
     /// The replicas whose balances and digest were compared.
     pub(super) replicas_checked: Vec<ReplicaId>,
     /// Why the other live replicas were not.
@@ -48,12 +54,12 @@ impl Audit {
     pub(super) async fn open(
         operator: Client,
         traffic: Arc<dyn Traffic>,
-        record_dir: Option<PathBuf>,
-        has_past: bool,
+        args: &Args,
     ) -> Result<Self> {
+        let record_dir = args.record.clone();
         let mut replay = Replay::new(&*traffic);
         let (header, _) = operator.header(None).await?;
-        if has_past {
+        if args.remote.cluster_dir.is_some() {
             for (account, balance) in readback::balances(&operator, header.height).await? {
                 replay.books.set_balance(account, balance);
             }
@@ -69,6 +75,7 @@ impl Audit {
             settled: 0,
             refused: 0,
             repeats: 0,
+            feed_entries: (args.load.feeds > 0).then(HashMap::new),
             replicas_checked: Vec::new(),
             unreadable: Vec::new(),
         })
@@ -151,9 +158,34 @@ impl Audit {
                 Effect::Recorded(Outcome::Refused(_)) => self.refused += 1,
                 _ => self.repeats += 1,
             }
+            self.count_for_feeds(entry);
             self.log_file.iter_mut().try_for_each(|file| file.add(place, entry))?;
         }
         Ok(())
+    }
+
+    fn count_for_feeds(&mut self, (client, request, effect): &(ClientId, Request, Effect)) {
+        let (Some(counts), Effect::Recorded(outcome)) = (&mut self.feed_entries, effect) else {
+            return;
+        };
+        let paid = Payment::of(&request.operation).filter(|_| *outcome == Outcome::Settled);
+        let payee = paid.and_then(|payment| Some(self.replay.books.get(payment.to)?.0));
+        for member in
+            payee.into_iter().filter(|&payee| payee != client.member).chain([client.member])
+        {
+            *counts.entry(member).or_default() += 1;
+        }
+    }
+
+    /// Holds the length of each feed that was read against the log.
+    pub(super) fn check_feeds(&mut self, entries_by_member: &HashMap<MemberId, u64>) {
+        let expected = self.feed_entries.take().unwrap_or_default();
+        for (member, &read) in entries_by_member {
+            let logged = expected.get(member).copied().unwrap_or(0);
+            if read != logged {
+                self.wrongs.add(format_args!("member {member} was fed {read} entries of {logged}"));
+            }
+        }
     }
 
     async fn compare_replicas(&mut self, live: &[ReplicaId]) -> Result<Wrongs> {

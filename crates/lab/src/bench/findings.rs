@@ -7,10 +7,10 @@ use kestrel_types::MemberId;
 use rayon::prelude::*;
 
 use super::{
-    Observed,
     args::Args,
     audit::Audit,
     faults::Happened,
+    observe::Observed,
     record,
     report::{FaultReport, HeavyReport, Report, SiteReport},
     traffic::{RowId, Traffic},
@@ -66,6 +66,10 @@ impl<'a> Findings<'a> {
             let (told, truth) = (answers.get(id), audit.replay.truth(id));
             audit.wrongs.add(format_args!("row {id} was told {told:?}; the log says {truth:?}"));
         }
+        // A feed may have stopped short of what other load machines sent last.
+        for fed in observed.fed.iter().filter(|_| args.remote.sites.is_empty()) {
+            audit.check_feeds(&fed.entries_by_member);
+        }
         Ok(Self { args, observed, audit, samples, timeline })
     }
 
@@ -105,6 +109,7 @@ impl<'a> Findings<'a> {
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
             reads: observed.reads.clone(),
+            feeds: observed.fed.clone(),
             problems: [&observed.problems, &audit.unreadable, &audit.wrongs.examples]
                 .into_iter()
                 .flatten()

@@ -105,8 +105,7 @@ impl Load {
         venue: &Venue,
         traffic: Arc<dyn Traffic>,
     ) -> Result<Self> {
-        let sites = &args.remote.sites;
-        let is_ours = |member| sites.is_empty() || sites.contains(&site_of(member, venue.sites()));
+        let is_ours = |member| args.remote.sends_for(site_of(member, venue.sites()));
         let last_due_us = (0..traffic.rows()).into_par_iter().map(|id| traffic.heading(id).0).max();
         let planned_us =
             if args.trace.is_some() { 0 } else { args.load.seconds.as_micros() as u64 };

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::{
     faults::Happened,
+    feeds::Fed,
     monitor::Costs,
     readers::Reads,
     waits::{Recovery, Waits},
@@ -28,6 +29,8 @@ pub struct Report {
     pub(super) after_overload: Option<Recovery>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) reads: Option<Reads>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) feeds: Option<Fed>,
     /// Wrong answers, errors that clients gave instead of answers, replicas that crashed.
     pub(super) problems: Vec<String>,
     pub(super) replicas_checked: Vec<ReplicaId>,
@@ -149,6 +152,9 @@ impl Report {
                 f,
                 "reads    {answered} of {offered}, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms"
             )?;
+        }
+        if let Some(Fed { entries, lag_p50_ms: p50, lag_p99_ms: p99, .. }) = self.feeds {
+            writeln!(f, "feeds    {entries} entries, lag p50 {p50:.0} ms, p99 {p99:.0} ms")?;
         }
         Ok(())
     }

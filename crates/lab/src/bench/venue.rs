@@ -3,11 +3,13 @@
 use std::{collections::HashMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use kestrel_client::{Client, Options, Profile};
 use kestrel_types::{
-    Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Seq,
+    Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, ReplicaId, Seq,
 };
 use kestrel_wan::Site;
+use tokio::time::timeout;
 
 use super::{args::Args, traffic::Traffic};
 use crate::cluster::{Cluster, Genesis, PATIENCE, Spec, read_key};
@@ -69,6 +71,25 @@ impl Venue {
     pub(super) fn operator(&self) -> Result<Client> {
         let options = Options { deadline: PATIENCE, ..Options::default() };
         Ok(Client::new(&self.profile, self.key(MemberId::OPERATOR)?, options)?)
+    }
+
+    /// The replicas to compare at the end. If the faults left no majority to read the log from,
+    /// the dead are started again.
+    pub(super) async fn live_replicas(&self, args: &Args) -> Result<Vec<ReplicaId>> {
+        if let Some(cluster) = &self.cluster {
+            if 2 * cluster.running().len() < cluster.ids().len() {
+                cluster.start_all()?;
+            }
+            return Ok(cluster.running());
+        }
+        let operator = self.operator()?;
+        let probe = async |site| {
+            let id = ReplicaId(site as u8);
+            let header = timeout(args.load.patience, operator.pinned(id).header(None)).await;
+            matches!(header, Ok(Ok(_))).then_some(id)
+        };
+        let sites = (0..self.sites()).filter(|&site| args.remote.sends_for(site));
+        Ok(join_all(sites.map(probe)).await.into_iter().flatten().collect())
     }
 
     /// Admits the senders of a trace who own no account, so that their rows can be refused.

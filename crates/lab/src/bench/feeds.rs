@@ -1,0 +1,101 @@
+//! Members who follow their feeds while they send.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use hdrhistogram::Histogram;
+use kestrel_client::{Client, Feed};
+use kestrel_types::{Height, MemberId, Place};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use super::load::Load;
+
+/// How the feeds went.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(super) struct Fed {
+    pub(super) entries: u64,
+    /// From the moment that the leader cut a block until its entry reached the reader.
+    pub(super) lag_p50_ms: f64,
+    pub(super) lag_p99_ms: f64,
+    /// Each feed's entries, which came in strict order. The audit knows how many there should be.
+    #[serde(skip)]
+    pub(super) entries_by_member: HashMap<MemberId, u64>,
+    #[serde(skip)]
+    pub(super) problems: Vec<String>,
+}
+
+pub(super) struct Feeds {
+    /// The readers stop once they are past this height.
+    through: Arc<AtomicU64>,
+    readers: JoinSet<(MemberId, Result<Histogram<u64>>)>,
+}
+
+impl Feeds {
+    /// Opens the feeds of members 1 to `count`, who are the busiest, from the block after `height`.
+    pub(super) fn start(count: u64, height: Height, load: &Load) -> Self {
+        let (through, mut readers) = (Arc::new(AtomicU64::new(u64::MAX)), JoinSet::new());
+        for (&member, client) in load.clients.iter().filter(|(member, _)| member.0 <= count) {
+            let feed = client.feed(Place { height: height.next(), index: 0 });
+            let through = through.clone();
+            readers.spawn_on(
+                async move { (member, read(feed, &through).await) },
+                load.runtime().handle(),
+            );
+        }
+        Self { through, readers }
+    }
+
+    /// Waits for the feeds to pass the last answer, while one does so at least every `patience`.
+    pub(super) async fn finish(mut self, load: &Load, patience: Duration) -> Fed {
+        let last = load.clients.values().map(Client::token).max().unwrap_or_default();
+        self.through.store(last.0, Relaxed);
+        let (mut fed, mut lags_us) = (Fed::default(), histogram());
+        while let Ok(Some(ended)) = tokio::time::timeout(patience, self.readers.join_next()).await {
+            match ended.expect("a reader does not panic") {
+                (member, Ok(own)) => {
+                    fed.entries_by_member.insert(member, own.len());
+                    lags_us += own;
+                }
+                (member, Err(error)) => {
+                    fed.problems.push(format!("member {member}'s feed: {error}"))
+                }
+            }
+        }
+        if !self.readers.is_empty() {
+            fed.problems.push(format!("{} feeds never caught up", self.readers.len()));
+        }
+        let [lag_p50_ms, lag_p99_ms] =
+            [0.5, 0.99].map(|share| lags_us.value_at_quantile(share) as f64 / 1e3);
+        Fed { entries: lags_us.len(), lag_p50_ms, lag_p99_ms, ..fed }
+    }
+}
+
+fn histogram() -> Histogram<u64> {
+    Histogram::new(2).expect("two digits are allowed")
+}
+
+/// Returns each entry's lag in microseconds.
+async fn read(mut feed: Feed, through: &AtomicU64) -> Result<Histogram<u64>> {
+    let (mut lags_us, mut last) = (histogram(), None);
+    while feed.cursor().height.0 <= through.load(Relaxed) {
+        let entries = feed.next().await?;
+        let now_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+        for entry in entries {
+            ensure!(
+                last.replace(entry.place) < Some(entry.place),
+                "{:?} is out of order",
+                entry.place
+            );
+            lags_us.record(now_us.saturating_sub(entry.time.0))?;
+        }
+    }
+    Ok(lags_us)
+}

@@ -1,0 +1,125 @@
+//! The timed part of a run: load, readers and faults, all at once and all watched.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
+use kestrel_client::Stats;
+use kestrel_types::MemberId;
+
+use super::{
+    args::Args,
+    faults::{Happened, Striker},
+    feeds::{Fed, Feeds},
+    load::{Load, Tally},
+    monitor::{Costs, Monitor},
+    readers::{Readers, Reads},
+    venue::Venue,
+};
+use crate::{cluster::Cluster, progress::Progress};
+
+/// All that was seen while the load ran.
+pub(super) struct Observed {
+    pub(super) tally: Arc<Tally>,
+    pub(super) sites: usize,
+    /// No row due from here on was offered.
+    pub(super) end_us: u64,
+    pub(super) gave_up_us: u64,
+    /// Of each member that this machine sent for.
+    pub(super) stats: HashMap<MemberId, Stats>,
+    pub(super) faults: Vec<Happened>,
+    pub(super) reads: Option<Reads>,
+    pub(super) fed: Option<Fed>,
+    pub(super) costs: Option<Costs>,
+    pub(super) history_bytes: Option<u64>,
+    pub(super) problems: Vec<String>,
+}
+
+/// Offers the load, strikes the faults, and waits for the last answer.
+pub(super) async fn observe<T: Default>(
+    args: &Args,
+    venue: &Venue,
+    mut load: Load,
+    progress: &Progress,
+    script: impl AsyncFnOnce(&Cluster, &Tally) -> Result<T>,
+) -> Result<(Observed, T)> {
+    let (tally, patience) = (load.tally.clone(), args.load.patience);
+    let feeds = match args.load.feeds {
+        0 => None,
+        count => Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &load)),
+    };
+    OptionFuture::from(venue.cluster.as_deref().map(Cluster::ready)).await.transpose()?;
+    let start = start_time(args)?;
+    load.start(start)?;
+    let readers = match args.load.reads_per_second {
+        0 => None,
+        _ => Some(Readers::start(&args.load, args.load.population()?, &load, start)),
+    };
+    tokio::time::sleep_until(start.into()).await;
+
+    let mut monitor = venue.cluster.as_deref().map(|cluster| Monitor::new(cluster, start));
+    let mut striker = venue.cluster.clone().map(Striker::new);
+    let work = async {
+        let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
+        let script = OptionFuture::from(venue.cluster.as_deref().map(|own| script(own, &tally)));
+        let rest = async { Ok(tokio::join!(load.drained(patience), faults)) };
+        tokio::try_join!(async { script.await.transpose() }, rest)
+    };
+    let (scripted, _) = tokio::select! {
+        ended = work => ended?,
+        Some(never) = OptionFuture::from(monitor.as_mut().map(Monitor::run)) => match never {},
+        never = show(progress, &tally) => match never {},
+    };
+
+    let (end_us, gave_up_us) = (tally.end_us(), tally.now_us());
+    let costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
+    let reads = OptionFuture::from(readers.map(|one| one.finish(patience))).await;
+    let fed = OptionFuture::from(feeds.map(|one| one.finish(&load, patience))).await;
+    let stats = load.clients.iter().map(|(&member, client)| (member, client.stats())).collect();
+    drop(load);
+    let faults = OptionFuture::from(striker.map(Striker::finish)).await.unwrap_or_default();
+    let failed = faults.iter().filter(|fault| fault.error.is_some()).map(Happened::to_string);
+    let problems = failed.chain(fed.iter().flat_map(|fed| fed.problems.clone())).collect();
+    let (sites, history_bytes) = (venue.sites(), None);
+    let observed = Observed {
+        tally,
+        sites,
+        end_us,
+        gave_up_us,
+        stats,
+        faults,
+        reads,
+        fed,
+        costs,
+        history_bytes,
+        problems,
+    };
+    Ok((observed, scripted.unwrap_or_default()))
+}
+
+fn start_time(args: &Args) -> Result<Instant> {
+    /// Time for the pacers' threads to start.
+    const LEAD: Duration = Duration::from_millis(20);
+    let Some(start_at) = args.remote.start_at else { return Ok(Instant::now() + LEAD) };
+    let wait = start_at.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+    Ok(Instant::now() + wait.context("--start-at passed while the load was being prepared")?)
+}
+
+async fn show(progress: &Progress, tally: &Tally) -> Infallible {
+    let mut ended_before = 0;
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (ended, offered) = (tally.ended.load(Relaxed), tally.offered.load(Relaxed));
+        let [now_s, end_s] = [tally.now_us(), tally.end_us()].map(|us| us / 1_000_000);
+        let (rate, waiting) = (ended - ended_before, offered.saturating_sub(ended));
+        progress.update(&format!(
+            "{now_s} of {end_s} s: {ended} answered, {rate}/s, {waiting} waiting"
+        ));
+        ended_before = ended;
+    }
+}
