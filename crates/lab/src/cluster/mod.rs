@@ -287,7 +287,7 @@ impl Cluster {
         drop(process);
     }
 
-    /// SIGSTOP.
+    /// SIGSTOP. Every thread has stopped when this returns.
     pub fn pause(&self, id: ReplicaId) {
         self.with_process(id, Process::pause);
     }
@@ -324,14 +324,9 @@ impl Cluster {
 
     /// Copies a replica's disk, replacing the last copy. The replica is paused meanwhile.
     pub fn copy_disk(&self, id: ReplicaId) -> Result<()> {
-        /// A signal takes a moment to stop every thread.
-        const SETTLING: Duration = Duration::from_millis(20);
         let was_awake = self.with_process(id, |process| !process.is_paused()) == Some(true);
         self.pause(id);
-        std::thread::sleep(SETTLING);
-        let copy = || copy_dir(&self.data_dir(id), &self.replica_dir(id).join("old-data"));
-        // A file can still vanish from under the first attempt, if its removal had begun.
-        let copied = copy().or_else(|_| copy());
+        let copied = copy_dir(&self.data_dir(id), &self.replica_dir(id).join("old-data"));
         if was_awake {
             self.resume(id);
         }

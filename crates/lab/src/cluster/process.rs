@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, kill_process, setrlimit,
+    waitid,
+};
 
 /// The `kestrel` beside the running executable, or one directory up from a test's.
 pub fn kestrel_binary() -> Result<PathBuf> {
@@ -60,9 +63,16 @@ impl Process {
         self.terminating
     }
 
+    /// The signal stops one thread, which stops the others once it gets a core. On a busy machine
+    /// they can settle a whole transfer meanwhile, so this waits until all have stopped.
     pub(super) fn pause(&mut self) {
         self.paused = true;
         self.signal(Signal::STOP);
+        if self.exit_status().is_none() {
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let stopped = || waitid(WaitId::Pid(Pid::from_child(&self.child)), until);
+            rustix::io::retry_on_intr(stopped).expect("the process is our child");
+        }
     }
 
     pub(super) fn resume(&mut self) {
