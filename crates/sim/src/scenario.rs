@@ -61,6 +61,8 @@ pub(crate) struct Scenario {
     pub(crate) outage_max: Duration,
     /// The chance that a delicate moment draws a fault.
     pub(crate) ambush: f64,
+    /// Whether old messages come again, however long after.
+    pub(crate) haunted: bool,
 }
 
 impl Scenario {
@@ -90,6 +92,7 @@ impl Scenario {
             mischief_pause_max: dice.pick(&[ms(300), ms(1300), ms(2600)]),
             outage_max: dice.pick(&[ms(200), ms(1300), ms(5200)]),
             ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
+            haunted: dice.chance(0.3),
         }
     }
 

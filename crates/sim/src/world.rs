@@ -136,6 +136,7 @@ impl World {
     }
 
     pub(crate) fn send(&mut self, envelope: Envelope) {
+        self.overhear(&envelope);
         let link = (envelope.route.from.replica, envelope.route.to.replica);
         let [first, again] = self.network.arrivals(link, self.agenda.now(), &mut self.dice);
         if let Some(arrival) = again {

@@ -65,8 +65,16 @@ impl Fault {
         Self::Miscompute,
     ];
     /// Those that an ambush uses.
-    pub(super) const SUDDEN: &[Self] =
-        &[Self::Kill, Self::PowerLoss, Self::CrashInJob, Self::Isolate, Self::StallWorker];
+    pub(super) const SUDDEN: &[Self] = &[
+        Self::Kill,
+        Self::PowerLoss,
+        Self::CrashInJob,
+        Self::Isolate,
+        Self::StallWorker,
+        Self::Clog,
+        Self::Wipe,
+        Self::Restore,
+    ];
     pub(super) const FORGETTING: &[Self] = &[Self::Wipe, Self::Restore, Self::Restore];
 }
 

@@ -10,6 +10,7 @@ mod plots;
 use std::time::Duration;
 
 pub(crate) use faults::Fault;
+use kestrel_replica::{Envelope, Message, RaftKind};
 use kestrel_types::ReplicaId;
 use plots::FigureEight;
 
@@ -18,6 +19,8 @@ use crate::{
     dice::{Dice, ms, us},
     world::{Happening, World},
 };
+
+const GHOSTS_MAX: usize = 400;
 
 /// A kind of mischief.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +57,8 @@ pub(crate) struct Nemesis {
     /// It leaves the cluster to a plot until then.
     plotting_until: Moment,
     retired: bool,
+    /// Old messages, to be delivered again when they can do most harm.
+    ghosts: Vec<Envelope>,
 }
 
 impl Nemesis {
@@ -111,6 +116,39 @@ impl World {
             let fault = self.dice.pick(Fault::SUDDEN);
             let delay = self.dice.spread(us(20), ms(100));
             self.agenda.after(delay, Happening::Strike(replica, fault));
+        }
+    }
+
+    /// Keeps a copy of a message that carries a promise, and of a few others.
+    pub(crate) fn overhear(&mut self, envelope: &Envelope) {
+        let weighty = match &envelope.message {
+            Message::RollCall(_) | Message::Welcome(_) => true,
+            Message::Raft(raft) => matches!(
+                raft.kind,
+                RaftKind::Canvass { .. } | RaftKind::Ballot { .. } | RaftKind::TakeOver
+            ),
+            _ => false,
+        };
+        if self.scenario.haunted && (weighty || self.dice.chance(0.01)) {
+            let ghosts = &mut self.nemesis.ghosts;
+            if ghosts.len() == GHOSTS_MAX {
+                ghosts.remove(self.dice.index(GHOSTS_MAX));
+            }
+            ghosts.push(envelope.clone());
+        }
+    }
+
+    /// A replica has asked a question. The answers to its earlier ones, in whatever life, come
+    /// again, and ahead of the real ones.
+    pub(crate) fn haunt(&mut self, replica: ReplicaId) {
+        if self.nemesis.retired || !self.dice.chance(0.5) {
+            return;
+        }
+        let ghosts = self.nemesis.ghosts.iter().filter(|it| it.route.to.replica == replica);
+        let mut delay = Duration::ZERO;
+        for ghost in ghosts {
+            delay += self.dice.up_to(us(100));
+            self.agenda.after(delay, Happening::Deliver(Box::new(ghost.clone())));
         }
     }
 

@@ -27,6 +27,7 @@ pub(crate) struct Word {
     votes: Vec<Claim>,
     /// Whom it backed in each election since its disk last went back.
     ballots: BTreeMap<Term, ReplicaId>,
+    terms_led: Vec<Term>,
 }
 
 impl Word {
@@ -194,7 +195,9 @@ impl World {
             OneOrder,
             "replica {replica} backed both {before:?} and {backed} in term {term}"
         );
-        if backed != replica && self.dice.chance(0.2) {
+        if backed == replica && before.is_none() {
+            self.haunt(replica);
+        } else if self.dice.chance(0.2) {
             self.ambush(replica);
         }
         Ok(())
@@ -204,8 +207,12 @@ impl World {
         let mark = match notice {
             Notice::Trusted(by) => return self.check_return(replica, by),
             Notice::Leader { leader, term } if leader == replica => {
-                self.process(replica).led = Some(term);
                 self.on_elected(leader);
+                return self.check_election(leader, term);
+            }
+            Notice::RollCall => {
+                self.haunt(replica);
+                self.ambush(replica);
                 return Ok(());
             }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,
@@ -226,6 +233,18 @@ impl World {
         if matches!(mark, Mark::Rollback | Mark::DeepRollback | Mark::Handover | Mark::CaughtUp) {
             self.ambush(replica);
         }
+        Ok(())
+    }
+
+    /// A term has one leader, in one life, and that leader holds all that was final before.
+    fn check_election(&mut self, leader: ReplicaId, term: Term) -> Checked {
+        let first = self.machines.iter().all(|machine| !machine.word.terms_led.contains(&term));
+        ensure!(first, OneOrder, "replica {leader} is not the first to lead term {term}");
+        self.machines[leader.index()].word.terms_led.push(term);
+        self.process(leader).led = Some(term);
+        let end = self.status(leader).expect("it is running").ordered;
+        let lacking = self.chain.header(end.next()).filter(|header| header.term < term);
+        ensure!(lacking.is_none(), Durable, "leader {leader} of term {term} lacks {lacking:?}");
         Ok(())
     }
 
