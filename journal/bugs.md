@@ -11,7 +11,7 @@ What the simulator, chaos, the fuzzers and the tests found.
 | A leader whose history disk had stalled cut no more blocks, and stayed leader. | Its backlog stopped it from cutting, but only execution and the log counted as slowness. | Any backlog counts. |
 | A rebuilt replica stayed suspect for ever. | Retention had dropped blocks that followed the newest snapshot, so no snapshot and no history led to the present. | Retention spares every block above the newest snapshot. |
 | Two rebuilt replicas told retries `history missing` instead of `too old`, and kept asking each other for the blocks. | Each would give up a gap only once all its peers had, the other one included. | A peer says when it lacks a block. A gap is given up when one peer has expired it and no other holds it. |
-| A cluster of one gave two different blocks the same term and height. Neither had been acknowledged. | It wins an election before its term is durable, and after a crash won the same term again. | No block is cut before the term is durable. |
+| A cluster of one gave two different blocks the same term and height. Neither had been acknowledged. | It wins an election before its term is durable, and after a crash won the same term again. | It neither announces itself nor cuts a block before the term is durable. |
 | The `ordered` and `serial` pipelines stalled after one lost message. | Their followers wait for the commit index, which heartbeats do not carry. | In those pipelines the leader repeats it with each heartbeat. |
 | After a power loss two final blocks were missing from the history for good. In a blackout of all replicas, their outcomes and receipts could have been lost. | The archive had lagged behind two snapshots. The second pushed off the shelf the one from which a boot would have replayed those blocks. | No snapshot is begun until the history is durable up to the last, and a boot syncs what it replayed. |
 | A replica that had caught up stayed a few blocks short of final while the cluster was idle. | Its bounded store of certificates dropped the highest to make room, and pulses bring only higher ones. | The second highest is dropped. |

@@ -53,11 +53,9 @@ impl Replica {
     }
 
     pub(crate) fn block_due(&self) -> Option<Duration> {
-        let may_cut = self.is_leader() && !self.elector.is_handing_over() && self.window_has_room();
-        // A lone replica wins before its term is durable, and after a crash could lead it again.
-        let term_is_durable = self.cutter.term == self.promise.term
-            && self.writer.promise_written() <= self.writer.synced();
-        if !may_cut || !term_is_durable || self.cutter.queue.is_empty() {
+        let may_cut =
+            self.leads_durably() && !self.elector.is_handing_over() && self.window_has_room();
+        if !may_cut || self.cutter.queue.is_empty() {
             return None;
         }
         let full = self.cutter.queue_bytes >= self.tuning.block_bytes_max;

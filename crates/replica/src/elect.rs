@@ -98,6 +98,7 @@ impl Replica {
         let leader = self.order.as_ref().and_then(|order| Some((order.term(), order.leader()?)));
         if let Some((term, id)) = leader
             && leader != self.elector.known
+            && (id != self.id() || self.leads_durably())
         {
             self.elector.follow(term, id, now);
             self.notice(Notice::Leader { leader: id, term });

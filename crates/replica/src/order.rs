@@ -100,6 +100,13 @@ impl Replica {
         self.leader() == Some(self.id())
     }
 
+    /// A lone replica wins before its term is on disk, and after a crash could win it again.
+    pub(crate) fn leads_durably(&self) -> bool {
+        self.is_leader()
+            && self.order.as_ref().is_some_and(|order| order.term() == self.promise.term)
+            && self.writer.promise_written() <= self.writer.synced()
+    }
+
     fn start_order(&mut self) {
         let wanted = self.order.is_none() && self.rejoin.is_none() && self.catch_up.is_none();
         // raft-rs takes whatever it starts from to be durable.

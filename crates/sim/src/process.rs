@@ -56,7 +56,12 @@ impl Pace {
 
     /// How many jobs it takes in one run. The rest stand for those that came while it was busy.
     fn appetite(&self, now: Moment, dice: &mut Dice) -> usize {
-        if now < self.slow_until || dice.chance(0.2) { 1 + dice.index(4) } else { usize::MAX }
+        let resuming = now == self.stalled_until;
+        if resuming || now < self.slow_until || dice.chance(0.2) {
+            1 + dice.index(4)
+        } else {
+            usize::MAX
+        }
     }
 }
 

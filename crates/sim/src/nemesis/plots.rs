@@ -6,6 +6,7 @@ use super::Fault;
 use crate::{
     Mark,
     dice::{ms, us},
+    process::Lane,
     world::{Happening, World},
 };
 
@@ -33,6 +34,13 @@ impl World {
         let camp = self.band_around(leader, size);
         self.nemesis.plotting_until = self.now() + ms(1500);
         self.partition(&camp, self.now() + ms(1200));
+        if self.dice.chance(0.3) {
+            // The results of replaced blocks then arrive after their replacements.
+            let process = self.machines[self.dice.pick(&camp).index()].process.as_mut();
+            process
+                .into_iter()
+                .for_each(|it| it.stall(Lane::Execution, self.nemesis.plotting_until));
+        }
         for step in 0..self.dice.within(40..=80) {
             self.agenda.after(us(2100 * step), Happening::Press(leader));
         }

@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
     Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, SnapshotJob,
-    Standing, Status, TrustedBy,
+    Standing, Status,
 };
 use kestrel_store::snapshot;
-use kestrel_types::{BlockId, Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
+use kestrel_types::{Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
     Mark,
-    machine::{Loss, Machine},
+    machine::Machine,
     process::Transfer,
     violation::{Checked, Promise, ensure},
     world::World,
@@ -24,18 +24,10 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Word {
     /// Every claim that it has signed.
-    votes: Vec<Claim>,
+    pub(super) votes: Vec<Claim>,
     /// Whom it backed in each election since its disk last went back.
-    ballots: BTreeMap<Term, ReplicaId>,
+    pub(super) ballots: BTreeMap<Term, ReplicaId>,
     terms_led: Vec<Term>,
-}
-
-impl Word {
-    /// A replica that comes back through the others is released from its ballots: the barrier or
-    /// the roll call has made them worthless.
-    pub(crate) fn void_ballots(&mut self) {
-        self.ballots.clear();
-    }
 }
 
 impl World {
@@ -223,6 +215,9 @@ impl World {
             Notice::CaughtUp { .. } => Mark::CaughtUp,
             Notice::SnapshotInstalled { at } => {
                 self.process(replica).final_height = at.height;
+                if self.machines[replica.index()].is_intact() {
+                    self.check_memory_of_votes(replica)?;
+                }
                 Mark::SnapshotInstalled
             }
             Notice::VouchRefused => Mark::VouchRefused,
@@ -245,65 +240,6 @@ impl World {
         let end = self.status(leader).expect("it is running").ordered;
         let lacking = self.chain.header(end.next()).filter(|header| header.term < term);
         ensure!(lacking.is_none(), Durable, "leader {leader} of term {term} lacks {lacking:?}");
-        Ok(())
-    }
-
-    /// A replica that is trusted again must hold every final block that it ever vouched for.
-    fn check_return(&mut self, replica: ReplicaId, by: TrustedBy) -> Checked {
-        self.process(replica).trusted = true;
-        let machine = &mut self.machines[replica.index()];
-        match by {
-            TrustedBy::Witness => self.marks.hit(Mark::TrustedByWitness),
-            TrustedBy::Barrier => self.marks.hit(Mark::TrustedByBarrier),
-            TrustedBy::Operator => self.marks.hit(Mark::TrustedByOperator),
-            TrustedBy::RollCall if machine.was_ever_trusted() => {
-                self.marks.hit(Mark::TrustedByRollCall)
-            }
-            TrustedBy::RollCall => {}
-        }
-        if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
-            machine.word.void_ballots();
-        }
-        match machine.regain_trust() {
-            Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
-            Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
-            Some(Loss::Damaged) => self.marks.hit(Mark::BackFromDamagedDisk),
-            None => {}
-        }
-        self.ambush(replica);
-        self.check_memory_of_votes(replica)
-    }
-
-    /// A start on an intact disk must find all that the replica said was there.
-    pub(crate) fn check_start(&mut self, replica: ReplicaId) -> Checked {
-        let status = self.status(replica).expect("it has just started");
-        self.chain.check_final(replica, &status.final_header)?;
-        let machine = &self.machines[replica.index()];
-        if machine.is_intact() {
-            let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
-            ensure!(
-                status.term >= backed,
-                Durable,
-                "replica {replica} forgot its ballot in term {backed}"
-            );
-            self.check_memory_of_votes(replica)?;
-        }
-        Ok(())
-    }
-
-    fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
-        let status = self.status(replica).expect("it is running");
-        let votes = self.machines[replica.index()].word.votes.iter();
-        let kept = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block).max();
-        let BlockId { term, height } = kept.unwrap_or_default();
-        ensure!(
-            status.ordered >= height && status.term >= term,
-            ComingBack,
-            "replica {replica} signed for final block {height} in term {term}, and is believed \
-             with a log that ends at {} in term {}",
-            status.ordered,
-            status.term
-        );
         Ok(())
     }
 

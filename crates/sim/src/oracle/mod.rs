@@ -2,11 +2,13 @@
 //! that a replica does against that knowledge, at the moment it is done.
 //!
 //! - [`chain`] is the truth: the blocks that a majority has signed for, executed one by one.
-//! - [`conduct`] checks what replicas sign, promise and finalise.
+//! - [`conduct`] checks what replicas sign, promise and finalise, and [`coming_back`] what they
+//!   remember of it.
 //! - [`answers`] and [`reads`] check what clients are told.
 
 mod answers;
 mod chain;
+mod coming_back;
 mod conduct;
 mod reads;
 

@@ -1,0 +1,90 @@
+//! What a replica must remember, or have made harmless, before it is believed again.
+
+use kestrel_replica::TrustedBy;
+use kestrel_types::{BlockId, ReplicaId};
+
+use crate::{
+    Mark,
+    machine::Loss,
+    violation::{Checked, ensure},
+    world::World,
+};
+
+impl World {
+    /// A replica that is trusted again must hold every final block that it ever vouched for.
+    pub(super) fn check_return(&mut self, replica: ReplicaId, by: TrustedBy) -> Checked {
+        self.process(replica).trusted = true;
+        let machine = &mut self.machines[replica.index()];
+        match by {
+            TrustedBy::Witness => self.marks.hit(Mark::TrustedByWitness),
+            TrustedBy::Barrier => self.marks.hit(Mark::TrustedByBarrier),
+            TrustedBy::Operator => self.marks.hit(Mark::TrustedByOperator),
+            TrustedBy::RollCall if machine.was_ever_trusted() => {
+                self.marks.hit(Mark::TrustedByRollCall)
+            }
+            TrustedBy::RollCall => {}
+        }
+        if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
+            // Either has made its earlier ballots worthless.
+            machine.word.ballots.clear();
+        }
+        match machine.regain_trust() {
+            Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
+            Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
+            Some(Loss::Damaged) => self.marks.hit(Mark::BackFromDamagedDisk),
+            None => {}
+        }
+        if by == TrustedBy::RollCall {
+            self.check_fence(replica)?;
+        }
+        self.ambush(replica);
+        self.check_memory_of_votes(replica)
+    }
+
+    /// After a roll call, no vote that the caller gave before may gain company: every replica whose
+    /// disk is sound must have left that term.
+    fn check_fence(&self, caller: ReplicaId) -> Checked {
+        let fenced = self.machines[caller.index()].word.votes.iter().map(|it| it.block.term).max();
+        let sound = self.machines.iter().filter(|machine| !machine.counts_as_lost());
+        let lowest = sound.flat_map(|machine| &machine.process).map(|process| process.term).min();
+        ensure!(
+            lowest.is_none_or(|lowest| Some(lowest) > fenced),
+            ComingBack,
+            "replica {caller} signed in {fenced:?}, and its roll call left another in {lowest:?}"
+        );
+        Ok(())
+    }
+
+    /// A start on an intact disk must find all that the replica said was there.
+    pub(crate) fn check_start(&mut self, replica: ReplicaId) -> Checked {
+        let status = self.status(replica).expect("it has just started");
+        self.chain.check_final(replica, &status.final_header)?;
+        let machine = &self.machines[replica.index()];
+        if machine.is_intact() {
+            let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
+            ensure!(
+                status.term >= backed,
+                Durable,
+                "replica {replica} forgot its ballot in term {backed}"
+            );
+            self.check_memory_of_votes(replica)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
+        let status = self.status(replica).expect("it is running");
+        let votes = self.machines[replica.index()].word.votes.iter();
+        let kept = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block).max();
+        let BlockId { term, height } = kept.unwrap_or_default();
+        ensure!(
+            status.ordered >= height && status.term >= term,
+            ComingBack,
+            "replica {replica} signed for final block {height} in term {term}, and is believed \
+             with a log that ends at {} in term {}",
+            status.ordered,
+            status.term
+        );
+        Ok(())
+    }
+}
