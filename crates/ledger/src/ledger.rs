@@ -28,8 +28,11 @@ use crate::{
     storage::Changes,
 };
 
-/// The bytes of blocks that keep a thread busy for long enough to be worth waking it.
-const THREAD_BYTES_MIN: usize = 8 << 10;
+/// A thread is worth waking for this much of the blocks that wait: some 1,500 transfers.
+const THREAD_BYTES_MIN: usize = 20 << 10;
+
+/// It must also get this much of each block, since the threads meet after every one.
+const THREAD_BYTES_A_BLOCK_MIN: usize = 6 << 10;
 
 /// The fewest requests whose leaves are worth handing to another thread.
 const GRAIN: usize = 2048;
@@ -186,7 +189,7 @@ impl Ledger {
 
 fn threads_worth_waking(blocks: &[Block]) -> usize {
     let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
-    bytes / blocks.len().max(1) / THREAD_BYTES_MIN
+    (bytes / THREAD_BYTES_MIN).min(bytes / blocks.len().max(1) / THREAD_BYTES_A_BLOCK_MIN)
 }
 
 fn apply(

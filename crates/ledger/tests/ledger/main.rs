@@ -17,7 +17,7 @@ use kestrel_types::{Block, Executed, Height};
 const SMALL: Shape = Shape { accounts: 14, batches_max: 8, others_share: 0.4 };
 
 /// Blocks large enough for every stage to be shared among threads.
-const LARGE: Shape = Shape { accounts: 5000, batches_max: 2500, others_share: 0.05 };
+const LARGE: Shape = Shape { accounts: 5000, batches_max: 4000, others_share: 0.05 };
 
 fn start(seed: u64, shape: Shape, threads: usize) -> (Traffic, Ledger, Model) {
     let mut traffic = Traffic::new(seed, shape);
