@@ -10,13 +10,13 @@ use std::{
 
 use kestrel_types::{ClusterKeys, Height, Identity, MemberKey, ReplicaId};
 use tokio::sync::{mpsc, watch};
-use tonic::transport::Endpoint;
 
 use crate::{
     Error, Obstacle, Options, Profile, Troubles,
     driver::{Driver, Shared, View},
-    link::{self, Bearer},
+    link::Bearer,
     submit::Waiters,
+    tls::Endpoint,
 };
 
 /// One member's connection to a cluster. Clones share it, and it serves any number of the member's
@@ -57,7 +57,7 @@ impl Client {
     ///
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
-        let endpoints = link::endpoints(profile)?;
+        let endpoints = Endpoint::all(profile)?;
         let shared = Shared::new(options, Bearer::new(&key), Arc::new(AtomicU64::new(0)));
         Ok(Self::start(shared, profile.keys(), key.identity, endpoints, None))
     }

@@ -16,7 +16,7 @@ use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 
 use crate::{
     Delay, Error, Obstacle, Options, Trouble, Troubles,
@@ -24,6 +24,7 @@ use crate::{
     link::{Bearer, Heard, Link},
     outbox::Outbox,
     route::{Action, Route},
+    tls::Endpoint,
 };
 
 /// This many of the largest operations are still within [`kestrel_api::REQUEST_BYTES_MAX`].

@@ -46,6 +46,7 @@ mod route;
 mod sender;
 mod statement;
 mod submit;
+mod tls;
 
 pub use call::Freshness;
 pub use client::{Client, Stats};

@@ -1,28 +1,19 @@
-//! One connection to one replica: TLS, HTTP/2, and the authenticated stream that batches go on.
+//! One connection to one replica, and the authenticated stream that batches go on.
 
 use std::{
-    future::Future,
+    io,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
 };
 
 use kestrel_api::{Problem, ProblemCode, pb, pb::ledger_client::LedgerClient};
-use kestrel_types::{MemberKey, ReplicaId};
+use kestrel_types::MemberKey;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, wrappers::ReceiverStream};
-use tonic::{
-    Status, Streaming,
-    metadata::AsciiMetadataValue,
-    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
-};
+use tonic::{Status, Streaming, metadata::AsciiMetadataValue, transport::Channel};
 
-use crate::{Error, Profile, Trouble, outbox::BATCHES_MAX};
-
-/// Enough for a page of the log to cross a wide-area link in a few round trips.
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-/// Many streams' worth, so that feeds that nobody reads cannot hold up the answers to batches.
-const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+use crate::{Trouble, outbox::BATCHES_MAX, tls::Endpoint};
 
 /// The `authorization` of every call.
 #[derive(Clone)]
@@ -43,31 +34,15 @@ impl Bearer {
     }
 }
 
-/// How to reach each replica of `profile`, by id.
-pub(crate) fn endpoints(profile: &Profile) -> Result<Vec<Endpoint>, Error> {
-    let endpoint = |id: ReplicaId, address: &str| {
-        let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(&profile.ca_certificate))
-            .domain_name(Profile::server_name(id));
-        Endpoint::from_shared(format!("https://{address}"))?
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .tls_config(tls)
-    };
-    let all = (0..).map(ReplicaId).zip(&profile.replicas).map(|(id, replica)| {
-        endpoint(id, &replica.address).map_err(|error| {
-            Error::Invalid(format!("the profile of replica {id}: {}", root_cause(&error)).into())
-        })
-    });
-    all.collect()
-}
-
 /// The innermost error, which says more than the transport's wrappers around it.
-pub(crate) fn root_cause(mut error: &dyn std::error::Error) -> Arc<str> {
+fn root_cause(mut error: &(dyn std::error::Error + 'static)) -> Arc<str> {
     while let Some(source) = error.source() {
         error = source;
     }
-    error.to_string().into()
+    match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(io::ErrorKind::UnexpectedEof) => "the connection was closed".into(),
+        _ => error.to_string().into(),
+    }
 }
 
 /// The reason for a failed call, in a few words.

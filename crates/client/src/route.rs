@@ -26,7 +26,10 @@ const SECOND_LOOK: Duration = Duration::from_millis(20);
 /// How fast a long gap between messages is forgotten.
 const GAP_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A connection that takes this long to open, or stays silent this long, is made anew.
-const HANG_UP_AFTER: Duration = Duration::from_secs(5);
+const HANG_UP_MIN: Duration = Duration::from_secs(5);
+/// The next gets twice as long, up to this. When a crowd of handshakes slows them all, giving each
+/// up on time and starting again would keep the crowd as large for ever.
+const HANG_UP_MAX: Duration = Duration::from_secs(30);
 /// A replica that sends keep-alives but no answer for this long is passed over.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(1);
@@ -40,6 +43,8 @@ const SURVEY_PAUSE: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// A replica that was too far to keep is measured again after this long.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+/// A spare that is not usable this long after it was dialled is no longer counted on.
+const WARMING_MAX: Duration = Duration::from_secs(1);
 /// The nearest replica and a spare.
 const KEPT: usize = 2;
 
@@ -54,13 +59,14 @@ pub(crate) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Connection {
     Closed { redial_at: Instant },
-    Opening { since: Instant },
+    Opening,
     Open,
 }
 
 /// What the client knows of one replica.
 struct Replica {
     connection: Connection,
+    dialled_at: Instant,
     /// `None` while it is usable, or is closed only for being far.
     trouble: Option<Trouble>,
     round_trips: VecDeque<Duration>,
@@ -79,6 +85,7 @@ struct Replica {
     gap_peak: Duration,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
+    hang_up_after: Duration,
     let_down: bool,
     probation_until: Option<Instant>,
 }
@@ -87,6 +94,7 @@ impl Replica {
     fn new(now: Instant) -> Self {
         Self {
             connection: Connection::Closed { redial_at: now },
+            dialled_at: now,
             trouble: Some(Trouble::Connecting),
             round_trips: VecDeque::new(),
             surveyed: 0,
@@ -98,6 +106,7 @@ impl Replica {
             gap_peak: Duration::ZERO,
             second_look_at: None,
             redial_pause: REDIAL_MIN,
+            hang_up_after: HANG_UP_MIN,
             let_down: false,
             probation_until: None,
         }
@@ -105,6 +114,16 @@ impl Replica {
 
     fn is_usable(&self) -> bool {
         self.connection == Connection::Open && self.trouble.is_none()
+    }
+
+    /// Whether it is usable, or was well when last seen and can be expected to be usable shortly.
+    fn is_promising(&self, now: Instant) -> bool {
+        let is_prompt = !self.round_trips.is_empty() && now < self.dialled_at + WARMING_MAX;
+        match (self.connection, &self.trouble) {
+            (Connection::Open | Connection::Closed { .. }, None) => true,
+            (_, None | Some(Trouble::Connecting)) => is_prompt,
+            _ => false,
+        }
     }
 
     fn owes(&self) -> bool {
@@ -150,6 +169,9 @@ impl Replica {
     /// Notices what time alone tells. Returns when to look again.
     fn observe(&mut self, now: Instant) -> Option<Instant> {
         self.probation_until.take_if(|until| *until <= now);
+        if self.connection == Connection::Opening {
+            return Some(self.dialled_at + WARMING_MAX).filter(|warm_at| now < *warm_at);
+        }
         if self.connection != Connection::Open || !self.owes() {
             return self.probation_until;
         }
@@ -182,10 +204,10 @@ impl Replica {
                     self.surveyed = 0;
                 }
                 due(redial_at)?;
-                self.connection = Connection::Opening { since: now };
+                (self.connection, self.dialled_at) = (Connection::Opening, now);
                 return Ok(Action::Dial);
             }
-            Connection::Opening { since } => since,
+            Connection::Opening => self.dialled_at,
             Connection::Open if self.owes() && self.trouble == Some(Trouble::Silent) => {
                 self.quiet_since
             }
@@ -201,7 +223,8 @@ impl Replica {
                 return Ok(Action::Ping);
             }
         };
-        due(stalled_since + HANG_UP_AFTER)?;
+        due(stalled_since + self.hang_up_after)?;
+        self.hang_up_after = (self.hang_up_after * 2).min(HANG_UP_MAX);
         self.fail(now, Trouble::Unreachable("timed out".into()), spread);
         Ok(Action::HangUp)
     }
@@ -341,7 +364,8 @@ impl Route {
         }
         replica.round_trips.push_back(now - pinged_at);
         replica.surveyed = (replica.surveyed + 1).min(SAMPLES);
-        (replica.measured_at, replica.redial_pause) = (now, REDIAL_MIN);
+        replica.measured_at = now;
+        (replica.redial_pause, replica.hang_up_after) = (REDIAL_MIN, HANG_UP_MIN);
     }
 
     /// The replica answered a batch, if only to turn it away.
@@ -364,7 +388,7 @@ impl Route {
     ) -> Option<Instant> {
         let mut wake = self.replicas.iter_mut().flatten().filter_map(|one| one.observe(now)).min();
         self.choose();
-        let reach = self.reach();
+        let reach = self.reach(now);
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             let wanted = replica.round_trip() <= reach || self.current == Some(id);
@@ -379,11 +403,13 @@ impl Route {
         wake
     }
 
-    /// The round trip of the spare. Replicas beyond it are not worth a connection. Without a spare
-    /// all are dialled at once, since the next nearest may have failed along with the last.
-    fn reach(&self) -> Duration {
+    /// The round trip of the spare. Replicas beyond it are not worth a connection: when a replica
+    /// fails, its clients should not all shake hands with every other. With nowhere to send they
+    /// do, since the next nearest may have failed along with the last.
+    fn reach(&self, now: Instant) -> Duration {
         let mut nearest = [Duration::MAX; KEPT];
-        for (_, replica) in self.all().filter(|(_, replica)| replica.is_usable()) {
+        let promising = self.all().filter(|(_, replica)| replica.is_promising(now));
+        for (_, replica) in promising.filter(|_| self.current.is_some()) {
             if replica.probation_until.is_none() && replica.round_trip() < nearest[KEPT - 1] {
                 nearest[KEPT - 1] = replica.round_trip();
                 nearest.sort_unstable();

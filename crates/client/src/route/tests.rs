@@ -126,7 +126,9 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
     assert!(!world.route.is_relied_on(NEAREST));
-    world.run(200);
+    world.run(20);
+    assert_eq!(world.connected(), [0, 1, 2]);
+    world.run(180);
     assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
     assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
 }
@@ -190,4 +192,23 @@ fn it_grows_patient_with_a_replica_that_is_heard_unevenly() {
         world.run(50);
         assert_eq!(world.route.current(), Some(NEAREST), "{gap_ms}");
     }
+}
+
+#[test]
+fn it_connects_in_the_end_however_slow_a_crowd_makes_the_handshake() {
+    const HANDSHAKE: Duration = Duration::from_secs(12);
+    let mut now = Instant::now();
+    let (mut route, mut dialled_at) = (Route::new(now, [true].into_iter(), 0.5), None);
+    for _ in 0..600 {
+        now += Duration::from_millis(100);
+        let mut actions = Vec::new();
+        route.poll(now, &mut actions);
+        for (_, action) in actions {
+            dialled_at = (action == Action::Dial).then_some(now);
+        }
+        if dialled_at.is_some_and(|at| now >= at + HANDSHAKE) {
+            return;
+        }
+    }
+    panic!("every handshake was given up before it could end");
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use kestrel_types::{ClusterId, ReplicaId};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use super::peer_name;
@@ -30,7 +30,7 @@ pub struct Credentials {
 impl Authority {
     /// Makes a new authority.
     pub fn generate(cluster: ClusterId) -> Result<Self, rcgen::Error> {
-        Ok(Self { cluster, key: KeyPair::generate()? })
+        Ok(Self { cluster, key: new_key()? })
     }
 
     /// Takes up an authority again from its PEM key.
@@ -57,7 +57,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(self.own_params()?, &self.key))?;
         Ok(Credentials { certificate: certificate.pem(), key: key.serialize_pem() })
     }
@@ -82,4 +82,10 @@ fn params(name: &str, names: Vec<String>, days: u32) -> Result<CertificateParams
     params.not_before = (SystemTime::now() - DAY).into();
     params.not_after = (SystemTime::now() + DAY * days).into();
     Ok(params)
+}
+
+/// P-256 is as strong as the Ed25519 that votes are signed with, and a handshake with it costs a
+/// fraction of one with P-384, which is rcgen's default.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }

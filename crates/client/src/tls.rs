@@ -1,0 +1,87 @@
+//! How a replica is reached: TCP, TLS under the profile's authority, and HTTP/2.
+
+use std::{error::Error as StdError, io, sync::Arc};
+
+use hyper_util::rt::TokioIo;
+use kestrel_types::ReplicaId;
+use rustls::{
+    ClientConfig, NamedGroup, RootCertStore,
+    crypto::ring,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
+};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::transport::{self, Channel};
+
+use crate::{Error, Profile};
+
+/// Enough for a page of the log to cross a wide-area link in a few round trips.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// Many streams' worth, so that feeds that nobody reads cannot hold up the answers to batches.
+const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+
+/// The way to one replica.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    address: Arc<str>,
+    name: ServerName<'static>,
+    tls: TlsConnector,
+    http: transport::Endpoint,
+}
+
+impl Endpoint {
+    /// One for each replica of `profile`, by id.
+    pub(crate) fn all(profile: &Profile) -> Result<Vec<Self>, Error> {
+        let invalid = |what: String, error| Error::Invalid(format!("{what}: {error}").into());
+        let tls = connector(&profile.ca_certificate)
+            .map_err(|error| invalid("the profile's ca_certificate".into(), error))?;
+        let all = (0..).map(ReplicaId).zip(&profile.replicas).map(|(id, replica)| {
+            Self::new(id, &replica.address, tls.clone())
+                .map_err(|error| invalid(format!("the address of replica {id}"), error))
+        });
+        all.collect()
+    }
+
+    fn new(id: ReplicaId, address: &str, tls: TlsConnector) -> Result<Self, Box<dyn StdError>> {
+        // tonic is told `http` so that it adds no TLS of its own to what `connect` gives it.
+        let http = transport::Endpoint::from_shared(format!("http://{address}"))?
+            .origin(format!("https://{address}").parse()?)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        Ok(Self { address: address.into(), name: Profile::server_name(id).try_into()?, tls, http })
+    }
+
+    pub(crate) async fn connect(self) -> Result<Channel, transport::Error> {
+        let Self { address, name, tls, http } = self;
+        let dial = tower::service_fn(move |_| {
+            let (address, name, tls) = (address.clone(), name.clone(), tls.clone());
+            async move {
+                let tcp = TcpStream::connect(&*address).await?;
+                tcp.set_nodelay(true)?;
+                io::Result::Ok(TokioIo::new(tls.connect(name, tcp).await?))
+            }
+        });
+        http.connect_with_connector(dial).await
+    }
+}
+
+fn connector(authorities: &str) -> Result<TlsConnector, Box<dyn StdError>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err("it holds no PEM certificate".into());
+    }
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+    let mut provider = ring::default_provider();
+    // When a replica fails, all its clients shake hands at once, and P-384 is many times as slow.
+    // Putting it last is not enough: rustls makes a key share for more than the first group.
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}
