@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_api::KEEP_ALIVE;
 use kestrel_types::{REPLICAS_MAX, ReplicaId};
 
 use crate::Trouble;
@@ -388,7 +389,10 @@ impl Route {
     ) -> Option<Instant> {
         let mut wake = self.replicas.iter_mut().flatten().filter_map(|one| one.observe(now)).min();
         self.choose();
-        let reach = self.reach(now);
+        let stranded_at = self.stranded_at(now);
+        wake = wake.into_iter().chain(stranded_at.filter(|at| now < *at)).min();
+        let is_stranded = stranded_at.is_some_and(|at| at <= now);
+        let reach = if is_stranded { Duration::MAX } else { self.reach(now) };
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             let wanted = replica.round_trip() <= reach || self.current == Some(id);
@@ -403,13 +407,20 @@ impl Route {
         wake
     }
 
+    /// From when the client has no spare and no current replica, or one that has missed a
+    /// keep-alive. It then dials them all, since the next nearest may have failed with the last.
+    fn stranded_at(&self, now: Instant) -> Option<Instant> {
+        let mut usable = self.all().filter(|(_, replica)| replica.is_usable());
+        let Some((_, last)) = usable.next() else { return Some(now) };
+        let missed_at = last.quiet_since + last.round_trip() + KEEP_ALIVE * 3 / 2;
+        (usable.next().is_none() && last.owes()).then_some(missed_at)
+    }
+
     /// The round trip of the spare. Replicas beyond it are not worth a connection: when a replica
-    /// fails, its clients should not all shake hands with every other. With nowhere to send they
-    /// do, since the next nearest may have failed along with the last.
+    /// fails, its clients should not all shake hands with every other.
     fn reach(&self, now: Instant) -> Duration {
         let mut nearest = [Duration::MAX; KEPT];
-        let promising = self.all().filter(|(_, replica)| replica.is_promising(now));
-        for (_, replica) in promising.filter(|_| self.current.is_some()) {
+        for (_, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
             if replica.probation_until.is_none() && replica.round_trip() < nearest[KEPT - 1] {
                 nearest[KEPT - 1] = replica.round_trip();
                 nearest.sort_unstable();
