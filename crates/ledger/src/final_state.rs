@@ -10,9 +10,9 @@ use parking_lot::RwLockReadGuard;
 
 use crate::{
     digest::Forest,
-    rows::{KeyRow, PositionRow},
+    rows::{KeyRow, PositionRow, RangeRow},
     state::{ACCOUNTS, State},
-    storage::{AnyTable, Row, Slot, Table},
+    storage::{AnyTable, Row, Table},
 };
 
 /// A member.
@@ -110,8 +110,10 @@ impl<'a> FinalState<'a> {
 
     /// Every account but the first `skip`, in the order they were opened, which never changes.
     pub fn accounts(&self, skip: usize) -> impl Iterator<Item = Account> {
-        let slots = skip..self.account_count();
-        slots.filter_map(|slot| Some(self.state.accounts.final_row(slot as Slot)?.view()))
+        const PAGE: usize = 1024;
+        let count = self.account_count();
+        let page = move |first| self.state.accounts.final_slice(first..count.min(first + PAGE));
+        (skip..count).step_by(PAGE).flat_map(page).map(|account| account.view())
     }
 
     /// The sum of all balances in a currency.
@@ -148,13 +150,25 @@ impl<'a> FinalState<'a> {
         Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires: hold.expires })
     }
 
-    /// The sequence numbers that a client has used, rising.
-    pub fn used(&self, client: ClientId) -> Vec<RangeInclusive<Seq>> {
-        let newest = self.state.ranges.slots().of(client).map(|(_, slot)| slot);
-        let rows = self.state.ranges.final_rows(newest, |range| range.client == client);
-        let mut ranges: Vec<_> = rows.map(|range| Seq(range.first)..=Seq(range.last)).collect();
-        ranges.sort_unstable_by_key(|range| *range.start());
-        ranges
+    /// Whether a client has used a sequence number.
+    pub fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
+        let ranges = &self.state.ranges;
+        let holds_it =
+            |range: &RangeRow| range.client == client && (range.first..=range.last).contains(&seq);
+        ranges.final_rows(ranges.slots().at_or_below(client, seq), holds_it).next().is_some()
+    }
+
+    /// The highest `count_max` ranges of numbers that a client has used, rising. It may have
+    /// millions, and execution waits while they are read.
+    pub fn used(&self, client: ClientId, count_max: usize) -> Vec<RangeInclusive<Seq>> {
+        let ranges = &self.state.ranges;
+        let newest = ranges.slots().of(client).rev().filter_map(|(first, slot)| {
+            (ranges.final_row(slot)?.key() == (client, first)).then_some(slot)
+        });
+        let rows = ranges.final_rows(newest.take(count_max), |range| range.client == client);
+        let mut used: Vec<_> = rows.map(|range| Seq(range.first)..=Seq(range.last)).collect();
+        used.sort_unstable_by_key(|range| *range.start());
+        used.split_off(used.len().saturating_sub(count_max))
     }
 
     /// Proves an account. `None` if there is none, or if `finality` is not about this very state.

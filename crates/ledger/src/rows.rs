@@ -285,6 +285,11 @@ pub(crate) struct RangeIndex {
 }
 
 impl RangeIndex {
+    /// The only range that can hold `seq`: the client's highest that starts at or below it.
+    pub(crate) fn at_or_below(&self, client: ClientId, seq: u64) -> Option<Slot> {
+        self.by_first.range((client, 0)..=(client, seq)).next_back().map(|(_, slot)| *slot)
+    }
+
     /// The start and slot of each of a client's ranges, rising.
     pub(crate) fn of(&self, client: ClientId) -> impl DoubleEndedIterator<Item = (u64, Slot)> {
         let ranges = self.by_first.range((client, 0)..=(client, u64::MAX));

@@ -38,7 +38,7 @@ impl Rules<'_> {
     fn use_number_out_of_order(&mut self, client: ClientId, seq: u64) -> Result<(), Effect> {
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;
-        let before = starts.range((client, 0)..=(client, seq)).next_back().map(|(_, slot)| *slot);
+        let before = ranges.slots().at_or_below(client, seq);
         if before.is_some_and(|slot| seq <= ranges[slot].last) {
             return Err(Effect::Duplicate);
         }

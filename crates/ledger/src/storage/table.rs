@@ -197,6 +197,19 @@ impl<R: Row> Table<R> {
         ((slot as usize) < self.final_len()).then(|| overwritten().unwrap_or_else(|| &self[slot]))
     }
 
+    /// The final rows at `slots`, in a table that never loses a final row.
+    pub(crate) fn final_slice(&self, slots: Range<usize>) -> Vec<R> {
+        let mut rows = self.rows[slots.clone()].to_vec();
+        for undo in self.undos.iter().rev() {
+            let first = undo.order.partition_point(|packed| *packed < (slots.start as u64) << 32);
+            let entries = undo.order[first..].iter().map(|packed| undo.entry(*packed));
+            for (slot, row) in entries.take_while(|(slot, _)| (*slot as usize) < slots.end) {
+                rows[slot as usize - slots.start] = row.clone();
+            }
+        }
+        rows
+    }
+
     /// The final rows that are `wanted`, in a table whose rows move or go. `newest` are the slots
     /// of the newest rows that are; the rest can only be among those overwritten.
     pub(crate) fn final_rows(

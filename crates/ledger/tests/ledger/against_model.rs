@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
 use kestrel_types::{
-    AccountId, ClientId, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal, Timestamp,
+    AccountId, ClientId, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal, Seq, Timestamp,
 };
 use proptest::prelude::*;
 
@@ -139,8 +139,15 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
             let mut expected = model.ranges.clone();
             expected.retain(|range| range.0 == client);
             expected.sort();
-            let used = state.used(client).into_iter();
-            assert!(used.map(|range| (client, range.start().0, range.end().0)).eq(expected));
+            for count_max in [2, usize::MAX] {
+                let used = state.used(client, count_max).into_iter().rev();
+                let used = used.map(|range| (client, range.start().0, range.end().0));
+                assert!(used.eq(expected.iter().copied().rev().take(count_max)));
+            }
+            for seq in expected.iter().flat_map(|range| [range.1, range.2.saturating_add(1)]) {
+                let is_used = expected.iter().any(|range| (range.1..=range.2).contains(&seq));
+                assert_eq!(state.is_used(client, Seq(seq)), is_used);
+            }
         }
     }
 }

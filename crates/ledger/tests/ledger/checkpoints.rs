@@ -18,6 +18,7 @@ fn a_checkpoint_can_be_read_while_blocks_come_and_go() {
     still.execute(&blocks[..4]);
     ledger.finalize(Height(4));
     still.finalize(Height(4));
+    assert!(ledger.final_state().accounts(5).eq(still.final_state().accounts(0).skip(5)));
     let (checkpoint, expected) = (ledger.checkpoint(), chunks(&still.checkpoint()));
 
     std::thread::scope(|scope| {

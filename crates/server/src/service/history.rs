@@ -78,7 +78,7 @@ impl Service {
         let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
-            let is_used = view.state.used(client).iter().any(|range| range.contains(&seq));
+            let is_used = view.state.is_used(client, seq);
             Ok((client, is_used, view.height()))
         };
         let (client, is_used, height) = self.view(key, request.token, look).await?;

@@ -8,6 +8,9 @@ use super::{Service, access::View, not_found, retryable};
 /// Copying this many keeps the execution worker from its blocks for well under a millisecond.
 const BALANCES_PER_PAGE: usize = 16_384;
 
+/// Likewise. A client that counts upwards has one.
+const USED_RANGES_MAX: usize = 1024;
+
 impl View<'_> {
     /// The account, if the caller may know that it exists.
     pub(super) fn account(&self, id: u64) -> Result<Account, Problem> {
@@ -101,10 +104,10 @@ impl Service {
     ) -> Result<pb::GetClientResponse, Problem> {
         self.view(key, request.token, move |view| {
             let member = view.caller.subject(request.member)?;
-            let used: Vec<_> =
-                (view.state.used(ClientId { member, number: request.client }).iter())
-                    .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
-                    .collect();
+            let client = ClientId { member, number: request.client };
+            let used: Vec<_> = (view.state.used(client, USED_RANGES_MAX).iter())
+                .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
+                .collect();
             let next_seq = used.last().map_or(1, |range| range.last.saturating_add(1));
             Ok(pb::GetClientResponse { next_seq, used, height: view.height().0 })
         })
