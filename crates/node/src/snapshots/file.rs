@@ -31,16 +31,18 @@ impl<D: Disk> Saving<D> {
         Ok(Self { checkpoint, draft, next_chunk: 0 })
     }
 
-    /// Writes whole chunks until they come to `slice_bytes`, and returns what they came to.
-    pub(super) fn write_slice(&mut self, slice_bytes: usize) -> io::Result<usize> {
-        let mut written = 0;
+    /// Writes whole chunks until they come to `slice_bytes`. Returns their size, and their share of
+    /// all the chunks.
+    pub(super) fn write_slice(&mut self, slice_bytes: usize) -> io::Result<(usize, f64)> {
+        let (first, mut written) = (self.next_chunk, 0);
         while written < slice_bytes && !self.is_whole() {
             let chunk = self.checkpoint.chunk(self.next_chunk as usize);
             self.draft.add(self.next_chunk, &chunk, slice_bytes)?;
             self.next_chunk += 1;
             written += chunk.len();
         }
-        Ok(written)
+        let chunks = self.checkpoint.manifest().chunks().max(1);
+        Ok((written, f64::from(self.next_chunk - first) / chunks as f64))
     }
 
     pub(super) fn is_whole(&self) -> bool {

@@ -31,6 +31,8 @@ use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Work, Worker};
 pub struct SnapshotOptions {
     /// How fast a replica writes its own snapshots.
     pub bytes_per_second: u64,
+    /// It goes faster if one would take longer than this, for a restart must replay that time too.
+    pub writing_max: Duration,
     /// How much is written between two syncs. A sync of the log may have to wait behind this much.
     pub slice_bytes: usize,
     /// The time between freeing one segment of the log and the next.
@@ -45,6 +47,7 @@ impl Default for SnapshotOptions {
     fn default() -> Self {
         Self {
             bytes_per_second: 16 << 20,
+            writing_max: Duration::from_secs(20),
             slice_bytes: 256 << 10,
             discard_pause: Duration::from_millis(50),
             window_bytes: 4 << 20,
@@ -122,7 +125,7 @@ impl<D: Disk> SnapshotWorker<D> {
             return Ok(self.options.discard_pause);
         }
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
-        let bytes = saving.write_slice(self.options.slice_bytes)? as u64;
+        let (bytes, share) = saving.write_slice(self.options.slice_bytes)?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let (height, draft) = saving.finish();
             self.shelf.add(height, draft)?;
@@ -130,7 +133,8 @@ impl<D: Disk> SnapshotWorker<D> {
             self.history_lags = true;
             out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
         }
-        Ok(Duration::from_micros(bytes * 1_000_000 / self.options.bytes_per_second))
+        let pause = Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second);
+        Ok(pause.min(self.options.writing_max.mul_f64(share)))
     }
 
     fn receive(

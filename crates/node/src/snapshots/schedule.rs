@@ -14,12 +14,12 @@ const MILESTONES_SKIPPED_MAX: u128 = 15;
 /// one, because each costs a restart some time to replay.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// A milestone is about as many requests away as there are accounts, so that snapshots cost
+    /// A milestone is about half as many requests away as there are accounts, so that snapshots cost
     /// each request the same in a ledger of any size; but at least this many,
     pub requests_min: u64,
     /// and at most this many, which bounds the time that a restart takes.
     pub requests_max: u64,
-    /// Or it is this many empty blocks away.
+    /// Or it is this many empty blocks away, for each `requests_min` of that distance.
     pub blocks: u64,
     /// Only the first milestone in each such period of the blocks' clock gets a snapshot, which
     /// bounds their cost under extreme load. Zero takes them all.
@@ -30,7 +30,7 @@ impl Default for Schedule {
     fn default() -> Self {
         Self {
             requests_min: 1 << 20,
-            requests_max: 1 << 24,
+            requests_max: 1 << 23,
             blocks: 1 << 16,
             period: Duration::from_secs(15),
         }
@@ -46,8 +46,10 @@ impl Schedule {
     /// Whether `header`, which follows `parent`, gets a snapshot, when `last` got the last one.
     pub(crate) fn is_due(&self, accounts: u64, [last, parent, header]: [&Header; 3]) -> bool {
         // A power of two, so that opening an account does not move the milestones.
-        let requests = (1 << accounts.max(1).ilog2()).min(self.requests_max).max(self.requests_min);
-        let (requests, blocks) = (u128::from(requests), u128::from(self.blocks.max(1)));
+        let requests =
+            (1 << (accounts / 2).max(1).ilog2()).min(self.requests_max).max(self.requests_min);
+        let blocks = self.blocks.max(1).saturating_mul(requests / self.requests_min);
+        let (requests, blocks) = (u128::from(requests), u128::from(blocks));
         let milestone = |header: &Header| {
             let by_requests = u128::from(header.requests_total) * blocks / requests;
             (by_requests + u128::from(header.height.0)) / blocks
@@ -86,11 +88,11 @@ mod tests {
     #[test]
     fn snapshots_follow_the_load_within_bounds() {
         for (what, accounts, rate, block_us, expected) in [
-            ("peak", 3_000_000, 60_000, 2000, 21),
+            ("peak", 3_000_000, 60_000, 2000, 38),
             ("empty blocks", 3_000_000, 0, 2000, 4),
             ("a million a second", 3_000_000, 1_000_000, 2000, 39),
-            ("the same with a stuck clock", 3_000_000, 1_000_000, 0, 18),
-            ("a huge ledger", 100_000_000, 60_000, 2000, 6),
+            ("the same with a stuck clock", 3_000_000, 1_000_000, 0, 36),
+            ("a huge ledger", 100_000_000, 60_000, 2000, 4),
             ("a tiny one", 10, 60_000, 2000, 38),
         ] {
             assert_eq!(
