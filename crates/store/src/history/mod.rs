@@ -74,7 +74,7 @@ impl Default for HistoryOptions {
             segment_bytes_max: 32 << 20,
             segment_blocks_max: index::BLOCKS_MAX,
             cache_bytes_max: 48 << 20,
-            page_scan_requests_max: 128 << 10,
+            page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
             retention: Retention::default(),
         }
