@@ -49,6 +49,10 @@ const WARMING_MAX: Duration = Duration::from_secs(1);
 /// The nearest replica and a spare.
 const KEPT: usize = 2;
 
+/// A round trip, with the id to break ties: pongs that are read at one moment measure alike.
+type Distance = (Duration, ReplicaId);
+const FARTHEST: Distance = (Duration::MAX, ReplicaId(u8::MAX));
+
 /// What the route wants done to a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
@@ -392,10 +396,10 @@ impl Route {
         let stranded_at = self.stranded_at(now);
         wake = wake.into_iter().chain(stranded_at.filter(|at| now < *at)).min();
         let is_stranded = stranded_at.is_some_and(|at| at <= now);
-        let reach = if is_stranded { Duration::MAX } else { self.reach(now) };
+        let reach = if is_stranded { FARTHEST } else { self.reach(now) };
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
-            let wanted = replica.round_trip() <= reach || self.current == Some(id);
+            let wanted = (replica.round_trip(), id) <= reach || self.current == Some(id);
             match replica.tend(now, wanted, self.spread) {
                 Ok(action) => {
                     actions.push((id, action));
@@ -416,13 +420,13 @@ impl Route {
         (usable.next().is_none() && last.owes()).then_some(missed_at)
     }
 
-    /// The round trip of the spare. Replicas beyond it are not worth a connection: when a replica
+    /// The distance of the spare. Replicas beyond it are not worth a connection: when a replica
     /// fails, its clients should not all shake hands with every other.
-    fn reach(&self, now: Instant) -> Duration {
-        let mut nearest = [Duration::MAX; KEPT];
-        for (_, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
-            if replica.probation_until.is_none() && replica.round_trip() < nearest[KEPT - 1] {
-                nearest[KEPT - 1] = replica.round_trip();
+    fn reach(&self, now: Instant) -> Distance {
+        let mut nearest = [FARTHEST; KEPT];
+        for (id, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
+            if replica.probation_until.is_none() {
+                nearest[KEPT - 1] = nearest[KEPT - 1].min((replica.round_trip(), id));
                 nearest.sort_unstable();
             }
         }
