@@ -13,7 +13,7 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
-use crate::lobby::{Guest, Lobby};
+use crate::lobby::{Guest, Lobby, Seats};
 
 /// Connections on which no request has been authenticated yet.
 const STRANGERS_MAX: usize = 4096;
@@ -29,6 +29,11 @@ impl Connection {
     /// A member has shown its key on this connection, so strangers can no longer push it out.
     pub(crate) fn authenticated(&self) {
         self.0.admit();
+    }
+
+    /// Seats a call that has shown no good key. Losing the seat closes the connection.
+    pub(crate) fn seat_stranger(&self, seats: &Seats) -> Guest {
+        self.0.also(seats)
     }
 }
 

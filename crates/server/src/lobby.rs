@@ -1,4 +1,4 @@
-//! Bounds the connections that have not yet shown who they are.
+//! Bounds the connections and calls that have not yet shown who they are.
 //!
 //! A full lobby turns out its oldest guest, not the newcomer. Otherwise anyone could keep every
 //! member and peer out by opening sockets and saying nothing.
@@ -14,19 +14,27 @@ use tokio::{
 /// Accepts connections and keeps those of strangers under a bound.
 pub(crate) struct Lobby {
     listener: TcpListener,
-    guests_max: usize,
-    arrivals: u64,
-    guests: Guests,
+    seats: Seats,
 }
 
-/// By order of arrival.
-type Guests = Arc<Mutex<BTreeMap<u64, Arc<Notify>>>>;
+/// A bounded number of places. Taking one too many turns out the connection that holds the oldest.
+#[derive(Clone)]
+pub(crate) struct Seats {
+    max: usize,
+    taken: Arc<Mutex<Taken>>,
+}
 
-/// One connection's place in the [`Lobby`].
+#[derive(Default)]
+struct Taken {
+    arrivals: u64,
+    by_arrival: BTreeMap<u64, Arc<Notify>>,
+}
+
+/// One of some [`Seats`], held by a connection.
 pub(crate) struct Guest {
     number: u64,
     turned_out: Arc<Notify>,
-    guests: Guests,
+    seats: Seats,
 }
 
 impl Lobby {
@@ -34,7 +42,7 @@ impl Lobby {
     pub(crate) fn new(listener: std::net::TcpListener, guests_max: usize) -> Self {
         listener.set_nonblocking(true).expect("a listening socket can be made non-blocking");
         let listener = TcpListener::from_std(listener).expect("the runtime has an IO driver");
-        Self { listener, guests_max, arrivals: 0, guests: Guests::default() }
+        Self { listener, seats: Seats::new(guests_max) }
     }
 
     pub(crate) async fn accept(&mut self) -> (TcpStream, Guest) {
@@ -52,24 +60,38 @@ impl Lobby {
         }
     }
 
-    fn seat(&mut self) -> Guest {
-        self.arrivals += 1;
-        let turned_out = Arc::new(Notify::new());
-        let mut guests = self.guests.lock();
-        guests.insert(self.arrivals, turned_out.clone());
-        if guests.len() > self.guests_max
-            && let Some((_, oldest)) = guests.pop_first()
+    fn seat(&self) -> Guest {
+        self.seats.take(Arc::default())
+    }
+}
+
+impl Seats {
+    pub(crate) fn new(max: usize) -> Self {
+        Self { max, taken: Arc::default() }
+    }
+
+    fn take(&self, turned_out: Arc<Notify>) -> Guest {
+        let Taken { arrivals, by_arrival } = &mut *self.taken.lock();
+        *arrivals += 1;
+        by_arrival.insert(*arrivals, turned_out.clone());
+        if by_arrival.len() > self.max
+            && let Some((_, oldest)) = by_arrival.pop_first()
         {
             oldest.notify_one();
         }
-        Guest { number: self.arrivals, turned_out, guests: self.guests.clone() }
+        Guest { number: *arrivals, turned_out, seats: self.clone() }
     }
 }
 
 impl Guest {
-    /// The connection has shown who it is, and will not be turned out from now on.
+    /// Gives up the seat: the connection has shown who it is, and will not be turned out of it.
     pub(crate) fn admit(&self) {
-        self.guests.lock().remove(&self.number);
+        self.seats.taken.lock().by_arrival.remove(&self.number);
+    }
+
+    /// One of `seats` for the same connection.
+    pub(crate) fn also(&self, seats: &Seats) -> Self {
+        seats.take(self.turned_out.clone())
     }
 
     /// Runs `visit` to its end, unless the guest is turned out first.
@@ -84,7 +106,7 @@ impl Guest {
 
 impl Drop for Guest {
     fn drop(&mut self) {
-        self.guests.lock().remove(&self.number);
+        self.admit();
     }
 }
 
@@ -98,7 +120,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_full_lobby_turns_out_its_oldest_stranger() {
-        let mut lobby = Lobby::new(std::net::TcpListener::bind("127.0.0.1:0").unwrap(), 2);
+        let lobby = Lobby::new(std::net::TcpListener::bind("127.0.0.1:0").unwrap(), 2);
         let member = lobby.seat();
         member.admit();
         let [oldest, second, newest] = [(); 3].map(|()| lobby.seat());

@@ -22,7 +22,7 @@ use tonic::{
     codegen::http::{self, HeaderMap},
     transport::{Certificate, Channel, ClientTlsConfig},
 };
-use tower::ServiceExt;
+use tower::{ServiceExt, util::Oneshot};
 
 #[derive(Clone)]
 pub(crate) struct Caller {
@@ -93,14 +93,26 @@ impl Caller {
         self.ledger().feed(request).await.unwrap().into_inner()
     }
 
-    /// One attempt.
-    pub(crate) async fn send(&self, method: &str, path: &str, body: Vec<u8>) -> Reply {
+    pub(crate) fn start(
+        &self,
+        method: &str,
+        path: &str,
+        body: Body,
+    ) -> Oneshot<Channel, http::Request<Body>> {
         let mut request = http::Request::builder().method(method).uri(path);
+        if path.starts_with("/kestrel.v1.") {
+            request = request.header("content-type", "application/grpc");
+        }
         if let Some(authorization) = &self.authorization {
             request = request.header("authorization", authorization);
         }
-        let request = request.body(Body::new(Full::new(body.into()))).unwrap();
-        let (head, body) = self.channel.clone().oneshot(request).await.unwrap().into_parts();
+        self.channel.clone().oneshot(request.body(body).unwrap())
+    }
+
+    /// One attempt.
+    pub(crate) async fn send(&self, method: &str, path: &str, body: Vec<u8>) -> Reply {
+        let reply = self.start(method, path, Body::new(Full::new(body.into())));
+        let (head, body) = reply.await.unwrap().into_parts();
         let bytes = body.collect().await.unwrap().to_bytes();
         let text = String::from_utf8_lossy(&bytes).into_owned();
         Reply { status: head.status.as_u16(), headers: head.headers, text }

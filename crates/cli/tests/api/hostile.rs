@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use kestrel_api::{ProblemCode, REQUEST_BYTES_MAX, STREAM_BATCHES_MAX, pb};
+use kestrel_lab::cluster::{PATIENCE, eventually};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tokio::time::timeout;
-use tonic::Code;
+use tokio::{task::JoinSet, time::timeout};
+use tonic::{Code, Status, body::Body, codegen::Bytes};
 
 use crate::{caller::*, launch};
 
@@ -128,5 +132,52 @@ async fn a_member_can_hold_only_so_many_streams() {
     Caller::new(&cluster, 0, 2).submit().await.unwrap();
 
     streams.clear();
-    kestrel_lab::cluster::eventually(|| async { greedy.submit().await.ok() }).await.unwrap();
+    eventually(|| async { greedy.submit().await.ok() }).await.unwrap();
+}
+
+/// Starts a thousand calls on a new connection, and finishes the body of none.
+async fn stall_calls(caller: &Caller) -> JoinSet<Option<Code>> {
+    let mut calls = JoinSet::new();
+    for _ in 0..1000 {
+        let start = Frame::data(Bytes::from_static(&[0, 0, 0, 0, 9, 8]));
+        let body = StreamBody::new(stream::iter([Ok::<_, Status>(start)]).chain(stream::pending()));
+        let reply = caller.start("POST", "/kestrel.v1.Ledger/GetAccount", Body::new(body));
+        calls.spawn(async { Some(Status::from_header_map(reply.await.ok()?.headers())?.code()) });
+    }
+    tokio::task::yield_now().await;
+    // One connection's calls arrive in order, so this one is behind them all.
+    _ = caller.start("GET", "/v1/ping", Body::empty()).await;
+    calls
+}
+
+#[tokio::test]
+async fn strangers_who_stall_their_calls_push_out_only_each_other() {
+    let cluster = launch(1).await;
+    let member = Caller::new(&cluster, 0, 1);
+    let (sender, mut responses) = member.submit().await.unwrap();
+    let mut floods = Vec::new();
+    for _ in 0..6 {
+        let stranger = Caller::new(&cluster, 0, 1).with_authorization(None);
+        floods.push(stall_calls(&stranger).await);
+    }
+    let oldest = timeout(PATIENCE, floods.remove(0).join_all()).await;
+    assert!(oldest.expect("the oldest stranger is hung up on").iter().all(Option::is_none));
+
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)] }).await.unwrap();
+    while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
+    Caller::new(&cluster, 0, 1).with_authorization(None).get("/v1/ping").await.ok();
+    assert_eq!(Caller::new(&cluster, 0, 2).balance(20).await, 1001);
+}
+
+#[tokio::test]
+async fn a_member_that_stalls_its_calls_uses_up_only_its_own_quota() {
+    let cluster = launch(1).await;
+    let mut floods = Vec::new();
+    for _ in 0..10 {
+        floods.push(stall_calls(&Caller::new(&cluster, 0, 1)).await);
+    }
+    let refused = timeout(PATIENCE, floods[9].join_next()).await.unwrap();
+    assert_eq!(refused.unwrap().unwrap(), Some(Code::ResourceExhausted));
+    assert_eq!(Caller::new(&cluster, 0, 1).get("/v1/accounts/10").await.status, 429);
+    assert_eq!(Caller::new(&cluster, 0, 2).balance(20).await, 1000);
 }

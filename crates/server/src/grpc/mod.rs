@@ -155,7 +155,7 @@ serve! {
         let (key, inbound) = open(request)?;
         let inbound = inbound.map_err(|error| Problem::new(ProblemCode::Invalid, error.message()));
         let session = self.0.submit(&key, inbound).await?;
-        let responses = stream::unfold(session, |mut session| async {
+        let responses = stream::unfold(Box::new(session), |mut session| async {
             Some((session.next().await?.map_err(Status::from), session))
         });
         Ok(Response::new(responses.boxed()))

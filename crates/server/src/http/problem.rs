@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 pub(super) const MEDIA_TYPE: &str = "application/problem+json";
 
 /// A problem with its HTTP status.
-pub(super) struct Rejection {
+pub(crate) struct Rejection {
     status: StatusCode,
     problem: Problem,
 }

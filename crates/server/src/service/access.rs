@@ -105,9 +105,9 @@ impl Service {
         self.authenticate_locally(key).await
     }
 
-    /// Whether `key` was in force when last looked at.
-    pub(crate) fn recognises(&self, key: &MemberKey) -> bool {
-        self.known_keys.contains(key)
+    /// Whether `key` is in force as far as this replica knew when it last looked.
+    pub(crate) async fn recognises(&self, key: &MemberKey) -> bool {
+        self.known_keys.contains(key) || self.authenticate_locally(key).await.is_ok()
     }
 
     /// Turns strangers away before they can take up anything that members need.

@@ -44,7 +44,7 @@ pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
 /// The wait that is suggested when there is nothing better to go by.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Unknown keys that may be waiting for a linearizable second look.
-const STRANGERS_MAX: usize = 256;
+const STRANGERS_MAX: usize = 64;
 /// Threads that may be reading the history, so that reads cannot starve the pipeline of cores.
 const HISTORY_THREADS_MAX: usize = 4;
 

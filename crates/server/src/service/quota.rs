@@ -15,6 +15,8 @@ use super::{Service, retryable};
 /// Something that a member may have only so many of at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Use {
+    /// A call of any kind, from its first byte until the last of its response has left.
+    Call,
     /// An open `Submit` stream or feed.
     Stream,
     /// A batch that is being uploaded or settled outside a stream.
@@ -26,6 +28,7 @@ pub(crate) enum Use {
 impl Use {
     fn bound(self) -> (usize, &'static str) {
         match self {
+            Self::Call => (8192, "calls in flight"),
             Self::Stream => (128, "open streams"),
             Self::Batch => (512, "single batches in flight"),
             Self::History => (32, "history reads in flight"),
