@@ -32,3 +32,9 @@ window opens, parcels leave in a clump, and the first of a clump always finds th
 **The opening window is a trade-off.** With 49,152 requests, a flood put 930 ms of queue into the slow cluster before the
 first news came back. With 16,384 nobody else waits over 377 ms in all, and a burst of 200,000 from the worst site still settles in
 744 ms of virtual time, because the window doubles each round trip while nothing queues.
+
+**The first real benchmark showed the throttle choking a healthy cluster.** The `serial` pipeline waits 260 ms by design,
+which the throttle took for a queue. It was meant to learn such a delay once a gateway had next to nothing in flight, but
+with members of all sizes the light ones kept the load above that mark while the heavy ones starved: 43,000 a second and
+a p99 of 12 s. Slow disks would have done the same to the real pipeline. Our scenario had one member only. The test is now
+whether holding back *helps*: four rounds with a quarter less in flight and no shorter a wait make that wait the base.

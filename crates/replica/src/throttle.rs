@@ -8,9 +8,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::BATCH_REQUESTS_MAX;
-
-use crate::{Tuning, admit::Limits};
+use crate::{Pipeline, Tuning, admit::Limits};
 
 /// The window never closes further, so that the gateway keeps measuring.
 const WINDOW_REQUESTS_MIN: u64 = 256;
@@ -18,8 +16,8 @@ const WINDOW_REQUESTS_MIN: u64 = 256;
 const WINDOW_REQUESTS_STEP: u64 = 32;
 /// A member with so little in flight is light whatever the others do.
 const LIGHT_REQUESTS_MIN: u64 = 4;
-/// After this many congested rounds with next to nothing in flight, the delay is no queue of ours.
-const ROUNDS_BEFORE_REBASE: u32 = 16;
+/// After this many rounds in which holding back has not helped, the delay is no queue of ours.
+const ROUNDS_BEFORE_REBASE: u32 = 4;
 
 pub(crate) struct Throttle {
     allowance: Duration,
@@ -33,8 +31,15 @@ pub(crate) struct Throttle {
     /// The trips of this round.
     trips: Vec<Trip>,
     round_ends: Duration,
-    congested_rounds: u32,
-    closed_rounds: u32,
+    congestion: Option<Congestion>,
+}
+
+/// A run of rounds that took longer than the aim.
+struct Congestion {
+    /// The trip with the most in flight.
+    peak: Trip,
+    /// Rounds in a row with much less in flight than that, or next to nothing, and as long a wait.
+    futile_rounds: u32,
 }
 
 /// How a parcel that was sent only once fared.
@@ -48,8 +53,14 @@ pub(crate) struct Trip {
 
 impl Throttle {
     pub(crate) fn new(tuning: &Tuning) -> Self {
+        // The floor is speculation's. Waiting for the commit, and for the last block, is no queue.
+        let by_design = Duration::from_millis(match tuning.pipeline {
+            Pipeline::Speculative => 0,
+            Pipeline::Ordered => 100,
+            Pipeline::Serial => 300,
+        });
         Self {
-            allowance: tuning.queueing_allowance,
+            allowance: tuning.queueing_allowance + by_design,
             burst_requests: tuning.burst_requests,
             window_requests: tuning.burst_requests,
             heaviest_requests: 0,
@@ -57,8 +68,7 @@ impl Throttle {
             base: Duration::ZERO,
             trips: Vec::new(),
             round_ends: Duration::ZERO,
-            congested_rounds: 0,
-            closed_rounds: 0,
+            congestion: None,
         }
     }
 
@@ -89,13 +99,14 @@ impl Throttle {
         self.floor + self.base + self.allowance
     }
 
-    fn adjust(&mut self, Trip { wait, load_requests }: Trip) {
+    fn adjust(&mut self, trip: Trip) {
+        let Trip { wait, load_requests } = trip;
         let excess = wait.saturating_sub(self.floor);
         self.base = self.base.min(excess);
         let percent = (100 * self.aim().as_micros() / wait.as_micros().max(1)).min(200) as u64;
         let fitting = load_requests * percent / 100 + WINDOW_REQUESTS_STEP;
         if wait <= self.aim() {
-            (self.congested_rounds, self.closed_rounds) = (0, 0);
+            self.congestion = None;
             // With no queue in sight the window opens fast, and an unused one returns to the burst.
             let clear = excess - self.base < self.allowance / 3;
             let opened =
@@ -103,15 +114,21 @@ impl Throttle {
             self.window_requests = if clear { opened } else { fitting.max(self.window_requests) };
             return;
         }
-        self.congested_rounds += 1;
         // One late round may be a hiccup, which holding back would only prolong.
-        if self.congested_rounds > 1 {
-            self.window_requests = WINDOW_REQUESTS_MIN.max(fitting);
-        }
-        let closed = load_requests <= WINDOW_REQUESTS_MIN + BATCH_REQUESTS_MAX as u64;
-        self.closed_rounds = if closed { self.closed_rounds + 1 } else { 0 };
-        if self.closed_rounds >= ROUNDS_BEFORE_REBASE {
-            self.base = excess;
+        let Some(Congestion { peak, futile_rounds }) = &mut self.congestion else {
+            self.congestion = Some(Congestion { peak: trip, futile_rounds: 0 });
+            return;
+        };
+        self.window_requests = WINDOW_REQUESTS_MIN.max(fitting);
+        let eased = load_requests <= peak.load_requests * 3 / 4;
+        let closed = load_requests <= 2 * WINDOW_REQUESTS_MIN;
+        let futile = closed || (eased && wait >= peak.wait * 9 / 10);
+        *futile_rounds = if futile { *futile_rounds + 1 } else { 0 };
+        if *futile_rounds >= ROUNDS_BEFORE_REBASE {
+            (self.base, self.window_requests) =
+                (excess, self.window_requests.max(peak.load_requests));
+        } else if load_requests > peak.load_requests {
+            *peak = trip;
         }
     }
 }

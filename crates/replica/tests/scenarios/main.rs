@@ -232,3 +232,36 @@ fn a_burst_gets_through_within_a_second() {
     assert_eq!(sent.len(), 200);
     assert_within(done.max().unwrap() - start, 0..=850);
 }
+
+/// 60,000 transfers a second from 70 members, of whom the first sends a fifth and the others ever less.
+fn peak(stage: &mut Stage) {
+    let ms = stage.now.as_millis() as u64;
+    for member in 1..=70 {
+        let requests = 12 * (ms + 1) / member - 12 * ms / member;
+        let site =
+            (member as usize..).map(|site| site % 7).find(|site| !stage.sites[*site].cut_off);
+        if requests > 0 {
+            stage.submit(site.unwrap(), member, requests);
+        }
+    }
+}
+
+#[test]
+fn slow_disks_do_not_choke_members_of_all_sizes_either() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.sync_time = 70 * MS);
+    let start = stage.now;
+    stage.run(4000 * MS, peak);
+    assert_within(worst_wait(&mut stage, |call| call.made_at >= start + 2500 * MS), 0..=200);
+}
+
+#[test]
+fn a_failover_at_peak_refuses_nobody_and_leaves_no_backlog() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.run(1000 * MS, peak);
+    stage.sites[3].cut_off = true;
+    let lost_at = stage.now;
+    stage.run(1500 * MS, peak);
+    assert_within(worst_wait(&mut stage, |call| call.site != 3), 0..=550);
+    assert_within(worst_wait(&mut stage, |call| call.made_at >= lost_at + 400 * MS), 0..=140);
+}
