@@ -24,7 +24,8 @@ pub(super) struct Admin(Client<HttpConnector, Empty<Bytes>>);
 
 impl Admin {
     pub(super) fn new() -> Self {
-        Self(Client::builder(TokioExecutor::new()).build_http())
+        // A kept connection may lead to a life of the replica that has ended.
+        Self(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http())
     }
 }
 
