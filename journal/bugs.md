@@ -19,3 +19,12 @@ What the simulator, chaos, the fuzzers and the tests found.
 | **A replica that had lost blocks it had signed for was trusted on its witness.** | The first segment of its log was gone, and the second held no block. That looked like a compacted log with nothing in it. | Compaction always leaves a block, so such a log has gone back. |
 | Linearizable reads never succeeded while writes did, slowly. | A read gave up after 2 s, and its barrier was queued behind more than 2 s of writes. | It waits for as long as its gateway's parcels keep becoming final. |
 | One leader with its clock hours ahead expired every hold, put the history past its retention by age, and then froze the ledger's time for those hours. (Found by reading; then made a check, which 7 of 200 seeds failed.) | A block's time was its leader's clock, and never goes back. | Pulses carry wall clocks, and a block's time stays within a second of what a majority's have reached. |
+
+## Found in the server
+
+| Symptom | Cause | Fix | Found by |
+|---|---|---|---|
+| A read with a token could have seen a state older than the token. Never observed. | A round's jobs were queued for one worker after another, so the archive could report a height before execution had been told to make it final. | All workers get a round's jobs at one instant. | Reading the API's assumptions against the server's code |
+| The console could not look up a receipt. | The wildcard of the route that led to the API reached it as an unknown parameter. | The API is the console's fallback, not a route. | `tests/operating` |
+| The first overload of a replica's life was invisible to its alarm. | The counter did not exist until it was above zero. | It is exported from the start. | The test that every alert's metrics are exported |
+| `kestrel status` called a working cluster stalled, and exited with 1. | It looked once, in the middle of an election. | Only a stall that lasts three seconds is called one. | `tests/operating` on two cores |

@@ -1,6 +1,11 @@
 //! `kestrel status`: each replica at a glance, and a [`Diagnosis`] of the whole.
 
-use std::{path::PathBuf, process::ExitCode, thread};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
@@ -11,6 +16,9 @@ use crate::{
     admin::{self, Overview},
     layout::{DEV_DIR, Layout},
 };
+
+/// Long enough for an election, and for reports of it to get round.
+const STALL_MIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(
@@ -30,8 +38,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let Overview { cluster, reports } = survey(&args.addresses()?)?;
-    let diagnosis = Diagnosis::of(&reports);
+    let (Overview { cluster, reports }, diagnosis) = examine(&args.addresses()?)?;
     if json {
         let Diagnosis { health, summary, advice } = &diagnosis;
         let status = json!({
@@ -67,6 +74,20 @@ impl Args {
         let address =
             |path: &PathBuf| Ok(admin::local_address(&Config::load(path, &[])?).to_string());
         configs.iter().map(address).collect()
+    }
+}
+
+/// A change of leader looks like a stall for a moment, so only one that lasts is called so.
+fn examine(addresses: &[String]) -> Result<(Overview, Diagnosis)> {
+    let start = Instant::now();
+    loop {
+        let has_lasted = start.elapsed() >= STALL_MIN;
+        let overview = survey(addresses)?;
+        let diagnosis = Diagnosis::of(&overview.reports);
+        if diagnosis.health != Health::Stalled || has_lasted {
+            return Ok((overview, diagnosis));
+        }
+        thread::sleep(Duration::from_millis(200));
     }
 }
 

@@ -83,6 +83,8 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     };
     supervisor.stop().await;
     ended?;
+    // They would lie in memory until the next reboot, and all replicas start together anyway.
+    configs.iter().for_each(|config| drop(std::fs::remove_dir_all(config.witness_dir())));
     eprintln!("\nStopped. The ledger is kept in {}.", layout.0.display());
     Ok(ExitCode::SUCCESS)
 }
