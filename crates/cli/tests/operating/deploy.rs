@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_lab::cluster::Ports;
+use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::*;
 
@@ -100,5 +101,26 @@ async fn a_dead_machine_is_replaced_at_a_new_address_under_load() -> Result<()> 
     cluster.kill(ReplicaId(1));
     let paid = paid + pay_a_while(&cluster).await?;
     assert_eq!(received(&cluster, dead).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn strangers_who_hold_sockets_open_keep_out_neither_members_nor_peers() -> Result<()> {
+    let (cluster, besieged, peer) = (launch(3).await?, ReplicaId(0), ReplicaId(1));
+    let at = cluster.addresses(besieged);
+    let mut strangers = Vec::new();
+    for (address, count) in [(at.admin, 100), (at.clients, 4200), (at.peers, 300)] {
+        for _ in 0..count {
+            strangers.push(TcpStream::connect(address).await?);
+        }
+    }
+    // The admin port has no time limit on a silent socket: only a full lobby closes this one.
+    assert_eq!(timeout(PATIENCE, strangers[0].read(&mut [0])).await??, 0);
+
+    cluster.kill(ReplicaId(2));
+    restart_in_turn(&cluster, [peer]).await?;
+    cluster.serving(besieged).await?;
+    let paid = pay_a_while(&cluster).await?;
+    assert_eq!(received(&cluster, besieged).await?, paid);
     Ok(())
 }
