@@ -172,7 +172,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         place_leader: dice.chance(0.7),
         retained_blocks_max: dice.pick(&[1, 8, 32, usual.retained_blocks_max]),
         retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
-        snapshot_gap_blocks: dice.pick(&[4, 16, 64, usual.snapshot_gap_blocks]),
+        snapshot_gap_blocks: dice.pick(&[0, 0, 4, 16, 64, usual.snapshot_gap_blocks]),
         gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
         burst_requests: dice.pick(&[16, usual.burst_requests, usual.burst_requests]),
         ..narrow

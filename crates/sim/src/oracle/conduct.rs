@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
-    Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, SnapshotJob,
-    Standing, Status,
+    Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, RollCall,
+    SnapshotJob, Standing, Status,
 };
 use kestrel_store::snapshot;
 use kestrel_types::{Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
@@ -174,6 +174,11 @@ impl World {
     }
 
     fn check_message(&mut self, replica: ReplicaId, envelope: &Envelope) -> Checked {
+        if matches!(envelope.message, Message::RollCall(RollCall::Raise { .. }))
+            && self.dice.chance(0.5)
+        {
+            self.haunt(replica);
+        }
         let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
         ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
         let backed = match kind {
