@@ -58,7 +58,7 @@ impl Client {
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
         let endpoints = Endpoint::all(profile)?;
-        let shared = Shared::new(options, Bearer::new(&key), Arc::new(AtomicU64::new(0)));
+        let shared = Shared::new(options.bounded(), Bearer::new(&key), Arc::new(AtomicU64::new(0)));
         Ok(Self::start(shared, profile.keys(), key.identity, endpoints, None))
     }
 

@@ -17,6 +17,14 @@ pub struct Options {
     pub queued_max: usize,
 }
 
+impl Options {
+    /// Keeps times within what can be added to a clock, so that `Duration::MAX` means "no limit".
+    pub(crate) fn bounded(self) -> Self {
+        const YEAR: Duration = Duration::from_hours(365 * 24);
+        Self { deadline: self.deadline.min(YEAR), linger: self.linger.min(YEAR), ..self }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {

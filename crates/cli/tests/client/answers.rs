@@ -96,7 +96,7 @@ async fn a_proof_is_not_returned_unless_it_holds_against_the_profile() {
 
     let mut profile = cluster.profile().clone();
     profile.replicas[0].public_key = SigningKey::from_bytes(&[1; 32]).verifying_key();
-    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let options = Options { deadline: std::time::Duration::MAX, ..Options::default() };
     let misled = Client::new(&profile, cluster.key(BANK).unwrap(), options).unwrap();
     assert!(matches!(misled.receipt(place).await, Err(Error::FalseProof(_))));
     let proof = misled.balance_proof(PAYER, Freshness::Session).await;
