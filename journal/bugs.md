@@ -28,3 +28,11 @@ What the simulator, chaos, the fuzzers and the tests found.
 | The console could not look up a receipt. | The wildcard of the route that led to the API reached it as an unknown parameter. | The API is the console's fallback, not a route. | `tests/operating` |
 | The first overload of a replica's life was invisible to its alarm. | The counter did not exist until it was above zero. | It is exported from the start. | The test that every alert's metrics are exported |
 | `kestrel status` called a working cluster stalled, and exited with 1. | It looked once, in the middle of an election. | Only a stall that lasts three seconds is called one. | `tests/operating` on two cores |
+
+## Found in the client
+
+| Symptom | Cause | Fix | Found by |
+|---|---|---|---|
+| When a replica failed, clients of healthy ones failed over too; and 900 new clients on one thread never connected. | TLS defaulted to P-384, and every client dialled every replica at once. | P-256 and X25519, one spare dialled at a time, and timeouts that double. See [client-failover.md](client-failover.md). | The benchmark's count of failovers |
+| With that fix, getting past three paused replicas took more than half a second. | The last usable replica had to be given up before the far ones were dialled. | They are dialled once it misses a keep-alive. | The route's tests in virtual time |
+| 900 idle clients held 5,800 connections instead of 1,800. | Pongs that were read at one moment measured alike, and every replica tied for second nearest was kept. | The id breaks ties. | Counting file descriptors |

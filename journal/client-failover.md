@@ -1,0 +1,51 @@
+# When a client leaves its replica
+
+**The problem.** The members at the leader's site lose their gateway and the leader at once. Their stall must stay under
+550 ms, and the election takes about 380 of that. So a client has to notice, move and send again before the election ends,
+and a paused process closes no socket to tell it. Yet a client that leaves a healthy replica doubles its load on the
+cluster, just when that is slow.
+
+**What it goes by.** A deadline on the answer cannot tell a dead replica from a live one that waits for an election. HTTP/2
+pings are answered by a replica that is cut off from its peers, and at 50 ms they would be 18,000 a second from 900 idle
+clients. So the replica speaks: a keep-alive every 50 ms while it owes an answer, saying whether it serves, and nothing
+otherwise. These alternatives were reasoned away, not built. The client leaves on a broken connection, on `not_serving`, after
+190 ms of silence beyond the round trip, or after 2 s of keep-alives with no answer. The second nearest replica's stream is
+already open and authenticated, since opening one takes four round trips: 190 ms from site 3.
+
+Seven real processes on the reference network, three clients sending every millisecond, three runs each, on a shared machine
+at a load average near 58:
+
+| The leader at site 3 is | Its client moves after | Stall at site 3 | Stall at site 2, whose clients stay |
+|---|---|---|---|
+| killed | 5 to 6 ms | 409 to 414 ms | 320 to 325 ms |
+| paused | 191 to 193 | 410 to 435 | 323 to 345 |
+| cut off | 201 to 204 | 458 to 479 | 398 to 409 |
+
+A pause costs about what a kill does, so noticing sooner would buy nothing: the requests already wait at the next gateway when
+the election ends. Site 3 stalls longer than site 2 because its last answer comes at the moment of the fault, not 60 ms after,
+and its first has 24 ms further to go. At 60,000/s on the same busy machine, one run each gave 437 ms for a kill, 477 for a cut
+and **607 for a pause**, which is over the target; see [performance](../docs/performance.md) for a quiet machine.
+
+**Not flapping.** A client whose own process stalled would wake to find every replica silent, so it looks a second time 20 ms
+after it first notices. Its patience grows to twice the longest recent gap, up to a second. A replica that let it down waits
+out a second of probation. A round trip is the least of five pings, and a nearer replica must be a fifth nearer.
+
+**A wrong guess: that handshakes are free.** The first version dialled every replica as soon as it lost its spare. At
+60,000/s, 129 clients sit at site 3, but the benchmark counted 209 to 275 failovers. The others were clients of healthy
+replicas that found them "silent" in the half second after the fault. Then a test of idle cost failed outright: 900 new clients
+on one thread never connected at all. I took that for timeouts that all fell together, made them double, and nothing changed.
+Stack samples showed P-384 arithmetic. Both rcgen and rustls default to it, for certificates and for key exchange, and 645
+handshakes at once kept the threads busy that should have been reading keep-alives. Putting X25519 first did not help either,
+because rustls still made a P-384 share. Now certificates are P-256 and the client offers X25519 alone. It dials one new
+spare, and all the others only once its last usable replica misses a keep-alive.
+
+| One 8 to 10 s run of each fault at 60,000/s, shared machine | Before | After |
+|---|---|---|
+| Failovers when the leader is paused, killed, cut off (129 are due) | 209, 269, 214 | 129, 129, 129 |
+| 900 new clients on one thread, until all have chosen a replica | over 30 s | 6.3 s |
+
+Once settled, 900 idle clients hold two connections each, ping each every 20 s, and use 0.008 cores together.
+
+**The Python client** makes plain calls instead of holding a stream, and so gets no keep-alives. It pings a replica that has
+taken 150 ms over a call, and leaves if that ping takes 150 ms more than two round trips. That needs no thread of its own. Its
+stall has not been measured.
