@@ -45,6 +45,8 @@ impl Mischief {
         let mut swarm = dice.shuffled(all);
         let size = dice.pick(&[1, 2, 3, 5, 8, 12, swarm.len()]);
         swarm.truncate(size);
+        // Undoing a guess is this system's own risk, and little else leaves much to undo.
+        swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
         swarm
     }
 }
@@ -112,7 +114,11 @@ impl World {
 
     /// Perhaps strikes a replica that has just reached a delicate moment.
     pub(crate) fn ambush(&mut self, replica: ReplicaId) {
-        if self.now() >= self.nemesis.plotting_until && self.dice.chance(self.scenario.ambush) {
+        self.ambush_with(replica, self.scenario.ambush);
+    }
+
+    pub(crate) fn ambush_with(&mut self, replica: ReplicaId, chance: f64) {
+        if self.now() >= self.nemesis.plotting_until && self.dice.chance(chance) {
             let fault = self.dice.pick(Fault::SUDDEN);
             let delay = self.dice.spread(us(20), ms(100));
             self.agenda.after(delay, Happening::Strike(replica, fault));

@@ -103,7 +103,7 @@ impl World {
                 self.process(replica).transfer = finality.as_ref().map(|_| Transfer::Installing);
                 if let Some(finality) = finality {
                     self.chain.check_final(replica, &finality.header)?;
-                    self.ambush(replica);
+                    self.ambush_with(replica, self.scenario.ambush.max(0.2));
                 }
             }
             _ => {}
