@@ -74,9 +74,7 @@ impl Replica {
             self.notice(Notice::InheritedFinal { blocks: inherited as u64 });
         }
         self.writer.write_lazily(Record::Certificate(certificate), &mut self.out);
-        if let Some(order) = &mut self.order {
-            order.compact(certified.height, &self.tuning);
-        }
+        self.compact_order();
 
         let blocks: Arc<[FinalBlock]> = blocks.into();
         self.out.push(Command::Execute(ExecutionJob::Finalize(blocks.clone())));

@@ -92,6 +92,18 @@ impl Replica {
         }
     }
 
+    /// Lets go of the oldest final blocks. A leader is slower to drop those that a live follower
+    /// lacks: one that has just pulled what it missed is a round trip behind, and would otherwise
+    /// never get back in while the window is full.
+    pub(crate) fn compact_order(&mut self) {
+        let final_height = self.chain.final_height();
+        let followers = self.peers.live(self.now()).filter(|_| self.is_leader());
+        let wanted = followers.map(|(_, pulse)| pulse.final_height).fold(final_height, Height::min);
+        let Some(order) = &mut self.order else { return };
+        let done = final_height.min(Height(order.node.raft.raft_log.applied));
+        order.node.mut_store().compact(done, wanted, &self.tuning);
+    }
+
     pub(crate) fn leader(&self) -> Option<ReplicaId> {
         self.order.as_ref().and_then(Order::leader)
     }
@@ -232,12 +244,6 @@ impl Order {
         while let Some((_, number)) = self.unsynced.pop_front_if(|(write, _)| *write <= synced) {
             self.node.on_persist_ready(number);
         }
-    }
-
-    /// Lets go of the oldest final blocks, down to what the tuning retains.
-    pub(crate) fn compact(&mut self, final_height: Height, tuning: &Tuning) {
-        let done = final_height.min(Height(self.node.raft.raft_log.applied));
-        self.node.mut_store().compact(done, tuning);
     }
 
     fn promise(&self) -> Promise {

@@ -52,13 +52,18 @@ impl Entries {
         }
     }
 
-    /// Drops blocks up to `done` while more is held than the tuning retains.
-    pub(super) fn compact(&mut self, done: Height, tuning: &Tuning) {
-        while self.base.height < done
-            && (done.above(self.base.height) > tuning.retained_blocks_max
-                || self.bytes > tuning.retained_bytes_max)
-            && let Some(oldest) = self.blocks.pop_front()
-        {
+    /// Drops blocks up to `done` while more is held than the tuning retains. Those above `wanted`
+    /// get a window's worth of room besides.
+    pub(super) fn compact(&mut self, done: Height, wanted: Height, tuning: &Tuning) {
+        while self.base.height < done {
+            let (mut blocks_max, mut bytes_max) =
+                (tuning.retained_blocks_max, tuning.retained_bytes_max);
+            if self.base.height >= wanted {
+                blocks_max += tuning.window_blocks_max;
+                bytes_max += tuning.window_bytes_max;
+            }
+            let excess = done.above(self.base.height) > blocks_max || self.bytes > bytes_max;
+            let Some(oldest) = self.blocks.pop_front_if(|_| excess) else { return };
             self.bytes -= oldest.bytes.len();
             self.base = oldest.id;
         }
