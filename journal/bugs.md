@@ -37,3 +37,9 @@ What the simulator, chaos, the fuzzers and the tests found.
 | When a replica failed, clients of healthy ones failed over too; and 900 new clients on one thread never connected. | TLS defaulted to P-384, and every client dialled every replica at once. | P-256 and X25519, one spare dialled at a time, and timeouts that double. See [client-failover.md](client-failover.md). | The benchmark's count of failovers |
 | With that fix, getting past three paused replicas took more than half a second. | The last usable replica had to be given up before the far ones were dialled. | They are dialled once it misses a keep-alive. | The route's tests in virtual time |
 | 900 idle clients held 5,800 connections instead of 1,800. | Pongs that were read at one moment measured alike, and every replica tied for second nearest was kept. | The id breaks ties. | Counting file descriptors |
+
+## Found by the tests on real processes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `three_of_seven_acknowledge_nothing_and_four_do` got an answer with four replicas paused, once, at a load of 97 on 32 cores. | In the harness. SIGSTOP stops one thread, which stops the others when it gets a core. That took up to 6 ms in 200 trials on the same busy machine: time enough to vote. | `Cluster::pause` waits until the kernel reports the whole process stopped. The test is unchanged. |

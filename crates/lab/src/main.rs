@@ -10,7 +10,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measures Kestrel, and tries to break it. Exits non-zero if any answer was wrong or missing.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, args_override_self = true)]
 struct Cli {
     /// Print one JSON object instead of the readable report
     #[arg(long, global = true)]

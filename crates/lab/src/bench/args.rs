@@ -151,6 +151,9 @@ pub(super) struct RemoteArgs {
     /// Send only for the members of these sites. Give every load machine the same other flags
     #[arg(long = "site", value_delimiter = ',', requires_all = ["cluster_dir", "seed", "start_at"])]
     pub(super) sites: Vec<usize>,
+    /// Check the log while the load runs, because the cluster will not retain all of it
+    #[arg(long)]
+    pub(super) follow_log: bool,
     /// Start the load at this moment, which must leave time to prepare
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = seconds)]
     pub(super) start_at: Option<Duration>,

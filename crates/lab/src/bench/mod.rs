@@ -78,7 +78,7 @@ async fn measure<T: Default>(
 
     // The replay takes a thread of its own if it must keep up with the load.
     let (running, finished) = tokio::sync::watch::channel(());
-    let follows = venue.cluster.is_none() || args.cluster.retention_mib.is_some();
+    let follows = args.remote.follow_log || args.cluster.retention_mib.is_some();
     let runtime = tokio::runtime::Handle::current();
     let following = tokio::task::spawn_blocking(move || {
         let followed =
