@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Client, Completion, Error, Options, Submitter};
@@ -26,14 +26,13 @@ use super::{
     traffic::{RowId, Traffic},
     venue::Venue,
 };
-use crate::cluster::site_of;
+use crate::cluster::{PATIENCE, raise_open_files_limit, site_of};
 
 /// A pacer sleeps at least this long, so rows are late by about this much and never early.
 const TICK: Duration = Duration::from_micros(100);
 /// The rate that one pacer thread keeps up with ease.
 const LANE_ROWS_PER_SECOND: u64 = 300_000;
-/// A new client opens a connection to every replica for a few seconds.
-const CONNECTING_MAX: usize = 300;
+const CONNECTING_MAX: u64 = 300;
 const ERRORS_MAX: usize = 8;
 
 /// What the pacers, the clients' callbacks and the onlookers share.
@@ -144,12 +143,14 @@ impl Load {
                 let _inside = load.runtime().enter();
                 Client::new(&profile, key, options)?
             };
-            let ready = tokio::time::timeout(crate::cluster::PATIENCE, client.ready()).await;
+            let ready = tokio::time::timeout(PATIENCE, client.ready()).await;
             ready.with_context(|| format!("member {member} could not connect"))??;
             anyhow::Ok((member, client))
         };
-        let members = load.traffic.members().into_iter().filter(|&member| is_ours(member));
-        let clients = stream::iter(members).map(connect).buffer_unordered(CONNECTING_MAX);
+        let mut members = load.traffic.members();
+        members.retain(|&member| is_ours(member));
+        let at_once = connecting_at_once(members.len() as u64, venue)?;
+        let clients = stream::iter(members).map(connect).buffer_unordered(at_once);
         load.clients = Arc::new(clients.try_collect().await?);
         Ok(load)
     }
@@ -198,6 +199,22 @@ impl Drop for Load {
         self.tally.end_us.fetch_min(self.tally.now_us(), Relaxed);
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
+}
+
+/// A client keeps two connections, but for its first seconds has one to every replica. Each that
+/// passes through the proxy takes three of this process's descriptors.
+fn connecting_at_once(members: u64, venue: &Venue) -> Result<usize> {
+    const SPARE: u64 = 250;
+    let per_link = if venue.cluster.is_some() { 3 } else { 1 };
+    let links = venue.sites() as u64 - 1;
+    let needed = members * (1 + per_link * links.min(1)) + SPARE;
+    let limit = raise_open_files_limit();
+    ensure!(
+        limit > needed,
+        "{members} members need {needed} open files: raise `ulimit -Hn` from {limit}"
+    );
+    // Those that have just become ready have not yet closed their extra connections.
+    Ok(((limit - needed) / (2 * (1 + per_link * links))).clamp(1, CONNECTING_MAX) as usize)
 }
 
 /// A member that bursts has a lane to itself, so that queueing its rows makes no other late.

@@ -77,7 +77,9 @@ impl Venue {
     /// the dead are started again.
     pub(super) async fn live_replicas(&self, args: &Args) -> Result<Vec<ReplicaId>> {
         if let Some(cluster) = &self.cluster {
-            if 2 * cluster.running().len() < cluster.ids().len() {
+            let has_leader =
+                async { matches!(timeout(PATIENCE / 4, cluster.leader()).await, Ok(Ok(_))) };
+            if 2 * cluster.running().len() < cluster.ids().len() || !has_leader.await {
                 cluster.start_all()?;
             }
             return Ok(cluster.running());

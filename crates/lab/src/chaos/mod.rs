@@ -123,9 +123,8 @@ pub fn run(args: &Args) -> Result<Report> {
         let calls = std::mem::take(&mut *recorder.calls.lock());
         let mut history = History { openings: members::openings(), calls, ..History::default() };
         let unread = read_endings(&cluster, &mut history).await;
-        nemesis.note_crashes();
         let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
-        let troubles = std::mem::take(&mut nemesis.crashes).into_iter().chain(errors);
+        let troubles = cluster.crashes().into_iter().chain(nemesis.bad_exits.clone()).chain(errors);
         let troubles = troubles.map(|what| Violation { promise: Promise::ComesBack, what });
         let violations = troubles.chain(check::check(&history)).collect();
         Ok(Report::new(args.seed, nemesis, &history.calls, violations))

@@ -22,7 +22,10 @@ use rand::{
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ReplicaView, eventually};
+
+/// The longest that the nemesis waits for the cluster to be whole before it strikes again.
+const RECOVERY: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -47,6 +50,10 @@ pub(super) enum Kind {
     Restore,
     /// A file on the disk loses its end, or has a bit flipped
     Corrupt,
+    /// One of a bare majority gets an old disk, and meets those whom that majority had left behind
+    Amnesia,
+    /// Leader after leader is cut off, with a few followers, as soon as it is elected
+    Hunt,
     /// All are killed at once
     RestartAll,
     /// All are killed at once, and all witnesses lost
@@ -65,8 +72,8 @@ pub(super) struct Nemesis<'a> {
     pub(super) counts: BTreeMap<Kind, u64>,
     /// What was done when, for whoever has to explain a violation.
     pub(super) diary: Vec<String>,
-    /// Replicas that ended by themselves, or did not end well when asked to.
-    pub(super) crashes: Vec<String>,
+    /// Replicas that did not end well when asked to.
+    pub(super) bad_exits: Vec<String>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -86,7 +93,7 @@ impl<'a> Nemesis<'a> {
             copied: BTreeSet::new(),
             counts: BTreeMap::new(),
             diary: Vec::new(),
-            crashes: Vec::new(),
+            bad_exits: Vec::new(),
         }
     }
 
@@ -98,7 +105,11 @@ impl<'a> Nemesis<'a> {
                 self.deck.shuffle(&mut self.rng);
             }
             let kind = self.deck.pop().expect("at least one kind is asked for");
-            self.strike(kind).await?;
+            match kind {
+                Kind::Amnesia => self.amnesia().await?,
+                Kind::Hunt => self.hunt().await,
+                _ => self.strike(kind).await?,
+            }
             self.wait(50..1200).await;
         }
         self.repair().await?;
@@ -106,7 +117,7 @@ impl<'a> Nemesis<'a> {
         if self.rng.random() {
             self.wait(100..1500).await;
         } else {
-            let _ = timeout(Duration::from_secs(6), self.cluster.whole()).await;
+            let _ = timeout(RECOVERY, self.cluster.whole()).await;
             self.wait(100..500).await;
         }
         if self.cluster.is_whole().await {
@@ -124,9 +135,7 @@ impl<'a> Nemesis<'a> {
         if kind == Kind::Restore {
             self.copy_disks(&victims).await?;
         }
-        self.note_crashes();
-        self.note(format_args!("{kind:?} {:?}", victims.iter().map(|id| id.0).collect::<Vec<_>>()));
-        *self.counts.entry(kind).or_default() += 1;
+        self.record(kind, &victims);
         if matches!(kind, Kind::RestartAll | Kind::Blackout | Kind::Kill | Kind::Reboot) {
             // Stopped first, so that they all end at one moment.
             victims.iter().for_each(|&id| cluster.pause(id));
@@ -149,6 +158,7 @@ impl<'a> Nemesis<'a> {
                 Kind::Wipe => cluster.wipe(id)?,
                 Kind::Restore => cluster.restore_disk(id)?,
                 Kind::Corrupt => self.corrupt(id)?,
+                Kind::Amnesia | Kind::Hunt => unreachable!("{kind:?} has a schedule of its own"),
             }
         }
         if kind.loses_data() {
@@ -166,6 +176,57 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Only this much coincidence lets a forgetful replica do harm, and chance seldom brings it.
+    async fn amnesia(&mut self) -> Result<()> {
+        let (cluster, network) = (self.cluster, self.cluster.network());
+        let [forgetful] = self.victims(Kind::Amnesia).await[..] else { return Ok(()) };
+        let mut others: Vec<_> = cluster.ids().filter(|&id| id != forgetful).collect();
+        others.shuffle(&mut self.rng);
+        let behind = &others[..others.len() / 2];
+        self.repair().await?;
+        let _ = timeout(RECOVERY, cluster.whole()).await;
+        self.record(Kind::Amnesia, &[forgetful]);
+        self.gone_back.insert(forgetful);
+        cluster.copy_disk(forgetful)?;
+        network.partition(behind);
+        self.wait(1000..2000).await;
+
+        // Those behind are killed too, or what the network held back would still reach them.
+        others.iter().for_each(|&id| cluster.kill(id));
+        cluster.restore_disk(forgetful)?;
+        if self.rng.random() {
+            cluster.reboot(forgetful)?;
+        }
+        network.heal();
+        behind.iter().chain([&forgetful]).try_for_each(|&id| cluster.start(id))?;
+        self.wait(1500..2500).await;
+        Ok(())
+    }
+
+    /// Leaves blocks of several terms on different minorities, as in Raft's Figure 8.
+    async fn hunt(&mut self) {
+        let mut hunted = None;
+        for _ in 0..4 {
+            let next = eventually(|| async {
+                let views = self.cluster.statuses().await.into_iter().map(|status| status.replica);
+                let newest = views.filter(ReplicaView::leads).max_by_key(|view| view.term)?;
+                Some((newest.term, newest.id)).filter(|&leader| Some(leader) > hunted)
+            });
+            let Ok(Some((term, leader))) = timeout(Duration::from_secs(1), next).await else {
+                return;
+            };
+            hunted = Some((term, leader));
+            let mut side: Vec<_> = self.cluster.ids().collect();
+            side.shuffle(&mut self.rng);
+            side.sort_by_key(|&id| id != leader);
+            side.truncate(self.rng.random_range(1..=(side.len() / 2).max(1)));
+            self.wait(0..60).await;
+            self.record(Kind::Hunt, &side);
+            self.cluster.network().heal();
+            self.cluster.network().partition(&side);
+        }
+    }
+
     /// Usually a minority, and half of the time the leader among them.
     async fn victims(&mut self, kind: Kind) -> Vec<ReplicaId> {
         let mut ids: Vec<_> = self.cluster.ids().collect();
@@ -178,7 +239,7 @@ impl<'a> Nemesis<'a> {
         }
         let count = match kind {
             Kind::RestartAll | Kind::Blackout | Kind::Tangle => ids.len(),
-            Kind::Term => 1,
+            Kind::Term | Kind::Amnesia => 1,
             _ if self.rng.random_ratio(1, 8) => minority + 1,
             _ => self.rng.random_range(1..=minority.max(1)),
         };
@@ -210,7 +271,7 @@ impl<'a> Nemesis<'a> {
         let had_started = self.cluster.status(id).await.is_some();
         let status = self.cluster.terminate(id).await?;
         if had_started && !status.success() {
-            self.crashes.push(format!("replica {id} answered SIGTERM with {status}"));
+            self.bad_exits.push(format!("replica {id} answered SIGTERM with {status}"));
         }
         Ok(())
     }
@@ -241,7 +302,6 @@ impl<'a> Nemesis<'a> {
         let mut steps: Vec<_> = self.cluster.ids().map(Some).chain([None]).collect();
         steps.shuffle(&mut self.rng);
         for step in steps {
-            self.note_crashes();
             match step {
                 Some(id) => {
                     self.cluster.resume(id);
@@ -255,11 +315,9 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Clears the dead away too, so that each is noted once.
-    pub(super) fn note_crashes(&mut self) {
-        self.crashes.extend(self.cluster.crashes());
-        let crashed = self.cluster.ids().filter(|&id| self.cluster.crashed(id).is_some());
-        crashed.for_each(|id| self.cluster.kill(id));
+    fn record(&mut self, kind: Kind, victims: &[ReplicaId]) {
+        self.note(format_args!("{kind:?} {:?}", victims.iter().map(|id| id.0).collect::<Vec<_>>()));
+        *self.counts.entry(kind).or_default() += 1;
     }
 
     fn note(&mut self, what: std::fmt::Arguments<'_>) {
@@ -273,6 +331,6 @@ impl<'a> Nemesis<'a> {
 
 impl Kind {
     fn loses_data(self) -> bool {
-        matches!(self, Self::Wipe | Self::Restore | Self::Corrupt)
+        matches!(self, Self::Wipe | Self::Restore | Self::Corrupt | Self::Amnesia)
     }
 }

@@ -34,7 +34,6 @@ use kestrel_types::{MemberId, MemberKey, ReplicaId};
 use kestrel_wan::{Conditions, Delays, Site};
 use parking_lot::Mutex;
 
-pub(crate) use self::network::delays;
 pub use self::{
     direct::Direct,
     network::Network,
@@ -42,6 +41,7 @@ pub use self::{
     process::kestrel_binary,
     status::{Counters, ReplicaView, Status, eventually},
 };
+pub(crate) use self::{network::delays, process::raise_open_files_limit};
 use self::{process::Process, sandbox::Sandbox, status::Admin};
 use crate::model::Opening;
 
@@ -110,6 +110,8 @@ pub struct Cluster {
     profile: Profile,
     admin: Admin,
     cores: Option<usize>,
+    /// Those of earlier lives.
+    crashes: Mutex<Vec<String>>,
     sandbox: Sandbox,
     ports: Ports,
 }
@@ -133,7 +135,7 @@ impl Cluster {
     pub fn init(spec: Spec) -> Result<Self> {
         let sites = spec.network.delays.sites();
         ensure!(sites >= spec.replicas, "{} replicas do not fit on {sites} sites", spec.replicas);
-        process::raise_open_files_limit();
+        raise_open_files_limit();
         let sandbox = Sandbox::new(&spec.parent_dir)?;
         let ports = Ports::claim()?;
         let addresses: Vec<_> = ids(spec.replicas).map(|id| ports.addresses(id)).collect();
@@ -156,6 +158,7 @@ impl Cluster {
             profile: Profile::load(dir.join("cluster.toml"))?,
             admin: Admin::new(),
             cores: spec.cores,
+            crashes: Mutex::default(),
             sandbox,
             ports,
         })
@@ -239,11 +242,15 @@ impl Cluster {
 
     /// Starts a replica, unless it runs already.
     pub fn start(&self, id: ReplicaId) -> Result<()> {
+        if self.pid(id).is_some() {
+            return Ok(());
+        }
+        self.kill(id);
         let mut command = self.command("start", id)?;
         let log = fs::File::options().create(true).append(true).open(self.log_path(id))?;
         self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
         let process = &mut self.replicas[id.index()].lock().process;
-        if process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
+        if process.is_none() {
             *process = Some(Process::spawn(&mut command, self.cores)?);
         }
         Ok(())
@@ -272,17 +279,20 @@ impl Cluster {
         replica.process.as_mut().filter(|process| !process.is_terminating())?.exit_status()
     }
 
-    /// Each replica that [`crashed`](Self::crashed), with its last words.
+    /// Each time that a replica has [`crashed`](Self::crashed), with its last words.
     pub fn crashes(&self) -> Vec<String> {
-        let describe = |id| {
-            let status = self.crashed(id)?;
-            Some(format!("replica {id} ended by itself ({status}):\n{}", self.log_tail(id)))
-        };
-        self.ids().filter_map(describe).collect()
+        let earlier = self.crashes.lock().clone();
+        earlier.into_iter().chain(self.ids().filter_map(|id| self.describe_crash(id))).collect()
+    }
+
+    fn describe_crash(&self, id: ReplicaId) -> Option<String> {
+        let status = self.crashed(id)?;
+        Some(format!("replica {id} ended by itself ({status}):\n{}", self.log_tail(id)))
     }
 
     /// SIGKILL. The replica is gone when this returns.
     pub fn kill(&self, id: ReplicaId) {
+        self.crashes.lock().extend(self.describe_crash(id));
         let process = self.replicas[id.index()].lock().process.take();
         drop(process);
     }
@@ -306,7 +316,7 @@ impl Cluster {
     /// Waits for a replica to end.
     pub async fn exited(&self, id: ReplicaId) -> Result<ExitStatus> {
         let ended = eventually(|| async { self.with_process(id, Process::exit_status)? }).await;
-        self.kill(id);
+        self.replicas[id.index()].lock().process = None;
         ended.with_context(|| format!("replica {id} did not end\n{}", self.logs()))
     }
 

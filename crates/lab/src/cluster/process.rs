@@ -21,10 +21,11 @@ pub fn kestrel_binary() -> Result<PathBuf> {
 }
 
 /// Thousands of clients, each seen twice by the proxy, are far past the usual soft limit.
-pub(super) fn raise_open_files_limit() {
+/// Returns the limit that now holds.
+pub(crate) fn raise_open_files_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, the first connection too many says so.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Killed when dropped.
