@@ -43,3 +43,9 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Symptom | Cause | Fix |
 |---|---|---|
 | `three_of_seven_acknowledge_nothing_and_four_do` got an answer with four replicas paused, once, at a load of 97 on 32 cores. | In the harness. SIGSTOP stops one thread, which stops the others when it gets a core. That took up to 6 ms in 200 trials on the same busy machine: time enough to vote. | `Cluster::pause` waits until the kernel reports the whole process stopped. The test is unchanged. |
+
+## Found by chaos
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| **After a long outage with members who retried, retries waited 95 s and the backlog did not clear** (`chaos --seed 1 --seconds 90 --faults hunt`). The archive thread stayed at 100% with every replica well and connected. | The history's index named every block that mentioned a number, repeats too, and a search goes from the newest back. The k-th retry therefore decoded k blocks, until searches outlasted the members' timeouts and each timeout brought a costlier retry. | Only the request that used up a number is indexed (`repeats_of_a_number_add_no_block_to_search`). |

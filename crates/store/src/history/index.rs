@@ -18,7 +18,7 @@
 
 use std::{collections::VecDeque, io};
 
-use kestrel_types::{AccountId, ClientId, Executed, Height, MemberId, Seq};
+use kestrel_types::{AccountId, ClientId, Effect, Executed, Height, MemberId, Seq};
 
 use super::segment::{Serial, Summary, damaged};
 use crate::{File, frame};
@@ -128,7 +128,12 @@ impl Index {
         };
         // One kind of key at a time: a repeated key then nearly always finds itself last in its
         // bucket.
-        executed.body.requests().for_each(|(client, one)| post(Key::Request(client, one.seq)));
+        for ((client, request), effect) in executed.body.requests().zip(&executed.effects) {
+            // If repeats were posted, each retry would give the next one more block to search.
+            if matches!(effect, Effect::Recorded(_)) {
+                post(Key::Request(client, request.seq));
+            }
+        }
         executed.openings.iter().for_each(|opening| post(Key::Account(opening.account)));
         executed.body.batches.iter().for_each(|batch| post(Key::Member(batch.client.member)));
         executed.openings.iter().for_each(|opening| post(Key::Member(opening.owner)));
@@ -195,5 +200,44 @@ impl<F: File> IndexFile<F> {
         let mut bytes = [0; 4];
         self.0.read_at(SUMMARY_BYTES + 4 * entry, &mut bytes)?;
         Ok(u32::from_le_bytes(bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{
+        Batch, Block, BlockId, Body, Header, HoldId, KeyId, Operation, Outcome, Request, Timestamp,
+    };
+
+    use super::*;
+
+    #[test]
+    fn repeats_of_a_number_add_no_block_to_search() {
+        let client = ClientId { member: MemberId(1), number: 1 };
+        let request = Request { seq: Seq(1), operation: Operation::Release(HoldId(1)) };
+        let batch = Batch { client, key: KeyId(1), requests: vec![request] };
+        let mut index = Index::new(1 << 20);
+        let mut summary = Summary {
+            serial: Serial(1),
+            first: Height(1),
+            last: Height(1),
+            first_time: Timestamp(0),
+            last_time: Timestamp(0),
+            bytes: 0,
+            buckets: index.buckets(),
+        };
+        let effects = [Effect::OverBound, Effect::Recorded(Outcome::Settled), Effect::Duplicate];
+        for (height, effect) in (1..).map(Height).zip(effects) {
+            summary.last = height;
+            let executed = Executed {
+                block: Block { id: BlockId::default(), bytes: Default::default() },
+                body: Body { batches: vec![batch.clone()], ..Body::default() },
+                header: Header { height, ..Header::default() },
+                effects: vec![effect],
+                openings: Vec::new(),
+            };
+            index.add(&summary, &executed, 0);
+        }
+        assert_eq!(index.look_up(&summary, Key::Request(client, Seq(1)), Height(0)), [Height(2)]);
     }
 }
