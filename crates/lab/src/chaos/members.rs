@@ -6,7 +6,7 @@
 
 use std::{
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, Instant},
@@ -22,6 +22,7 @@ use kestrel_types::{
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -54,8 +55,15 @@ pub(super) fn openings() -> Vec<Opening> {
 pub(super) struct Recorder {
     pub(super) start: Instant,
     pub(super) calls: Mutex<Vec<Call>>,
-    /// Members start nothing new once this is set, and stop retrying when it has passed.
-    pub(super) give_up_at: OnceLock<Instant>,
+    pub(super) phase: watch::Sender<Phase>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Sending,
+    /// Members start nothing new, and see through what they have begun.
+    Finishing,
+    GivenUp,
 }
 
 impl Recorder {
@@ -69,9 +77,8 @@ impl Recorder {
     }
 
     async fn given_up(&self) {
-        while self.give_up_at.get().is_none_or(|&at| Instant::now() < at) {
-            sleep(Duration::from_millis(500)).await;
-        }
+        let mut phase = self.phase.subscribe();
+        let _ = phase.wait_for(|&phase| phase == Phase::GivenUp).await;
     }
 }
 
@@ -123,7 +130,7 @@ impl Member {
             tokio::time::interval(Duration::from_secs_f64((BATCH_MAX + 1) as f64 / 2.0 / rate));
         let (mut payers, mut readers) = (JoinSet::new(), JoinSet::new());
         let mut next_seqs = [1; CLIENTS_PER_MEMBER as usize];
-        while self.recorder.give_up_at.get().is_none() {
+        while *self.recorder.phase.borrow() == Phase::Sending {
             ticks.tick().await;
             while let Some(ended) = payers.try_join_next().or_else(|| readers.try_join_next()) {
                 ended.expect("a member does not panic");
@@ -223,7 +230,7 @@ impl Member {
     }
 
     async fn send_directly(&self, Batch { client, mut payments }: Batch, rng: &mut StdRng) {
-        while self.recorder.give_up_at.get().is_none_or(|&at| Instant::now() < at) {
+        while *self.recorder.phase.borrow() != Phase::GivenUp {
             let request =
                 |&(seq, payment): &(_, Payment)| Request { seq, operation: payment.into() };
             let requests: Vec<_> = payments.iter().map(request).collect();

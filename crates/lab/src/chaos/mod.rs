@@ -14,24 +14,25 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use kestrel_client::Client;
+use kestrel_client::{Client, Options};
 use kestrel_types::{Effect, Height, MemberId, Place, ReplicaId};
 use kestrel_wan::Conditions;
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet, time::timeout_at};
 
 use self::{
     check::{Promise, Violation},
     history::{Call, Ending, Entry, Exchange, History, Reply, Seen},
-    members::{MEMBERS, Member, Recorder},
+    members::{MEMBERS, Member, Phase, Recorder},
     nemesis::{Kind, Nemesis},
 };
 use crate::{
@@ -87,48 +88,60 @@ pub struct Report {
     unknown: usize,
     conflicts: usize,
     reads: usize,
+    /// From the last repair until every replica was whole and every transfer answered.
+    recovery_s: f64,
     violations: usize,
 }
 
 /// Runs the faults and the check.
 pub fn run(args: &Args) -> Result<Report> {
-    crate::block_on(async {
-        let progress = Progress::start();
-        progress.say("starting the cluster");
-        let cluster = Cluster::launch(spec(args)?).await?;
-        let mut rng = StdRng::seed_from_u64(args.seed);
-        let start = Instant::now();
-        let recorder =
-            Arc::new(Recorder { start, calls: Default::default(), give_up_at: OnceLock::new() });
-        let mut members = JoinSet::new();
-        for id in (1..=MEMBERS).map(MemberId) {
-            let member = Arc::new(Member::connect(&cluster, id, recorder.clone())?);
-            members.spawn(
-                member.run(StdRng::from_rng(&mut rng), f64::from(args.rate) / MEMBERS as f64),
-            );
-        }
+    crate::block_on(strike_and_check(args))
+}
 
-        let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
-        let mut nemesis = Nemesis::new(&cluster, kinds, rng, start);
-        while start.elapsed().as_secs() < args.seconds {
-            nemesis.round().await?;
-            let (now_s, faults) = (start.elapsed().as_secs(), nemesis.counts.values().sum::<u64>());
-            progress.update(&format!("{now_s} of {} s: {faults} faults", args.seconds));
-        }
+async fn strike_and_check(args: &Args) -> Result<Report> {
+    let progress = Progress::start();
+    progress.say("starting the cluster");
+    let cluster = Cluster::launch(spec(args)?).await?;
+    let (mut rng, start) = (StdRng::seed_from_u64(args.seed), Instant::now());
+    let phase = watch::Sender::new(Phase::Sending);
+    let recorder = Arc::new(Recorder { start, calls: Default::default(), phase });
+    let mut members = JoinSet::new();
+    for id in (1..=MEMBERS).map(MemberId) {
+        let member = Arc::new(Member::connect(&cluster, id, recorder.clone())?);
+        let rate = f64::from(args.rate) / MEMBERS as f64;
+        members.spawn(member.run(StdRng::from_rng(&mut rng), rate));
+    }
 
-        progress.say("waiting for every replica and every answer");
-        recorder.give_up_at.get_or_init(|| Instant::now() + PATIENCE);
-        let (whole, _) = tokio::join!(cluster.whole(), members.join_all());
-        progress.say("checking the history");
-        let calls = std::mem::take(&mut *recorder.calls.lock());
-        let mut history = History { openings: members::openings(), calls, ..History::default() };
-        let unread = read_endings(&cluster, &mut history).await;
-        let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
-        let troubles = cluster.crashes().into_iter().chain(nemesis.bad_exits.clone()).chain(errors);
-        let troubles = troubles.map(|what| Violation { promise: Promise::ComesBack, what });
-        let violations = troubles.chain(check::check(&history)).collect();
-        Ok(Report::new(args.seed, nemesis, &history.calls, violations))
-    })
+    let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
+    let mut nemesis = Nemesis::new(&cluster, kinds, rng, start);
+    while start.elapsed().as_secs() < args.seconds {
+        nemesis.round().await?;
+        let (now_s, faults) = (start.elapsed().as_secs(), nemesis.counts.values().sum::<u64>());
+        progress.update(&format!("{now_s} of {} s: {faults} faults", args.seconds));
+    }
+
+    progress.say("waiting for every replica and every answer");
+    let repaired_at = Instant::now();
+    recorder.phase.send_replace(Phase::Finishing);
+    let whole = cluster.whole().await;
+    // A cluster that did not come back has failed already, and is not waited for at length again.
+    let patience = if whole.is_ok() { PATIENCE } else { PATIENCE / 12 };
+    let mut members = pin!(members.join_all());
+    if timeout_at((repaired_at + patience).into(), &mut members).await.is_err() {
+        recorder.phase.send_replace(Phase::GivenUp);
+        members.await;
+    }
+    let recovery = repaired_at.elapsed();
+
+    progress.say("checking the history");
+    let calls = std::mem::take(&mut *recorder.calls.lock());
+    let mut history = History { openings: members::openings(), calls, ..History::default() };
+    let unread = read_endings(&cluster, patience, &mut history).await;
+    let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
+    let troubles = cluster.crashes().into_iter().chain(nemesis.bad_exits.clone()).chain(errors);
+    let troubles = troubles.map(|what| Violation { promise: Promise::ComesBack, what });
+    let violations = troubles.chain(check::check(&history)).collect();
+    Ok(Report::new(args.seed, nemesis, recovery, &history.calls, violations))
 }
 
 fn spec(args: &Args) -> Result<Spec> {
@@ -143,10 +156,15 @@ fn spec(args: &Args) -> Result<Spec> {
 }
 
 /// Completes the history with what the replicas hold. Returns why any part could not be read.
-async fn read_endings(cluster: &Cluster, history: &mut History) -> Vec<anyhow::Error> {
+async fn read_endings(
+    cluster: &Cluster,
+    deadline: Duration,
+    history: &mut History,
+) -> Vec<anyhow::Error> {
     let mut errors = Vec::new();
     let read = async {
-        let operator = cluster.client(MemberId::OPERATOR)?;
+        let operator =
+            cluster.client_at(0, MemberId::OPERATOR, Options { deadline, ..Options::default() })?;
         let height = operator.header(None).await?.0.height;
         let endings =
             cluster.running().into_iter().map(|id| ending(operator.pinned(id), id, height));
@@ -189,6 +207,7 @@ impl Report {
     fn new(
         seed: u64,
         nemesis: Nemesis<'_>,
+        recovery: Duration,
         calls: &[Call],
         mut violations: Vec<Violation>,
     ) -> Self {
@@ -216,6 +235,7 @@ impl Report {
                 .iter()
                 .filter(|call| matches!(call.exchange, Exchange::Read { .. }))
                 .count(),
+            recovery_s: recovery.as_millis() as f64 / 1e3,
             violations: violations.len(),
         }
     }
@@ -235,6 +255,7 @@ impl fmt::Display for Report {
         writeln!(f, "acknowledged  {acknowledged} transfers")?;
         writeln!(f, "attempts      {attempts}: {unknown} left unknown, {conflicts} conflicts")?;
         writeln!(f, "reads         {reads}")?;
+        writeln!(f, "recovery      {:.1} s", self.recovery_s)?;
         writeln!(f, "violations    {violations}")
     }
 }
