@@ -23,11 +23,12 @@ pub struct Target {
 }
 
 /// Every way in.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
     Target { name: "block", run: peer::block, seeds: peer::blocks },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunks },
     Target { name: "workers", run: peer::workers, seeds: peer::worker_messages },
+    Target { name: "replica", run: peer::replica, seeds: peer::messages },
     Target { name: "disk", run: disk::boot, seeds: disk::files },
     Target { name: "submit", run: client::submit, seeds: client::submissions },
     Target { name: "response", run: client::response, seeds: client::responses },

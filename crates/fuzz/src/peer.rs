@@ -87,6 +87,27 @@ pub(crate) fn workers(bytes: &[u8]) {
     {
         *bytes = replacement.to_vec().into();
     }
+    relive(inboxes);
+}
+
+/// Likewise with any message at all, which the first two bytes pick.
+pub(crate) fn replica(bytes: &[u8]) {
+    let Some((&nth, replacement)) = bytes.split_first_chunk() else { return };
+    let Ok(message) = codec::decode(replacement) else { return };
+    let mut inboxes = RECORDING.inboxes.clone();
+    if let Some(envelope) = inboxes.iter_mut().flatten().nth(u16::from_le_bytes(nth).into()) {
+        envelope.message = message;
+        relive(inboxes);
+    }
+}
+
+pub(crate) fn messages() -> Vec<Vec<u8>> {
+    let seed =
+        |(nth, envelope): (u16, &Envelope)| codec::encode(&(nth.to_le_bytes(), &envelope.message));
+    (0..).zip(RECORDING.inboxes.iter().flatten()).map(seed).collect()
+}
+
+fn relive(inboxes: Vec<Vec<Envelope>>) {
     let (mut host, mut now) = (Host::empty(LATECOMER.0, LATECOMER.1), Duration::ZERO);
     for inbox in inboxes {
         if host.step(now, deliver(&inbox)).is_err() {

@@ -117,6 +117,8 @@ fn record() -> Recording {
         (Host::empty(LATECOMER.0, LATECOMER.1), Duration::ZERO);
     cluster.inboxes.clear();
     cluster.run_until(is_well);
+    cluster.step(Some(Submission::new(CallId(0), &batches()[0])));
+    cluster.run_until(is_well);
 
     let Cluster { mut hosts, envelopes, inboxes, .. } = cluster;
     let Host { node, disk, witness } = hosts.swap_remove(0).0;

@@ -50,6 +50,7 @@ targets! {
     block: 10_000,
     chunk: 10_000,
     workers: 3_000,
+    replica: 5_000,
     disk: 5_000,
     submit: 20_000,
     response: 100_000,
