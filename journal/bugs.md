@@ -49,3 +49,11 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Symptom | Cause | Fix |
 |---|---|---|
 | **After a long outage with members who retried, retries waited 95 s and the backlog did not clear** (`chaos --seed 1 --seconds 90 --faults hunt`). The archive thread stayed at 100% with every replica well and connected. | The history's index named every block that mentioned a number, repeats too, and a search goes from the newest back. The k-th retry therefore decoded k blocks, until searches outlasted the members' timeouts and each timeout brought a costlier retry. | Only the request that used up a number is indexed (`repeats_of_a_number_add_no_block_to_search`). |
+
+## Found by the storage tests and the fuzzers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a power loss, a final block was missing from the middle of the history (a test that crashes at every disk operation). | Booting compared the snapshot with where the history *ended*. Unsynced writes can be lost in any order, so the history can end high and still have a hole. | Booting starts from the older snapshot if the history has any gap that the log can fill. |
+| One append from a peer panicked a follower inside raft-rs (libFuzzer, `replica`). No correct leader sends it. | raft-rs gives every height beyond the log term 0, so a parent of term 0 matched anywhere, and the commit index passed the log's end. | Such an append is dropped. |
+| A certificate at the greatest height overflowed (seeded mutations, `replica`). It needs a majority's signatures. | Adding one to a height from the network. | Nothing is added. |

@@ -155,7 +155,8 @@ impl Certifier {
     fn keep(&mut self, certificate: Certificate) {
         let height = certificate.claim.block.height;
         if height > self.certified_height() {
-            self.votes = self.votes.split_off(&height.next());
+            self.votes = self.votes.split_off(&height);
+            self.votes.remove(&height);
             self.newest = Some(certificate.clone());
         }
         self.waiting.insert(height, certificate);

@@ -72,7 +72,9 @@ pub(super) fn to_raft(
     };
     Some(match kind {
         RaftKind::Append { parent, blocks, commit } => {
-            if !Block::form_chain(parent, &blocks, term) {
+            // To raft-rs, every height beyond the log has term 0, and would match such a parent.
+            let is_phantom = parent.term == Term(0) && parent.height > end.height;
+            if is_phantom || !Block::form_chain(parent, &blocks, term) {
                 return None;
             }
             let entries = blocks.into_iter().map(entry).collect();
