@@ -67,9 +67,12 @@ fn block(height: u64, accounts: u64, seqs: &mut [u64]) -> Block {
 
 fn main() {
     let numbers: Vec<u64> = env::args().skip(1).map(|it| it.parse().unwrap()).collect();
-    let [accounts, blocks, threads @ ..] = &numbers[..] else { panic!("ACCOUNTS BLOCKS THREADS...") };
+    let [accounts, blocks, threads @ ..] = &numbers[..] else {
+        panic!("ACCOUNTS BLOCKS THREADS...")
+    };
     let directory = tempfile::tempdir_in(".").unwrap();
-    let [disk, witness] = ["data", "witness"].map(|it| RealDisk::new(directory.path().join(it)).unwrap());
+    let [disk, witness] =
+        ["data", "witness"].map(|it| RealDisk::new(directory.path().join(it)).unwrap());
     let mut ledger = genesis(*accounts);
     timed("save", || save_snapshot(&disk, "genesis", &ledger.checkpoint(), None).unwrap());
     println!("{} bytes", disk.open("genesis").unwrap().size().unwrap());
@@ -95,7 +98,8 @@ fn main() {
     // The first boot also writes the whole history; the others find it there, as a restart does.
     for &threads in threads {
         let ledger = kestrel_ledger::Options { threads: threads as usize };
-        let load = || timed("  of which the snapshot", || Ok(load_snapshot(&disk, "genesis", ledger)?.0));
+        let load =
+            || timed("  of which the snapshot", || Ok(load_snapshot(&disk, "genesis", ledger)?.0));
         let config = Config {
             id: ReplicaId(0),
             incarnation: Incarnation(threads),

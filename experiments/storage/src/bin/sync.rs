@@ -109,7 +109,12 @@ fn measure(name: &str, open: fn(&Path) -> Write, bytes: usize, pace: Option<(usi
     });
     waits.sort();
     let at = |share: f64| waits[(waits.len() as f64 * share) as usize].as_secs_f64() * 1e3;
-    println!("{name:28} {bytes:6} B  p50 {:6.2}  p99 {:6.2}  p99.9 {:6.2} ms", at(0.5), at(0.99), at(0.999));
+    println!(
+        "{name:28} {bytes:6} B  p50 {:6.2}  p99 {:6.2}  p99.9 {:6.2} ms",
+        at(0.5),
+        at(0.99),
+        at(0.999)
+    );
 }
 
 fn main() {

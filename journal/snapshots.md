@@ -1,0 +1,65 @@
+# Snapshots: when, how fast, and from whom
+
+All figures are from `experiments/storage` unless stated, on a machine shared with other work (load average 30 to 95 on
+32 cores). A snapshot of 3M accounts is 42.5 MB, takes 0.15 s to write at full speed and 0.4 s to load and verify. At
+100M it is 1.48 GB, 5.6 s and 21 s.
+
+## How fast
+
+**The problem.** All replicas take a snapshot at the same height, so their writes fall together, and no majority is spared.
+The p99.9 has 25 ms to spare over the floor.
+
+`sync -- pacing`: the log's wait while seven replicas on one disk each write 40 MiB. Two runs, p99 in ms.
+
+| | | |
+|---|---|---|
+| No snapshot | 4.2 | 8.0 |
+| Write it all, then sync once | 104 | 84 |
+| Sync every 4 MiB, at 16 MiB/s | 11.6 | 9.3 |
+| Sync every 256 KiB, flat out | 6.2 | 5.0 |
+| Sync every 256 KiB, at 64 MiB/s | 4.4 | 8.8 |
+| **Sync every 256 KiB, at 16 MiB/s** | 6.7 | 9.7 |
+
+**Wrong guess.** We thought that the rate was what mattered. It is the size of a sync: with small ones, no rate could be
+told from no snapshot at all. The rate is still limited, to spread the CPU and to leave bandwidth at extreme load, where
+the disk is the limit. It rises for a huge ledger, so that no snapshot takes much over 20 s.
+
+## When
+
+A fetcher can draw on several peers only if they hold the same snapshot, so the rule reads nothing but final headers and
+the number of accounts (`schedule.rs`). A local timer would have been simpler, and would have left each fetch with one
+source.
+
+The first rule gave a snapshot every 28 s at peak. A restart at the worst moment then missed its 3 s:
+
+| 3M accounts, blocks of 120 | Boot |
+|---|---|
+| 16,000 blocks to replay | 3.0 to 4.0 s, whatever the threads |
+| The same, with the ledger's three stages on a thread each for a backlog of small blocks | 3.7 to 4.3 s, against 3.3 to 4.0 alternately |
+| **9,000 blocks: a snapshot every 15 s, and 2.5 s to write it** | **1.9 to 2.5 s** |
+
+Replay is spread thinly over hashing (the largest part), decoding and the rules. Threads did not help, though the machine
+had no idle cores for them, so that is worth trying again; the change was two lines and was dropped. Halving the distance
+costs 1% of a core. At 100M accounts, boot with 9,000 blocks took 23 s, nearly all of it the snapshot. The longest log at
+that size is eight times as long, so by arithmetic the worst restart takes about 40 s and **misses** the 30 s target on a
+machine as busy as this one.
+
+At 1M/s that distance comes round every second, so only the first milestone in each 15 s of block time is taken. Block
+time can stand still, so at most 15 milestones are skipped in a row.
+
+## From whom
+
+Each follower that holds the snapshot has a window of 4 MiB, so the near and the idle do most of the work, and the leader
+is asked only if nobody else can be. When all chunks have been asked for, idle sources are asked for what others still
+owe: a dead source then costs a round trip and not a timeout. A fetch does not resume after a crash, because at 3M
+accounts it takes about as long as the restart. At 100M, resuming would be worth having.
+
+In `kestrel-lab catchup --blocks 20000` (one run, load average over 100), 2.4 s passed from noticing the gap to the
+installed snapshot, and 2.4 s more for the 4,493 blocks after it.
+
+## What boot loads
+
+Usually the newest snapshot. But the history syncs lazily, and a blackout leaves all replicas with the same snapshot and
+perhaps the same gap below it, which no peer could then fill. So if the history lacks a block that the log still holds,
+boot starts from the older snapshot. The alternative, not to name a snapshot until the history is durable, needs one more
+exchange between workers and does not mend a history that is damaged later.
