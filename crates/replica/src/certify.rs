@@ -77,6 +77,7 @@ impl Replica {
         self.compact_order();
 
         let blocks: Arc<[FinalBlock]> = blocks.into();
+        // In this order: a read that the archive lets through must find the state as far along.
         self.out.push(Command::Execute(ExecutionJob::Finalize(blocks.clone())));
         self.out.push(Command::Archive(ArchiveJob::Append(blocks.clone())));
         blocks.iter().for_each(|block| self.answer(block));
