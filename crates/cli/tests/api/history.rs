@@ -135,3 +135,20 @@ async fn a_feed_resumes_on_any_replica_with_no_gap_and_no_repeat() {
     tokio::time::timeout(kestrel_lab::cluster::PATIENCE, both).await.unwrap();
     assert_eq!(amounts, (1..=PAYMENTS).collect::<Vec<_>>());
 }
+
+#[tokio::test]
+async fn a_feed_that_is_far_behind_catches_up_and_goes_on_live() {
+    const BLOCKS: u64 = 600;
+    let cluster = launch(1).await;
+    let payer = Caller::new(&cluster, 0, 1);
+    for seq in 1..=BLOCKS {
+        payer.pay(seq, 10, 20, 1).await;
+    }
+    let (mut feed, mut seqs) = (payer.feed(Some(pb::Cursor::default())).await, Vec::new());
+    while seqs.len() as u64 <= BLOCKS {
+        let entries = next(&mut feed).await.unwrap().unwrap().entries;
+        seqs.extend(entries.into_iter().map(|entry| entry.sent.unwrap().request.unwrap().seq));
+        payer.pay(BLOCKS + 1, 10, 20, 1).await;
+    }
+    assert_eq!(seqs, (1..=BLOCKS + 1).collect::<Vec<_>>(), "repeats are left out");
+}

@@ -3,25 +3,32 @@
 //! A feed's whole state is its cursor, and it reads a page only when its transport asks for one.
 //! So a slow reader buffers nothing here and holds up nobody: it just reads older pages.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use kestrel_api::{Problem, ProblemCode, pb};
-use kestrel_store::history::{FeedEntry, Movement, Sent};
+use kestrel_replica::Retry;
+use kestrel_store::{
+    HistoryReader, RealDisk,
+    history::{self, FeedEntry, Movement, Sent, Unavailable},
+};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place};
 use tokio::{
-    sync::watch,
+    sync::{mpsc, oneshot, watch},
     time::{Instant, timeout_at},
 };
 
 use super::{
     Service,
     access::{View, bad_key},
-    history::{cursor, place},
+    history::{cursor, place, unavailable},
     pulse::Admission,
-    retryable,
+    retryable, turned_away,
 };
 
 const PAGE_ENTRIES_MAX: usize = 1024;
+/// A feed that is further behind than this may have to wait for the disk, so it is not *live*.
+const LIVE_BLOCKS_MAX: u64 = 512;
+const LIVE_READS_QUEUED_MAX: usize = 1024;
 /// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -91,10 +98,44 @@ impl Feed {
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {
         let (member, from) = (self.member, self.next);
-        let read = self.service.read_history(move |it| it.feed(member, from, PAGE_ENTRIES_MAX));
-        let page = read.await?;
+        let page = if through.above(from.height) < LIVE_BLOCKS_MAX {
+            self.service.live_feeds.read(member, from).await?
+        } else {
+            self.service.read_history(move |it| it.feed(member, from, PAGE_ENTRIES_MAX)).await?
+        };
         self.next = page.next.min(Place { height: through.next(), index: 0 });
         Ok(page.entries.into_iter().take_while(|one| one.place < self.next).map(entry).collect())
+    }
+}
+
+/// Reads the pages of all live feeds, on one thread and in rounds.
+///
+/// They all wake on the same tick and want the same few blocks. A page then takes less time than
+/// the two thread switches that it would cost to read each by itself.
+pub(super) struct LiveFeeds(mpsc::Sender<(MemberId, Place, oneshot::Sender<Page>)>);
+
+type Page = Result<history::Feed, Unavailable>;
+
+impl LiveFeeds {
+    pub(super) fn start(history: HistoryReader<RealDisk>) -> Self {
+        let (sender, mut receiver) = mpsc::channel(LIVE_READS_QUEUED_MAX);
+        let feeds = Self(sender);
+        let run = move || {
+            let mut round = Vec::new();
+            while receiver.blocking_recv_many(&mut round, LIVE_READS_QUEUED_MAX) > 0 {
+                let read = |(member, from, to)| (to, history.feed(member, from, PAGE_ENTRIES_MAX));
+                let pages: Vec<(oneshot::Sender<Page>, _)> = round.drain(..).map(read).collect();
+                pages.into_iter().for_each(|(to, page)| _ = to.send(page));
+            }
+        };
+        thread::Builder::new().name("feeds".into()).spawn(run).expect("a thread can be started");
+        feeds
+    }
+
+    async fn read(&self, member: MemberId, from: Place) -> Result<history::Feed, Problem> {
+        let (sender, page) = oneshot::channel();
+        _ = self.0.send((member, from, sender)).await;
+        page.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
     }
 }
 

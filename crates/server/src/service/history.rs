@@ -2,6 +2,7 @@
 //! see, and then goes to the disk on one of a few threads.
 
 use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_replica::Retry;
 use kestrel_store::{
     RealDisk,
     history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
@@ -11,7 +12,7 @@ use kestrel_types::{
     Request, Seq, Timestamp, Transfer,
 };
 
-use super::{Service, Use, access::View, not_found, retryable};
+use super::{Service, Use, access::View, not_found, retryable, turned_away};
 
 type History = HistoryReader<RealDisk>;
 
@@ -53,8 +54,7 @@ impl Service {
             let _thread = thread;
             read(&history)
         });
-        let stopping = |_| retryable(ProblemCode::Draining, "this replica is shutting down");
-        read.await.map_err(stopping)?.map_err(unavailable)
+        read.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
     }
 
     /// What a call does with the history, under its member's quota, once that reaches `height`.

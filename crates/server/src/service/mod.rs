@@ -32,7 +32,7 @@ use kestrel_api::{Problem, ProblemCode};
 use kestrel_replica::Retry;
 use tokio::sync::Semaphore;
 
-use self::{access::KnownKeys, pulse::Pulse, quota::Quotas};
+use self::{access::KnownKeys, feed::LiveFeeds, pulse::Pulse, quota::Quotas};
 pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
 use crate::Gateway;
 
@@ -54,6 +54,7 @@ pub(crate) struct Service {
     known_keys: KnownKeys,
     quotas: Quotas,
     pulse: Arc<Pulse>,
+    live_feeds: LiveFeeds,
     strangers: Semaphore,
     history_threads: Arc<Semaphore>,
 }
@@ -63,6 +64,7 @@ impl Service {
     pub(crate) fn start(gateway: Gateway) -> Arc<Self> {
         Arc::new(Self {
             pulse: Pulse::start(&gateway),
+            live_feeds: LiveFeeds::start(gateway.history().clone()),
             gateway,
             known_keys: KnownKeys::default(),
             quotas: Quotas::default(),
