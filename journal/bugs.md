@@ -57,3 +57,9 @@ What the simulator, chaos, the fuzzers and the tests found.
 | After a power loss, a final block was missing from the middle of the history (a test that crashes at every disk operation). | Booting compared the snapshot with where the history *ended*. Unsynced writes can be lost in any order, so the history can end high and still have a hole. | Booting starts from the older snapshot if the history has any gap that the log can fill. |
 | One append from a peer panicked a follower inside raft-rs (libFuzzer, `replica`). No correct leader sends it. | raft-rs gives every height beyond the log term 0, so a parent of term 0 matched anywhere, and the commit index passed the log's end. | Such an append is dropped. |
 | A certificate at the greatest height overflowed (seeded mutations, `replica`). It needs a majority's signatures. | Adding one to a height from the network. | Nothing is added. |
+
+## Found in the public API
+
+| Symptom | Cause | Fix | Found by |
+|---|---|---|---|
+| Forty connections without a key took a replica to 605 MB, and 4,096 were allowed. | Connections and message sizes were bounded, but not the calls that a connection leaves half sent. | Every call is counted until its response has left; strangers share 4,096 seats and push out each other (`server/src/api.rs`). | Adding up the bounds, then `strangers_who_stall_their_calls_push_out_only_each_other` |
