@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Ledger, Options,
     digest::{Charter, Forest},
-    lanes::Pool,
+    lanes::{Lanes, Pool},
     state::{ROWS_MAX, State, TABLES},
-    storage::{AnyTable, CHUNK_ROWS, Pin, Tree},
+    storage::{CHUNK_ROWS, Pin, Tree},
 };
 
 /// Says what each chunk of a checkpoint must hold.
@@ -147,9 +147,10 @@ impl Restore {
         }
         let (mut state, pool) = (State::default(), Pool::new(options.threads));
         let tables = state.tables_mut().into_iter().zip(manifest.lens);
-        let allocate = || tables.for_each(|(table, len)| table.allocate(len));
-        let plant = || Forest::blank(manifest.charter, manifest.lens);
-        let ((), forest) = pool.run(2, |lanes| lanes.join(allocate, plant));
+        let forest = pool.run(usize::MAX, |lanes| {
+            tables.for_each(|(table, len)| table.allocate(len, lanes));
+            Forest::blank(manifest.charter, manifest.lens, lanes)
+        });
         let is_added = vec![false; manifest.chunks()];
         Ok(Self { header, manifest, state, forest, is_added, pool })
     }
@@ -179,14 +180,20 @@ impl Restore {
         if let Some(index) = self.missing().next() {
             return Err(RestoreError::Missing(index));
         }
-        let State { accounts, positions, .. } = &mut self.state;
-        positions.open();
-        for account in accounts.unopened(0) {
-            let position = positions.slots().get(&(account.owner, account.currency));
-            account.position = *position.ok_or(RestoreError::Manifest)?;
-        }
-        let tables = self.state.tables_mut();
-        self.pool.run(usize::MAX, |lanes| lanes.each(tables.into_iter(), AnyTable::open));
+        self.pool.run(usize::MAX, |lanes| {
+            lanes.each(self.state.tables_mut().into_iter(), |table| table.open(lanes));
+            link_positions(&mut self.state, lanes);
+        });
         Ok(Ledger::new(self.header, self.state, self.forest, self.pool))
     }
+}
+
+/// Chunks leave out each account's position, which every certified state has.
+fn link_positions(State { accounts, positions, .. }: &mut State, lanes: Lanes) {
+    let piece = lanes.piece(accounts.rows().len(), CHUNK_ROWS);
+    lanes.each(accounts.rows_mut().chunks_mut(piece), |accounts| {
+        for account in accounts {
+            account.position = positions.slots()[&(account.owner, account.currency)];
+        }
+    });
 }

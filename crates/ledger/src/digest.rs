@@ -20,7 +20,7 @@ use crate::{
     Limits,
     lanes::Lanes,
     state::{ACCOUNTS, TABLES},
-    storage::{Changes, Leaf, Tree},
+    storage::{Changes, Committed, Leaf, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
@@ -75,21 +75,20 @@ pub(crate) struct Forest {
 }
 
 impl Forest {
-    pub(crate) fn blank(charter: Charter, lens: [usize; TABLES]) -> Self {
-        Self { charter, trees: lens.map(Tree::blank) }
+    pub(crate) fn blank(charter: Charter, lens: [usize; TABLES], lanes: Lanes) -> Self {
+        Self { charter, trees: lens.map(|len| Tree::blank(len, lanes)) }
     }
 
     /// Applies one block, and returns the state's digest after it.
-    pub(crate) fn update(&mut self, changes: [Changes; TABLES], lanes: Lanes) -> Digest {
-        let lens = changes.each_ref().map(|changes| changes.len);
+    pub(crate) fn update(&mut self, changes: [Committed; TABLES], lanes: Lanes) -> Digest {
         let Self { charter, trees } = self;
         let mut tables = trees.iter_mut().zip(changes).enumerate();
         let accounts = tables.next().into_iter();
-        let update = |(table, (tree, changes)): (usize, (&mut Tree, Changes))| {
-            tree.update(changes, |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
+        let update = |(table, (tree, changes)): (usize, (&mut Tree, Committed))| {
+            tree.update(changes(), |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
         };
         lanes.join(|| accounts.for_each(update), || tables.for_each(update));
-        charter.state(lens, trees.each_ref().map(Tree::root))
+        charter.state(trees.each_ref().map(Tree::leaves), trees.each_ref().map(Tree::root))
     }
 
     /// Puts rows into a blank tree for good, or in place of others that proved wrong.

@@ -136,7 +136,7 @@ impl Ledger {
         for account in accounts {
             endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
         }
-        state.tables_mut().into_iter().for_each(AnyTable::open);
+        pool.run(usize::MAX, |lanes| state.tables_mut().map(|table| table.open(lanes)));
         let mut accounts = state.accounts.rows().iter().zip(0..);
         if let Some((twin, _)) =
             accounts.find(|(row, slot): &(_, Slot)| state.account(row.id) != Some(*slot))
@@ -145,13 +145,14 @@ impl Ledger {
         }
 
         let lens = state.tables().map(AnyTable::final_len);
-        let mut forest = Forest::blank(Charter { secret, limits }, lens);
-        pool.run(usize::MAX, |lanes| {
+        let forest = pool.run(usize::MAX, |lanes| {
+            let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
             for (nth, table) in state.tables().into_iter().enumerate() {
                 for chunk in 0..lens[nth].div_ceil(CHUNK_ROWS) {
                     forest.load(nth, table.chunk_changes(chunk), lanes);
                 }
             }
+            forest
         });
         let digest = forest.charter.state(lens, forest.final_roots());
         let header = Header { cluster, time, state: digest, ..Header::default() };

@@ -24,7 +24,7 @@ impl Pool {
             Some(pool) if threads_max > 1 => {
                 pool.install(|| work(Lanes(threads_max.min(pool.current_num_threads()))))
             }
-            _ => work(Lanes(1)),
+            _ => work(Lanes::ONE),
         }
     }
 }
@@ -34,6 +34,8 @@ impl Pool {
 pub struct Lanes(usize);
 
 impl Lanes {
+    pub(crate) const ONE: Self = Self(1);
+
     /// The length of the pieces to cut `items` into: one for each lane, but none under `grain`.
     pub fn piece(self, items: usize, grain: usize) -> usize {
         items.div_ceil(self.0.min(items / grain).max(1)).max(1)
@@ -49,6 +51,17 @@ impl Lanes {
             pieces.for_each(work);
         } else {
             pieces.collect::<Vec<_>>().into_par_iter().with_max_len(1).for_each(work);
+        }
+    }
+
+    /// Lengthens `items` to `len`. Most of the work is the system's, in finding fresh pages.
+    pub(crate) fn grow<T: Send>(self, items: &mut Vec<T>, len: usize, new: impl Fn() -> T + Sync) {
+        if self.0 == 1 {
+            items.resize_with(len, new);
+        } else {
+            items.par_extend(
+                (items.len()..len).into_par_iter().with_min_len(1 << 16).map(|_| new()),
+            );
         }
     }
 

@@ -25,7 +25,7 @@ use crate::{
     lanes::{Lanes, Pool},
     rules::{Openings, Rules},
     state::{State, TABLES},
-    storage::Changes,
+    storage::Committed,
 };
 
 /// A thread is worth waking for this much of the blocks that wait: some 1,500 transfers.
@@ -68,7 +68,7 @@ struct Applied {
     time: Timestamp,
     effects: Vec<Effect>,
     openings: Vec<Opening>,
-    changes: [Changes; TABLES],
+    changes: [Committed; TABLES],
 }
 
 impl Ledger {

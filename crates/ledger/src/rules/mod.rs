@@ -67,7 +67,9 @@ pub(crate) struct Openings {
 impl Openings {
     /// Ends a block.
     pub(crate) fn take(&mut self) -> Vec<Opening> {
-        let list = self.list.clone();
+        let next = Vec::with_capacity(self.list.len() * 9 / 8);
+        let mut list = std::mem::replace(&mut self.list, next);
+        list.shrink_to(2 * list.len());
         self.truncate(0);
         list
     }

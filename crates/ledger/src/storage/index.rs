@@ -16,6 +16,7 @@ use super::{
     Slot,
     memory::{make_room, prefetch},
 };
+use crate::lanes::Lanes;
 
 /// What a table keeps up to date as rows come, move and go.
 pub(crate) trait Index<K>: Default + Send + Sync {
@@ -25,9 +26,9 @@ pub(crate) trait Index<K>: Default + Send + Sync {
     /// Forgets a key that is present at this slot.
     fn remove(&mut self, key: K, slot: Slot);
 
-    /// Fills an empty index with the keys of all slots, in order.
-    fn fill(&mut self, keys: impl ExactSizeIterator<Item = K> + Clone) {
-        keys.zip(0..).for_each(|(key, slot)| self.insert(key, slot));
+    /// Fills an empty index with the key of each of `rows`.
+    fn fill<R: Sync>(&mut self, rows: &[R], key: impl Fn(&R) -> K + Sync, _: Lanes) {
+        rows.iter().zip(0..).for_each(|(row, slot)| self.insert(key(row), slot));
     }
 }
 
@@ -68,6 +69,12 @@ struct Entry {
     slot: Slot,
 }
 
+impl Entry {
+    fn packed(self) -> u64 {
+        u64::from(self.tag) << 32 | u64::from(self.slot)
+    }
+}
+
 const VACANT: Entry = Entry { tag: 0, slot: Slot::MAX };
 
 /// How many lookups ahead to prefetch: about as many misses as a core can have in flight.
@@ -90,21 +97,29 @@ impl Directory {
         }
     }
 
-    /// A copy that is half full when it holds `len` entries. Homes keep their order, so making it
-    /// is one pass through memory.
-    fn resized_for(&self, len: usize) -> Self {
+    /// One that is half full when it holds `len` entries.
+    fn vacant(len: usize, lanes: Lanes) -> Self {
         let mut entries = Vec::new();
         make_room(&mut entries, 2 * len);
-        entries.resize_with(2 * len, || AtomicU64::new(VACANT.slot.into()));
-        let resized = Self(Arc::new(entries));
+        lanes.grow(&mut entries, 2 * len, || AtomicU64::new(VACANT.packed()));
+        Self(Arc::new(entries))
+    }
+
+    /// Homes keep their order, so this is one pass through memory.
+    fn resized_for(&self, len: usize) -> Self {
+        let resized = Self::vacant(len, Lanes::ONE);
         let entries = (0..self.0.len()).map(|at| self.get(at));
         entries.filter(|entry| *entry != VACANT).for_each(|entry| resized.place(entry));
         resized
     }
 
+    /// Several threads may do this at once.
     fn place(&self, entry: Entry) {
-        let vacancy = self.probe(entry.tag).find(|at| self.get(*at) == VACANT);
-        self.set(vacancy.expect("the index is never full"), entry);
+        let mut vacancies = self.probe(entry.tag).filter(|at| self.get(*at) == VACANT);
+        let take = |at: usize| {
+            self.0[at].compare_exchange(VACANT.packed(), entry.packed(), Relaxed, Relaxed)
+        };
+        assert!(vacancies.any(|at| take(at).is_ok()), "the index is never full");
     }
 
     /// Every position, starting at the home of `tag`.
@@ -126,8 +141,8 @@ impl Directory {
         Entry { tag: (packed >> 32) as u32, slot: packed as Slot }
     }
 
-    fn set(&self, at: usize, Entry { tag, slot }: Entry) {
-        self.0[at].store(u64::from(tag) << 32 | u64::from(slot), Relaxed);
+    fn vacate(&self, at: usize) {
+        self.0[at].store(VACANT.packed(), Relaxed);
     }
 }
 
@@ -151,24 +166,26 @@ impl Index<AccountId> for AccountIndex {
         let directory = &self.directory;
         let mut positions = directory.probe(tag(id));
         let found = positions.find(|at| directory.get(*at).slot == slot);
-        directory.set(found.expect("the account is indexed"), VACANT);
+        directory.vacate(found.expect("the account is indexed"));
         // A vacancy ends a search, so whatever followed it must be placed anew.
         for (at, entry) in positions.map(|at| (at, directory.get(at))) {
             if entry == VACANT {
                 break;
             }
-            directory.set(at, VACANT);
+            directory.vacate(at);
             directory.place(entry);
         }
     }
 
-    fn fill(&mut self, ids: impl ExactSizeIterator<Item = AccountId> + Clone) {
-        self.directory = self.directory.resized_for(ids.len());
-        let mut ahead = ids.clone().skip(LOOKAHEAD);
-        for (id, slot) in ids.zip(0..) {
-            ahead.next().inspect(|id| self.directory.prefetch(*id));
-            self.insert(id, slot);
-        }
+    fn fill<R: Sync>(&mut self, rows: &[R], id: impl Fn(&R) -> AccountId + Sync, lanes: Lanes) {
+        *self = Self { directory: Directory::vacant(rows.len(), lanes), len: rows.len() };
+        let piece = lanes.piece(rows.len(), 1 << 14);
+        lanes.each(rows.chunks(piece).enumerate(), |(nth, rows)| {
+            for (at, row) in rows.iter().enumerate() {
+                rows.get(at + LOOKAHEAD).inspect(|ahead| self.directory.prefetch(id(ahead)));
+                self.directory.place(Entry { tag: tag(id(row)), slot: (nth * piece + at) as Slot });
+            }
+        });
     }
 }
 

@@ -8,11 +8,13 @@ mod index;
 mod memory;
 mod table;
 mod tree;
+mod undo;
 
 pub(crate) use index::{AccountIndex, Directory, Hashed, Index};
 pub(crate) use memory::Bits;
-pub(crate) use table::{AnyTable, Changes, Leaf, Pin, Row, Table};
+pub(crate) use table::{AnyTable, Changes, Committed, Leaf, Row, Table};
 pub(crate) use tree::Tree;
+pub(crate) use undo::Pin;
 
 /// A row's position in its table, which is also its leaf's in the tree.
 pub(crate) type Slot = u32;

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     ops::{Index as At, Range},
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 
 use kestrel_types::codec::{self, Malformed};
@@ -12,7 +12,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{
     Bits, CHUNK_ROWS, Index, Slot,
     memory::{make_room, prefetch},
+    undo::{Pin, Pinned, Undo},
 };
+use crate::lanes::Lanes;
 
 /// A row as it is hashed: one BLAKE3 block.
 pub(crate) type Leaf = [u8; 64];
@@ -33,11 +35,7 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
     fn leaf(&self) -> Leaf;
 }
 
-/// Keeps a checkpoint's rows from being forgotten, for as long as it lives.
-pub(crate) type Pin = Arc<()>;
-
 /// What a block did to a table, for its tree.
-#[derive(Default)]
 pub(crate) struct Changes {
     /// How many rows the table has now.
     pub(crate) len: usize,
@@ -47,64 +45,19 @@ pub(crate) struct Changes {
     pub(crate) leaves: Vec<Leaf>,
 }
 
-/// How to take one block back.
-struct Undo<R> {
-    /// How many rows the block found.
-    len: usize,
-    /// Each slot below `len` that it touched, rising, in the high half; in the low half, the
-    /// position of that slot's old row in `rows`. Sorting these is cheaper than sorting rows.
-    order: Vec<u64>,
-    rows: Vec<R>,
-}
-
-impl<R> Undo<R> {
-    fn new(len: usize, capacity: usize) -> Self {
-        Self { len, order: Vec::with_capacity(capacity), rows: Vec::with_capacity(capacity) }
-    }
-
-    fn entry(&self, packed: u64) -> (Slot, &R) {
-        ((packed >> 32) as Slot, &self.rows[packed as u32 as usize])
-    }
-
-    fn entries(&self) -> impl Iterator<Item = (Slot, &R)> {
-        self.order.iter().map(|packed| self.entry(*packed))
-    }
-
-    fn get(&self, slot: Slot) -> Option<&R> {
-        let at = self.order.binary_search_by_key(&slot, |packed| (packed >> 32) as Slot).ok()?;
-        Some(self.entry(self.order[at]).1)
-    }
-}
-
-/// The rows of a checkpoint that have been overwritten since it was taken.
-struct Pinned<R> {
-    pin: Weak<()>,
-    len: usize,
-    saved: Bits,
-    by_chunk: Vec<Vec<(Slot, R)>>,
-}
-
-impl<R: Clone> Pinned<R> {
-    /// Must see every block above the checkpoint, oldest first.
-    fn save(&mut self, undo: &Undo<R>) {
-        for (slot, row) in undo.entries() {
-            if (slot as usize) < self.len && self.saved.insert(slot) {
-                self.by_chunk[slot as usize / CHUNK_ROWS].push((slot, row.clone()));
-            }
-        }
-    }
-}
+/// Works out a block's [`Changes`] from copies, so the table may have moved on.
+pub(crate) type Committed = Box<dyn FnOnce() -> Changes + Send>;
 
 /// Rows with no gaps between them, in an order that the log alone decides.
 pub(crate) struct Table<R: Row> {
     rows: Vec<R>,
     index: R::Index,
-    /// For the block being executed. Its `order` is not sorted yet.
+    /// For the block being executed.
     current: Undo<R>,
     /// The slots in `current`.
     touched: Bits,
     /// One for each speculative block, oldest first.
-    undos: VecDeque<Undo<R>>,
+    undos: VecDeque<Arc<Undo<R>>>,
     pinned: Vec<Pinned<R>>,
 }
 
@@ -151,7 +104,7 @@ impl<R: Row> Table<R> {
     pub(crate) fn edit(&mut self, slot: Slot) -> &mut R {
         let row = &mut self.rows[slot as usize];
         if (slot as usize) < self.current.len && self.touched.insert(slot) {
-            self.current.order.push(u64::from(slot) << 32 | self.current.rows.len() as u64);
+            self.current.slots.push(slot);
             self.current.rows.push(row.clone());
         }
         row
@@ -191,6 +144,11 @@ impl<R: Row> Table<R> {
         &mut self.rows
     }
 
+    /// The rows, for filling in what is derived: nothing is recorded, so no key or leaf may change.
+    pub(crate) fn rows_mut(&mut self) -> &mut [R] {
+        &mut self.rows
+    }
+
     /// The row that was at `slot` after the last final block.
     pub(crate) fn final_row(&self, slot: Slot) -> Option<&R> {
         let overwritten = || self.undos.iter().find_map(|undo| undo.get(slot));
@@ -201,10 +159,8 @@ impl<R: Row> Table<R> {
     pub(crate) fn final_slice(&self, slots: Range<usize>) -> Vec<R> {
         let mut rows = self.rows[slots.clone()].to_vec();
         for undo in self.undos.iter().rev() {
-            let first = undo.order.partition_point(|packed| *packed < (slots.start as u64) << 32);
-            let entries = undo.order[first..].iter().map(|packed| undo.entry(*packed));
-            for (slot, row) in entries.take_while(|(slot, _)| (*slot as usize) < slots.end) {
-                rows[slot as usize - slots.start] = row.clone();
+            for (slot, at) in undo.sorted(slots.clone()) {
+                rows[slot as usize - slots.start] = undo.rows[at].clone();
             }
         }
         rows
@@ -217,18 +173,12 @@ impl<R: Row> Table<R> {
         newest: impl IntoIterator<Item = Slot>,
         wanted: impl Fn(&R) -> bool,
     ) -> impl Iterator<Item = &R> {
-        let overwritten = self.undos.iter().flat_map(Undo::entries).filter(|(_, row)| wanted(row));
+        let overwritten =
+            self.undos.iter().flat_map(|undo| undo.entries()).filter(|(_, row)| wanted(row));
         let mut slots: Vec<_> = overwritten.map(|(slot, _)| slot).chain(newest).collect();
         slots.sort_unstable();
         slots.dedup();
         slots.into_iter().filter_map(|slot| self.final_row(slot)).filter(move |row| wanted(row))
-    }
-
-    fn changes(&self, slots: Vec<Slot>) -> Changes {
-        let len = self.rows.len();
-        let present = &slots[..slots.partition_point(|slot| (*slot as usize) < len)];
-        let leaves = present.iter().map(|slot| self[*slot].leaf()).collect();
-        Changes { len, slots, leaves }
     }
 }
 
@@ -243,7 +193,7 @@ pub(crate) trait AnyTable: Send + Sync {
     fn final_len(&self) -> usize;
 
     /// Ends the block being executed.
-    fn commit(&mut self) -> Changes;
+    fn commit(&mut self) -> Committed;
 
     /// Takes back the newest block.
     fn undo(&mut self);
@@ -258,7 +208,7 @@ pub(crate) trait AnyTable: Send + Sync {
     fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Box<dyn FnOnce() -> Vec<u8>>;
 
     /// Fills an unopened table with `len` blank rows.
-    fn allocate(&mut self, len: usize);
+    fn allocate(&mut self, len: usize, lanes: Lanes);
 
     /// Overwrites a chunk of an unopened table with what [`copy_chunk`](Self::copy_chunk) encoded.
     fn decode_chunk(&mut self, chunk: usize, bytes: &[u8]) -> Result<(), Malformed>;
@@ -267,30 +217,41 @@ pub(crate) trait AnyTable: Send + Sync {
     fn chunk_changes(&self, chunk: usize) -> Changes;
 
     /// Indexes the rows and makes them the final state.
-    fn open(&mut self);
+    fn open(&mut self, lanes: Lanes);
 }
 
 impl<R: Row> AnyTable for Table<R> {
     fn final_len(&self) -> usize {
-        self.undos.front().unwrap_or(&self.current).len
+        self.undos.front().map_or(self.current.len, |undo| undo.len)
     }
 
-    fn commit(&mut self) -> Changes {
-        let next = Undo::new(self.rows.len(), self.current.rows.len() * 9 / 8);
+    fn commit(&mut self) -> Committed {
+        let len = self.rows.len();
+        let next = Undo::new(len, self.current.rows.len() * 9 / 8);
         let mut undo = std::mem::replace(&mut self.current, next);
-        undo.order.sort_unstable();
         // The guess at this block's size may have been far too large, and must not outlive it.
-        undo.order.shrink_to(2 * undo.order.len());
+        undo.slots.shrink_to(2 * undo.slots.len());
         undo.rows.shrink_to(2 * undo.rows.len());
-
-        let mut slots: Vec<_> = undo.order.iter().map(|packed| (packed >> 32) as Slot).collect();
-        slots.iter().for_each(|slot| self.touched.remove(*slot));
-        slots.extend(undo.len as Slot..self.rows.len() as Slot);
-
         self.pinned.retain(|pinned| pinned.pin.strong_count() > 0);
         self.pinned.iter_mut().for_each(|pinned| pinned.save(&undo));
-        self.undos.push_back(undo);
-        self.changes(slots)
+
+        let edited = undo.slots.iter().map(|slot| {
+            self.touched.remove(*slot);
+            self.rows.get(*slot as usize).map_or_else(R::blank, R::clone)
+        });
+        let edited: Vec<_> = edited.collect();
+        let added = self.rows.get(undo.len..).unwrap_or_default().to_vec();
+        let undo = Arc::new(undo);
+        self.undos.push_back(Arc::clone(&undo));
+        Box::new(move || {
+            let mut slots = Vec::with_capacity(edited.len() + added.len());
+            slots.extend(undo.sorted(0..undo.len).map(|(slot, _)| slot));
+            slots.extend(undo.len as Slot..len as Slot);
+            let mut leaves = Vec::with_capacity(slots.len());
+            leaves.extend(undo.sorted(0..len).map(|(_, at)| edited[at].leaf()));
+            leaves.extend(added.iter().map(R::leaf));
+            Changes { len, slots, leaves }
+        })
     }
 
     fn undo(&mut self) {
@@ -320,9 +281,7 @@ impl<R: Row> AnyTable for Table<R> {
     }
 
     fn pin(&mut self, pin: &Pin) {
-        let len = self.final_len();
-        let by_chunk = vec![Vec::new(); len.div_ceil(CHUNK_ROWS)];
-        let mut pinned = Pinned { pin: Arc::downgrade(pin), len, saved: Bits::default(), by_chunk };
+        let mut pinned = Pinned::new(pin, self.final_len());
         self.undos.iter().for_each(|undo| pinned.save(undo));
         self.pinned.push(pinned);
     }
@@ -345,8 +304,8 @@ impl<R: Row> AnyTable for Table<R> {
         })
     }
 
-    fn allocate(&mut self, len: usize) {
-        self.unopened(len).resize(len, R::blank());
+    fn allocate(&mut self, len: usize, lanes: Lanes) {
+        lanes.grow(self.unopened(len), len, R::blank);
     }
 
     fn decode_chunk(&mut self, chunk: usize, mut bytes: &[u8]) -> Result<(), Malformed> {
@@ -358,12 +317,14 @@ impl<R: Row> AnyTable for Table<R> {
     }
 
     fn chunk_changes(&self, chunk: usize) -> Changes {
-        self.changes(chunk_slots(chunk, self.rows.len()).map(|slot| slot as Slot).collect())
+        let (len, slots) = (self.rows.len(), chunk_slots(chunk, self.rows.len()));
+        let leaves = self.rows[slots.clone()].iter().map(R::leaf).collect();
+        Changes { len, slots: slots.map(|slot| slot as Slot).collect(), leaves }
     }
 
-    fn open(&mut self) {
+    fn open(&mut self, lanes: Lanes) {
         self.index = R::Index::default();
-        self.index.fill(self.rows.iter().map(R::key));
+        self.index.fill(&self.rows, R::key, lanes);
         self.current.len = self.rows.len();
     }
 }

@@ -55,10 +55,15 @@ pub(crate) struct Tree {
 
 impl Tree {
     /// A tree of `len` leaves that are all yet to be [updated](Self::update).
-    pub(crate) fn blank(len: usize) -> Self {
+    pub(crate) fn blank(len: usize, lanes: Lanes) -> Self {
         let mut tree = Self { len, ..Self::default() };
-        tree.grow(len);
+        tree.grow(len, lanes);
         tree
+    }
+
+    /// How many leaves it has after the newest block.
+    pub(crate) fn leaves(&self) -> usize {
+        self.len
     }
 
     /// The root after the newest block.
@@ -76,7 +81,7 @@ impl Tree {
         let Changes { len, slots, mut leaves } = changes;
         let mut undo = Undo { len: std::mem::replace(&mut self.len, len), overwritten: Vec::new() };
         if let (Some(first), Some(last)) = (slots.first(), slots.last()) {
-            self.grow(len);
+            self.grow(len, Lanes::ONE);
             let levels = &mut self.levels[..=merkle::height(undo.len.max(len))];
             let low = merkle::height((last - first) as usize).saturating_sub(TOP_LEVELS);
             let (low, high) = levels.split_at_mut(low);
@@ -133,7 +138,16 @@ impl Tree {
     pub(crate) fn final_chunk_roots(&self) -> Vec<Digest> {
         let level = merkle::height(self.final_len()).min(CHUNK_LEVEL);
         let chunks = 0..self.final_len().div_ceil(CHUNK_ROWS);
-        chunks.map(|chunk| Digest(self.final_node(level, chunk))).collect()
+        let mut roots: Vec<_> = chunks.map(|chunk| Digest(self.node(level, chunk))).collect();
+        let overwritten = self.undos.iter().rev().flat_map(|undo| &undo.overwritten);
+        for nodes in overwritten.filter(|nodes| nodes.level == level) {
+            for (at, hash) in nodes.positions.iter().zip(&nodes.hashes) {
+                if let Some(root) = roots.get_mut(*at as usize) {
+                    *root = Digest(*hash);
+                }
+            }
+        }
+        roots
     }
 
     fn final_len(&self) -> usize {
@@ -153,7 +167,7 @@ impl Tree {
         family.map_or_else(Node::default, |family| family.0[position % ARITY])
     }
 
-    fn grow(&mut self, len: usize) {
+    fn grow(&mut self, len: usize, lanes: Lanes) {
         let levels = merkle::height(len) + 1;
         self.levels.resize_with(levels.max(self.levels.len()), Vec::new);
         let mut width = len;
@@ -161,7 +175,7 @@ impl Tree {
             width = width.div_ceil(ARITY);
             if width > families.len() {
                 make_room(families, width);
-                families.resize(width, Family::default());
+                lanes.grow(families, width, Family::default);
             }
         }
     }

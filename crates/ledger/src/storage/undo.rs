@@ -1,0 +1,77 @@
+//! What a table remembers of the rows that blocks overwrote.
+
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock, Weak},
+};
+
+use super::{Bits, CHUNK_ROWS, Slot};
+
+/// How to take one block back.
+pub(super) struct Undo<R> {
+    /// How many rows the block found.
+    pub(super) len: usize,
+    /// Each slot below `len` that it touched, once.
+    pub(super) slots: Vec<Slot>,
+    /// What each of those held.
+    pub(super) rows: Vec<R>,
+    /// Each slot in the high half and its place in `slots` in the low half, sorted. It is made on
+    /// first use, which is not on the thread that applies blocks.
+    order: OnceLock<Vec<u64>>,
+}
+
+impl<R> Undo<R> {
+    pub(super) fn new(len: usize, capacity: usize) -> Self {
+        let (slots, rows) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        Self { len, slots, rows, order: OnceLock::new() }
+    }
+
+    pub(super) fn entries(&self) -> impl Iterator<Item = (Slot, &R)> {
+        self.slots.iter().copied().zip(&self.rows)
+    }
+
+    /// The touched slots `within` a range, rising, each with its place in `slots` and `rows`.
+    pub(super) fn sorted(&self, within: Range<usize>) -> impl Iterator<Item = (Slot, usize)> {
+        let order = self.order.get_or_init(|| {
+            let packed = self.slots.iter().zip(0..).map(|(slot, at)| u64::from(*slot) << 32 | at);
+            let mut order: Vec<_> = packed.collect();
+            order.sort_unstable();
+            order
+        });
+        let first = order.partition_point(|packed| *packed < (within.start as u64) << 32);
+        let unpack = |packed: &u64| ((packed >> 32) as Slot, *packed as u32 as usize);
+        order[first..].iter().map(unpack).take_while(move |(slot, _)| (*slot as usize) < within.end)
+    }
+
+    pub(super) fn get(&self, slot: Slot) -> Option<&R> {
+        self.sorted(slot as usize..slot as usize + 1).next().map(|(_, at)| &self.rows[at])
+    }
+}
+
+/// Keeps a checkpoint's rows from being forgotten, for as long as it lives.
+pub(crate) type Pin = Arc<()>;
+
+/// The rows of a checkpoint that have been overwritten since it was taken.
+pub(super) struct Pinned<R> {
+    pub(super) pin: Weak<()>,
+    /// How many rows it has.
+    pub(super) len: usize,
+    pub(super) by_chunk: Vec<Vec<(Slot, R)>>,
+    saved: Bits,
+}
+
+impl<R: Clone> Pinned<R> {
+    pub(super) fn new(pin: &Pin, len: usize) -> Self {
+        let by_chunk = vec![Vec::new(); len.div_ceil(CHUNK_ROWS)];
+        Self { pin: Arc::downgrade(pin), len, by_chunk, saved: Bits::with_room(len) }
+    }
+
+    /// Must see every block above the checkpoint, oldest first.
+    pub(super) fn save(&mut self, undo: &Undo<R>) {
+        for (slot, row) in undo.entries() {
+            if (slot as usize) < self.len && self.saved.insert(slot) {
+                self.by_chunk[slot as usize / CHUNK_ROWS].push((slot, row.clone()));
+            }
+        }
+    }
+}
