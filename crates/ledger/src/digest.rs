@@ -20,7 +20,7 @@ use crate::{
     Limits,
     lanes::Lanes,
     state::{ACCOUNTS, TABLES},
-    storage::{Changes, Committed, Leaf, Tree},
+    storage::{Changes, Leaf, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
@@ -80,15 +80,16 @@ impl Forest {
     }
 
     /// Applies one block, and returns the state's digest after it.
-    pub(crate) fn update(&mut self, changes: [Committed; TABLES], lanes: Lanes) -> Digest {
+    pub(crate) fn update(&mut self, changes: [Changes; TABLES], lanes: Lanes) -> Digest {
+        let lens = changes.each_ref().map(|changes| changes.len);
         let Self { charter, trees } = self;
         let mut tables = trees.iter_mut().zip(changes).enumerate();
         let accounts = tables.next().into_iter();
-        let update = |(table, (tree, changes)): (usize, (&mut Tree, Committed))| {
-            tree.update(changes(), |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
+        let update = |(table, (tree, changes)): (usize, (&mut Tree, Changes))| {
+            tree.update(changes, |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
         };
         lanes.join(|| accounts.for_each(update), || tables.for_each(update));
-        charter.state(trees.each_ref().map(Tree::leaves), trees.each_ref().map(Tree::root))
+        charter.state(lens, trees.each_ref().map(Tree::root))
     }
 
     /// Puts rows into a blank tree for good, or in place of others that proved wrong.

@@ -23,7 +23,6 @@ const LOOKAHEAD: usize = 8;
 
 /// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {
-    pub(crate) block: Block,
     pub(crate) body: Body,
     pub(crate) guesses: Vec<Guess>,
 }
@@ -40,13 +39,13 @@ impl Prepared {
         lanes.each(ids.chunks(piece).zip(guesses.chunks_mut(piece)), |(ids, guesses)| {
             directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
         });
-        Self { block: block.clone(), body, guesses }
+        Self { body, guesses }
     }
 }
 
 /// Applies a block, and returns the effect of each request.
 pub(crate) fn execute(rules: &mut Rules<'_>, prepared: &Prepared) -> Vec<Effect> {
-    let Prepared { body, guesses, .. } = prepared;
+    let Prepared { body, guesses } = prepared;
     guesses.iter().take(LOOKAHEAD).for_each(|guess| prefetch(rules, guess));
     admit(rules, body, guesses, |rules, sender, operation, guesses, _| {
         let upcoming = guesses.iter().skip(LOOKAHEAD).take(operation.transfers().len());

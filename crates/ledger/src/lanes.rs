@@ -1,6 +1,6 @@
 //! Sharing work among threads, but only as many as it pays for.
 
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use rayon::{ScopeFifo, ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// A ledger's own threads. They sleep when there is nothing to share.
 pub(crate) struct Pool(Option<ThreadPool>);
@@ -65,6 +65,15 @@ impl Lanes {
         }
     }
 
+    /// Does `work` on this thread, and returns once all the tasks that it started have ended.
+    pub(crate) fn scope<'scope>(self, work: impl FnOnce(Tasks<'_, 'scope>)) {
+        if self.0 == 1 {
+            work(Tasks(None));
+        } else {
+            rayon::in_place_scope_fifo(|scope| work(Tasks(Some(scope))));
+        }
+    }
+
     /// Does both: `here` on this thread, and `aside` on another if one is free.
     pub(crate) fn join<A: Send, B: Send>(
         self,
@@ -72,5 +81,25 @@ impl Lanes {
         aside: impl FnOnce() -> B + Send,
     ) -> (A, B) {
         if self.0 == 1 { (here(), aside()) } else { rayon::join(here, aside) }
+    }
+}
+
+/// Starts tasks within a [`Lanes::scope`].
+pub(crate) struct Tasks<'a, 'scope>(Option<&'a ScopeFifo<'scope>>);
+
+impl<'scope> Tasks<'_, 'scope> {
+    /// Has another thread do `task`, or with one lane does it at once.
+    pub(crate) fn spawn(&self, task: impl FnOnce() + Send + 'scope) {
+        match self.0 {
+            Some(scope) => scope.spawn_fifo(|_| task()),
+            None => task(),
+        }
+    }
+
+    /// Has another thread do `task`, or with one lane leaves it undone.
+    pub(crate) fn offer(&self, task: impl FnOnce() + Send + 'scope) {
+        if self.0.is_some() {
+            self.spawn(task);
+        }
     }
 }

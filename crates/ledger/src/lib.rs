@@ -7,7 +7,8 @@
 //!
 //! | Module | |
 //! |---|---|
-//! | `ledger` | the chain of blocks, and how one block's stages overlap the next's |
+//! | `ledger` | the chain of blocks |
+//! | `stages` | the work on a block, and how it overlaps the next's |
 //! | `execute` | one block's requests, in order |
 //! | `rules` | what each operation does, and why it may be refused |
 //! | `rows`, `state` | everything that execution reads, as seven tables |
@@ -26,6 +27,7 @@ mod ledger;
 pub mod rivals;
 mod rows;
 mod rules;
+mod stages;
 mod state;
 mod storage;
 

@@ -12,7 +12,7 @@ mod undo;
 
 pub(crate) use index::{AccountIndex, Directory, Hashed, Index};
 pub(crate) use memory::Bits;
-pub(crate) use table::{AnyTable, Changes, Committed, Leaf, Row, Table};
+pub(crate) use table::{AnyTable, Changes, Leaf, Row, Table};
 pub(crate) use tree::Tree;
 pub(crate) use undo::Pin;
 

@@ -61,11 +61,6 @@ impl Tree {
         tree
     }
 
-    /// How many leaves it has after the newest block.
-    pub(crate) fn leaves(&self) -> usize {
-        self.len
-    }
-
     /// The root after the newest block.
     pub(crate) fn root(&self) -> Digest {
         Digest(self.node(merkle::height(self.len), 0))

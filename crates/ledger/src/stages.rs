@@ -1,0 +1,186 @@
+//! The work on some consecutive blocks, and how threads share it.
+//!
+//! ```text
+//! prepare      decode, look up accounts             any block, any thread
+//!    |
+//! apply        the rules, on the tables             in order, one thread
+//!    |------------------------.
+//! sort the changes       hash the requests          any block, any thread
+//!    |
+//! plant them in the trees                           in order, every thread
+//! ```
+//!
+//! Applying is the longest step that cannot be shared. So it keeps its thread and its caches, hands
+//! on all that it can, and goes to the next block without waiting for the last to be hashed.
+
+use std::{collections::BTreeMap, sync::OnceLock};
+
+use kestrel_types::{
+    Block, Body, Digest, Effect, Executed, Header, Opening, Timestamp,
+    merkle::{self, Node},
+    request_leaves,
+};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    digest::Forest,
+    execute::Prepared,
+    lanes::Lanes,
+    rules::{Openings, Rules},
+    state::{State, TABLES},
+    storage::Changes,
+};
+
+/// A thread is worth waking for this much of the blocks that wait: some 1,500 transfers.
+const THREAD_BYTES_MIN: usize = 20 << 10;
+
+/// It must also get this much of each block, since the threads meet in the trees after every one.
+const THREAD_BYTES_A_BLOCK_MIN: usize = 6 << 10;
+
+/// The fewest requests whose leaves are worth handing to another thread.
+const GRAIN: usize = 4096;
+
+pub(crate) fn threads_worth_waking(blocks: &[Block]) -> usize {
+    let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+    (bytes / THREAD_BYTES_MIN).min(bytes / blocks.len().max(1) / THREAD_BYTES_A_BLOCK_MIN)
+}
+
+/// What is known of one block so far.
+#[derive(Default)]
+struct Progress {
+    prepared: OnceLock<Prepared>,
+    applied: OnceLock<Applied>,
+    requests_root: OnceLock<Digest>,
+}
+
+struct Applied {
+    time: Timestamp,
+    effects: Vec<Effect>,
+    openings: Vec<Opening>,
+}
+
+/// The parts of a ledger that executing changes.
+pub(crate) struct Stages<'a> {
+    pub(crate) state: &'a RwLock<State>,
+    pub(crate) forest: &'a mut Forest,
+    pub(crate) openings: &'a mut Openings,
+}
+
+impl Stages<'_> {
+    /// Executes the `blocks` that follow `parent`.
+    pub(crate) fn run(
+        self,
+        parent: Header,
+        blocks: &[Block],
+        executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
+        lanes: Lanes,
+    ) -> Vec<Executed> {
+        let Self { state, forest, openings } = self;
+        let (limits, mut time) = (forest.charter.limits, parent.time);
+        let directory = state.read().accounts.slots().directory().clone();
+        let progress: Vec<_> = blocks.iter().map(|_| Progress::default()).collect();
+        let planter = Planter::new(forest);
+
+        // A thread that waits for shared work may be handed any task, even one that needs the very
+        // block it is preparing. No task prepares the first, so only that one's work is shared.
+        let prepare = &|nth: usize| {
+            let lanes = if nth == 0 { lanes } else { Lanes::ONE };
+            progress[nth].prepared.get_or_init(|| Prepared::new(&blocks[nth], &directory, lanes))
+        };
+        lanes.scope(|tasks| {
+            (1..blocks.len()).for_each(|nth| tasks.offer(move || _ = prepare(nth)));
+            for (nth, progress) in progress.iter().enumerate() {
+                let prepared = prepare(nth);
+                time = time.max(prepared.body.time);
+                let mut rules = Rules { state: &mut state.write(), limits, now: time, openings };
+                rules.expire_holds();
+                let effects = executor(&mut rules, prepared, lanes);
+                let committed = rules.state.tables_mut().map(|table| table.commit());
+                let applied = Applied { time, effects, openings: rules.openings.take() };
+                let (effects, planter) =
+                    (&progress.applied.get_or_init(|| applied).effects, &planter);
+                tasks.spawn(move || planter.plant(nth, committed.map(|changes| changes()), lanes));
+                tasks.spawn(move || {
+                    progress
+                        .requests_root
+                        .get_or_init(|| requests_root(&prepared.body, effects, lanes));
+                });
+            }
+        });
+        seal(parent, blocks, progress, planter.into_digests())
+    }
+}
+
+/// Takes blocks' changes in any order and puts them into the trees in the right one. The thread
+/// that brings the next block does it, and also does those that others have left meanwhile.
+struct Planter<'a>(Mutex<Planting<'a>>);
+
+struct Planting<'a> {
+    /// `None` while a thread is at work on it.
+    forest: Option<&'a mut Forest>,
+    waiting: BTreeMap<usize, [Changes; TABLES]>,
+    /// The state's digest after each block that is done.
+    digests: Vec<Digest>,
+}
+
+impl<'a> Planter<'a> {
+    fn new(forest: &'a mut Forest) -> Self {
+        let (waiting, digests) = Default::default();
+        Self(Mutex::new(Planting { forest: Some(forest), waiting, digests }))
+    }
+
+    fn plant(&self, nth: usize, changes: [Changes; TABLES], lanes: Lanes) {
+        let mut planting = self.0.lock();
+        planting.waiting.insert(nth, changes);
+        let Some(forest) = planting.forest.take() else { return };
+        while let next = planting.digests.len()
+            && let Some(changes) = planting.waiting.remove(&next)
+        {
+            drop(planting);
+            let digest = forest.update(changes, lanes);
+            planting = self.0.lock();
+            planting.digests.push(digest);
+        }
+        planting.forest = Some(forest);
+    }
+
+    fn into_digests(self) -> Vec<Digest> {
+        self.0.into_inner().digests
+    }
+}
+
+/// [`kestrel_types::requests_root`], on several threads.
+fn requests_root(body: &Body, effects: &[Effect], lanes: Lanes) -> Digest {
+    let mut leaves = vec![Node::default(); effects.len()];
+    let piece = lanes.piece(leaves.len(), GRAIN);
+    lanes.each(leaves.chunks_mut(piece).enumerate(), |(nth, leaves)| {
+        request_leaves(body, effects, nth * piece, leaves);
+    });
+    merkle::root(leaves)
+}
+
+/// Chains the headers, once all else is done.
+fn seal(
+    mut parent: Header,
+    blocks: &[Block],
+    progress: Vec<Progress>,
+    digests: Vec<Digest>,
+) -> Vec<Executed> {
+    const DONE: &str = "every task has ended";
+    let sealed = blocks.iter().zip(progress).enumerate().map(|(nth, (block, progress))| {
+        let Applied { time, effects, openings } = progress.applied.into_inner().expect(DONE);
+        parent = Header {
+            cluster: parent.cluster,
+            term: block.id.term,
+            height: block.id.height,
+            time,
+            requests_total: parent.requests_total + effects.len() as u64,
+            parent: parent.hash(),
+            requests_root: progress.requests_root.into_inner().expect(DONE),
+            state: digests[nth],
+        };
+        let body = progress.prepared.into_inner().expect(DONE).body;
+        Executed { block: block.clone(), body, header: parent, effects, openings }
+    });
+    sealed.collect()
+}
