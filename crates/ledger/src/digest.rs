@@ -79,23 +79,33 @@ impl Forest {
         Self { charter, trees: lens.map(|len| Tree::blank(len, lanes)) }
     }
 
-    /// Applies one block, and returns the state's digest after it.
-    pub(crate) fn update(&mut self, changes: [Changes; TABLES], lanes: Lanes) -> Digest {
-        let lens = changes.each_ref().map(|changes| changes.len);
+    /// Applies some blocks, and returns the state's digest after each.
+    pub(crate) fn update(&mut self, blocks: &mut [[Changes; TABLES]], lanes: Lanes) -> Vec<Digest> {
         let Self { charter, trees } = self;
-        let mut tables = trees.iter_mut().zip(changes).enumerate();
+        let mut by_table: [Vec<&mut Changes>; TABLES] = Default::default();
+        for block in blocks.iter_mut() {
+            by_table.iter_mut().zip(block).for_each(|(list, changes)| list.push(changes));
+        }
+        let mut roots: [Vec<Digest>; TABLES] = Default::default();
+        let mut tables = trees.iter_mut().zip(by_table).zip(&mut roots).enumerate();
         let accounts = tables.next().into_iter();
-        let update = |(table, (tree, changes)): (usize, (&mut Tree, Changes))| {
-            tree.update(changes, |leaves, nodes| charter.hash(table, leaves, nodes), lanes);
+        let update = |(table, ((tree, mut changes), roots)): (_, ((&mut Tree, Vec<_>), &mut _))| {
+            let hash = |leaves: &mut _, nodes: &mut _| charter.hash(table, leaves, nodes);
+            *roots = tree.update(&mut changes, hash, lanes);
         };
         lanes.join(|| accounts.for_each(update), || tables.for_each(update));
-        charter.state(lens, trees.each_ref().map(Tree::root))
+
+        let digests = blocks.iter().enumerate().map(|(nth, block)| {
+            let lens = block.each_ref().map(|changes| changes.len);
+            charter.state(lens, roots.each_ref().map(|roots| roots[nth]))
+        });
+        digests.collect()
     }
 
     /// Puts rows into a blank tree for good, or in place of others that proved wrong.
-    pub(crate) fn load(&mut self, table: usize, changes: Changes, lanes: Lanes) {
+    pub(crate) fn load(&mut self, table: usize, mut changes: Changes, lanes: Lanes) {
         let hash = |leaves: &mut _, nodes: &mut _| self.charter.hash(table, leaves, nodes);
-        self.trees[table].update(changes, hash, lanes);
+        self.trees[table].update(&mut [&mut changes], hash, lanes);
         self.trees[table].finalize();
     }
 

@@ -12,7 +12,7 @@ use kestrel_types::{
 use crate::{
     lanes::Lanes,
     rules::{Guess, Rules, Verdict},
-    storage::Directory,
+    storage::{self, Directory},
 };
 
 /// The fewest lookups that are worth handing to another thread.
@@ -64,7 +64,10 @@ pub(crate) fn admit<'a>(
     mut decide: impl FnMut(&mut Rules<'_>, MemberId, &'a Operation, &'a [Guess], usize) -> Verdict,
 ) -> Vec<Effect> {
     let mut effects = Vec::with_capacity(guesses.len());
-    for batch in &body.batches {
+    for (nth, batch) in body.batches.iter().enumerate() {
+        // Another core may have decoded them.
+        let upcoming = body.batches.get(nth + 2).map_or(&[][..], |batch| &batch.requests);
+        upcoming.iter().take(LOOKAHEAD).for_each(storage::prefetch);
         let (client, sender) = (batch.client, batch.client.member);
         let identity = Identity { member: sender, key: batch.key };
         let mut is_in_force = rules.state.key_in_force(identity).is_some();

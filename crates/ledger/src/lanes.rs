@@ -1,6 +1,10 @@
 //! Sharing work among threads, but only as many as it pays for.
 
+use parking_lot::Mutex;
 use rayon::{ScopeFifo, ThreadPool, ThreadPoolBuilder, prelude::*};
+
+/// More than one, so that a thread that comes late leaves its share to the others.
+const PIECES_A_LANE: usize = 3;
 
 /// A ledger's own threads. They sleep when there is nothing to share.
 pub(crate) struct Pool(Option<ThreadPool>);
@@ -36,22 +40,26 @@ pub struct Lanes(usize);
 impl Lanes {
     pub(crate) const ONE: Self = Self(1);
 
-    /// The length of the pieces to cut `items` into: one for each lane, but none under `grain`.
+    /// The length of the pieces to cut `items` into: a few for each lane, but none under `grain`.
     pub fn piece(self, items: usize, grain: usize) -> usize {
-        items.div_ceil(self.0.min(items / grain).max(1)).max(1)
+        let pieces_max = if self.0 == 1 { 1 } else { PIECES_A_LANE * self.0 };
+        items.div_ceil(pieces_max.min(items / grain).max(1)).max(1)
     }
 
-    /// Does `work` on each piece.
+    /// Does `work` on each piece. All helpers are called at once and take pieces from one queue:
+    /// a sleeping thread is slow to come, and halving the work would wake them one after another.
     pub fn each<T: Send>(
         self,
-        pieces: impl ExactSizeIterator<Item = T>,
+        pieces: impl ExactSizeIterator<Item = T> + Send,
         work: impl Fn(T) + Send + Sync,
     ) {
-        if self.0 == 1 || pieces.len() == 1 {
-            pieces.for_each(work);
-        } else {
-            pieces.collect::<Vec<_>>().into_par_iter().with_max_len(1).for_each(work);
-        }
+        let lanes = Self(self.0.min(pieces.len()).max(1));
+        let queue = Mutex::new(pieces);
+        let drain = || std::iter::from_fn(|| queue.lock().next()).for_each(&work);
+        lanes.scope(|tasks| {
+            (1..lanes.0).for_each(|_| tasks.spawn(drain));
+            drain();
+        });
     }
 
     /// Lengthens `items` to `len`. Most of the work is the system's, in finding fresh pages.

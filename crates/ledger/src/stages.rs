@@ -20,7 +20,7 @@ use kestrel_types::{
     merkle::{self, Node},
     request_leaves,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::{
     digest::Forest,
@@ -34,11 +34,11 @@ use crate::{
 /// A thread is worth waking for this much of the blocks that wait: some 1,500 transfers.
 const THREAD_BYTES_MIN: usize = 20 << 10;
 
-/// It must also get this much of each block, since the threads meet in the trees after every one.
+/// It must also get this much of each block, since every block is handed on in pieces.
 const THREAD_BYTES_A_BLOCK_MIN: usize = 6 << 10;
 
 /// The fewest requests whose leaves are worth handing to another thread.
-const GRAIN: usize = 4096;
+const GRAIN: usize = 2048;
 
 pub(crate) fn threads_worth_waking(blocks: &[Block]) -> usize {
     let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
@@ -112,7 +112,7 @@ impl Stages<'_> {
 }
 
 /// Takes blocks' changes in any order and puts them into the trees in the right one. The thread
-/// that brings the next block does it, and also does those that others have left meanwhile.
+/// that brings the next block does it, and then does together all that others have left meanwhile.
 struct Planter<'a>(Mutex<Planting<'a>>);
 
 struct Planting<'a> {
@@ -133,13 +133,14 @@ impl<'a> Planter<'a> {
         let mut planting = self.0.lock();
         planting.waiting.insert(nth, changes);
         let Some(forest) = planting.forest.take() else { return };
-        while let next = planting.digests.len()
-            && let Some(changes) = planting.waiting.remove(&next)
-        {
-            drop(planting);
-            let digest = forest.update(changes, lanes);
-            planting = self.0.lock();
-            planting.digests.push(digest);
+        loop {
+            let next = planting.digests.len()..;
+            let mut ready: Vec<_> = next.map_while(|nth| planting.waiting.remove(&nth)).collect();
+            if ready.is_empty() {
+                break;
+            }
+            let digests = MutexGuard::unlocked(&mut planting, || forest.update(&mut ready, lanes));
+            planting.digests.extend(digests);
         }
         planting.forest = Some(forest);
     }

@@ -8,7 +8,7 @@ use kestrel_ledger::rivals::{Cell, Lanes, Run, Solution, Verdict};
 use kestrel_types::Refusal;
 
 /// The fewest requests that are worth handing to another thread.
-const GRAIN: usize = 256;
+const GRAIN: usize = 512;
 
 /// One request's change to one cell. A negative one must leave the cell at zero or more.
 #[derive(Clone, Copy)]

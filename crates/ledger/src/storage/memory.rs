@@ -4,7 +4,7 @@ use super::Slot;
 
 /// Starts to bring `value` into the cache.
 #[inline]
-pub(super) fn prefetch<T>(value: &T) {
+pub(crate) fn prefetch<T>(value: &T) {
     let first = std::ptr::from_ref(value).cast::<i8>();
     for byte in [first, first.wrapping_add(size_of::<T>().saturating_sub(1))] {
         #[cfg(target_arch = "x86_64")]

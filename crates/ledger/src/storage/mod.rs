@@ -11,7 +11,7 @@ mod tree;
 mod undo;
 
 pub(crate) use index::{AccountIndex, Directory, Hashed, Index};
-pub(crate) use memory::Bits;
+pub(crate) use memory::{Bits, prefetch};
 pub(crate) use table::{AnyTable, Changes, Leaf, Row, Table};
 pub(crate) use tree::Tree;
 pub(crate) use undo::Pin;

@@ -1,8 +1,8 @@
 //! The Merkle tree over one table, kept whole in flat arrays.
 //!
-//! A block's changes are cut into one piece for each thread, at the borders of subtrees. Each piece
-//! climbs to the top of its subtrees on its own, a level at a time and many hashes at once. The
-//! threads meet only once, and then one of them climbs the last few levels.
+//! The tree is cut into pieces at the borders of subtrees. A thread takes a piece through every
+//! block that waits, climbing to the top of its subtrees a level at a time and many hashes at once.
+//! The threads meet only once, and then one of them climbs the last few levels.
 
 use std::collections::VecDeque;
 
@@ -18,7 +18,7 @@ use super::{
 use crate::lanes::Lanes;
 
 /// The fewest leaves that are worth handing to another thread.
-const GRAIN: usize = 384;
+const GRAIN: usize = 192;
 
 /// The levels that one thread climbs alone: a few hundred hashes. The more there are, the smaller
 /// the subtrees below them, and the more evenly lopsided changes can be cut.
@@ -66,34 +66,44 @@ impl Tree {
         Digest(self.node(merkle::height(self.len), 0))
     }
 
-    /// Applies one block, with `hash` to turn its leaves into nodes.
+    /// Applies some blocks, with `hash` to turn leaves into nodes. Returns the root after each.
     pub(crate) fn update(
         &mut self,
-        changes: Changes,
+        blocks: &mut [&mut Changes],
         hash: impl Fn(&mut [Leaf], &mut [Node]) + Sync,
         lanes: Lanes,
-    ) {
-        let Changes { len, slots, mut leaves } = changes;
-        let mut undo = Undo { len: std::mem::replace(&mut self.len, len), overwritten: Vec::new() };
-        if let (Some(first), Some(last)) = (slots.first(), slots.last()) {
-            self.grow(len, Lanes::ONE);
-            let levels = &mut self.levels[..=merkle::height(undo.len.max(len))];
-            let low = merkle::height((last - first) as usize).saturating_sub(TOP_LEVELS);
-            let (low, high) = levels.split_at_mut(low);
+    ) -> Vec<Digest> {
+        let lens: Vec<_> = blocks.iter().map(|changes| changes.len).collect();
+        lens.iter().for_each(|len| self.grow(*len, Lanes::ONE));
+        let slots = blocks.iter().map(|changes| &changes.slots[..]).max_by_key(|slots| slots.len());
+        let slots = slots.unwrap_or_default();
+        let span = slots.last().map_or(0, |last| (last - slots[0]) as usize);
+        let low = lens.iter().copied().fold(span, usize::min);
+        let low = merkle::height(low).saturating_sub(TOP_LEVELS);
 
-            let mut pieces = cut(low, &slots, &mut leaves, lanes.piece(slots.len(), GRAIN));
-            lanes.each(pieces.iter_mut(), |piece| piece.climb(&hash, len));
-            let mut top = Nodes { level: pieces[0].nodes.level, ..Nodes::default() };
-            for mut piece in pieces {
-                top.positions.append(&mut piece.nodes.positions);
-                top.hashes.append(&mut piece.nodes.hashes);
-                undo.overwritten.append(&mut piece.overwritten);
+        let borders = borders(slots, lanes.piece(slots.len(), GRAIN), ARITY.pow(low as u32));
+        let mut pieces = cut(&mut self.levels[..low], &borders, blocks);
+        lanes.each(pieces.iter_mut(), |piece| piece.climb(&hash));
+
+        let mut shares: Vec<_> = pieces.into_iter().map(|piece| piece.shares.into_iter()).collect();
+        let roots = lens.into_iter().map(|len| {
+            let mut undo =
+                Undo { len: std::mem::replace(&mut self.len, len), overwritten: Vec::new() };
+            let mut top = Nodes { level: low, ..Nodes::default() };
+            for mut share in shares.iter_mut().filter_map(Iterator::next) {
+                top.positions.append(&mut share.nodes.positions);
+                top.hashes.append(&mut share.nodes.hashes);
+                undo.overwritten.append(&mut share.overwritten);
             }
-            for families in high {
-                undo.overwritten.push(top.climb(0, families, len));
+            if !top.positions.is_empty() {
+                for families in &mut self.levels[low..=merkle::height(undo.len.max(len))] {
+                    undo.overwritten.push(top.climb(0, families, len));
+                }
             }
-        }
-        self.undos.push_back(undo);
+            self.undos.push_back(undo);
+            self.root()
+        });
+        roots.collect()
     }
 
     /// Takes back the newest block.
@@ -176,54 +186,75 @@ impl Tree {
     }
 }
 
-/// One thread's share of a block: some whole subtrees, and the changes that fall in them.
-struct Piece<'a> {
+/// Some whole subtrees, and the changes that fall in them.
+struct Piece<'tree, 'a> {
     /// Its part of each low level, with the position of that part's first family.
-    levels: Vec<(usize, &'a mut [Family])>,
+    levels: Vec<(usize, &'tree mut [Family])>,
+    /// One for each block.
+    shares: Vec<Share<'a>>,
+}
+
+/// One block's changes within one piece.
+struct Share<'a> {
+    /// How many leaves the whole tree has after the block.
+    len: usize,
     leaves: &'a mut [Leaf],
     /// The changed nodes of the level that it has reached.
     nodes: Nodes,
     overwritten: Vec<Nodes>,
 }
 
-/// Cuts the `low` levels and the changes into pieces of about `length` slots.
-fn cut<'a>(
-    low: &'a mut [Vec<Family>],
-    mut slots: &[Slot],
-    mut leaves: &'a mut [Leaf],
-    length: usize,
-) -> Vec<Piece<'a>> {
-    let subtree = ARITY.pow(low.len() as u32);
-    let mut rest: Vec<_> = low.iter_mut().map(|families| (0, &mut families[..])).collect();
-    let mut pieces = Vec::new();
-    while let Some(last) = slots.get(length - 1).or(slots.last()) {
-        let end = (*last as usize + 1).next_multiple_of(subtree);
-        let own;
-        (own, slots) = slots.split_at(slots.partition_point(|slot| (*slot as usize) < end));
-        let levels = rest.iter_mut().zip(1..).map(|((first, families), above)| {
+/// Where pieces end if each is to hold about `length` of `slots`, in subtrees of `subtree` leaves.
+fn borders(slots: &[Slot], length: usize, subtree: usize) -> Vec<usize> {
+    let starts =
+        slots.iter().step_by(length).skip(1).map(|slot| *slot as usize / subtree * subtree);
+    let mut borders: Vec<_> = starts.chain([usize::MAX]).collect();
+    borders.dedup();
+    borders
+}
+
+fn cut<'tree, 'a>(
+    low: &'tree mut [Vec<Family>],
+    borders: &[usize],
+    blocks: &'a mut [&mut Changes],
+) -> Vec<Piece<'tree, 'a>> {
+    let mut levels: Vec<_> = low.iter_mut().map(|families| (0, &mut families[..])).collect();
+    let blocks =
+        blocks.iter_mut().map(|Changes { len, slots, leaves }| (*len, &slots[..], &mut leaves[..]));
+    let mut blocks: Vec<_> = blocks.collect();
+    let piece = |end: &usize| {
+        let levels = levels.iter_mut().zip(1..).map(|((first, families), above)| {
             let count = end / ARITY.pow(above) - *first;
             (std::mem::replace(first, *first + count), take_up_to(families, count))
         });
-        pieces.push(Piece {
-            levels: levels.collect(),
-            leaves: take_up_to(&mut leaves, own.len()),
-            nodes: Nodes { positions: own.to_vec(), ..Nodes::default() },
-            overwritten: Vec::new(),
+        let shares = blocks.iter_mut().map(|(len, slots, leaves)| {
+            let own;
+            (own, *slots) = slots.split_at(slots.partition_point(|slot| (*slot as usize) < *end));
+            let nodes = Nodes { positions: own.to_vec(), ..Nodes::default() };
+            Share {
+                len: *len,
+                leaves: take_up_to(leaves, own.len()),
+                nodes,
+                overwritten: Vec::new(),
+            }
         });
-    }
-    pieces
+        Piece { levels: levels.collect(), shares: shares.collect() }
+    };
+    borders.iter().map(piece).collect()
 }
 
 fn take_up_to<'a, T>(items: &mut &'a mut [T], count: usize) -> &'a mut [T] {
     items.split_off_mut(..count.min(items.len())).unwrap_or_default()
 }
 
-impl Piece<'_> {
-    fn climb(&mut self, hash: impl Fn(&mut [Leaf], &mut [Node]), len: usize) {
-        self.nodes.hashes = vec![Node::default(); self.nodes.positions.len()];
-        hash(self.leaves, &mut self.nodes.hashes[..self.leaves.len()]);
-        for (first, families) in &mut self.levels {
-            self.overwritten.push(self.nodes.climb(*first, families, len));
+impl Piece<'_, '_> {
+    fn climb(&mut self, hash: impl Fn(&mut [Leaf], &mut [Node])) {
+        for Share { len, leaves, nodes, overwritten } in &mut self.shares {
+            nodes.hashes = vec![Node::default(); nodes.positions.len()];
+            hash(leaves, &mut nodes.hashes[..leaves.len()]);
+            for (first, families) in &mut self.levels {
+                overwritten.push(nodes.climb(*first, families, *len));
+            }
         }
     }
 }
@@ -262,46 +293,4 @@ impl Nodes {
 }
 
 #[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::lanes::Pool;
-
-    fn update(tree: &mut Tree, old: &[Node], new: &[Node], lanes: Lanes) {
-        let changed = (0..old.len().max(new.len())).filter(|at| old.get(*at) != new.get(*at));
-        let leaves =
-            changed.clone().filter_map(|at| new.get(at)).map(|node| [node[0]; 64]).collect();
-        let changes =
-            Changes { len: new.len(), slots: changed.map(|at| at as Slot).collect(), leaves };
-        let hash = |leaves: &mut [Leaf], nodes: &mut [Node]| {
-            nodes.iter_mut().zip(leaves).for_each(|(node, leaf)| *node = [leaf[0]; 32]);
-        };
-        tree.update(changes, hash, lanes);
-    }
-
-    proptest! {
-        /// `None` undoes a block; a length may jump by several levels either way.
-        #[test]
-        fn it_grows_and_shrinks(
-            steps in prop::collection::vec(prop::option::of((0..20_000usize, 0..14u8)), 0..20),
-        ) {
-            let (mut tree, mut history) = (Tree::default(), vec![Vec::<Node>::new()]);
-            let pool = Pool::new(3);
-            for (step, mark) in steps.into_iter().zip(1..) {
-                if let Some((len, shift)) = step {
-                    let old = &history[history.len() - 1];
-                    let mut new = old.clone();
-                    new.resize(len >> shift, [mark; 32]);
-                    new.iter_mut().skip(len % 7).step_by(61).for_each(|leaf| *leaf = [mark + 100; 32]);
-                    pool.run(3, |lanes| update(&mut tree, old, &new, lanes));
-                    history.push(new);
-                } else if history.len() > 1 {
-                    tree.undo();
-                    history.pop();
-                }
-                assert_eq!(tree.root(), merkle::root(history[history.len() - 1].clone()));
-            }
-        }
-    }
-}
+mod tests;
