@@ -128,7 +128,8 @@ pub(super) struct ClusterArgs {
     /// Make execution this much slower for each transfer
     #[arg(long, value_name = "NS")]
     slowdown_ns: Option<u64>,
-    /// Keep only this much history. The log is then checked while the load runs
+    /// Keep only this much history, or say that a --cluster does. The log is then checked while the
+    /// load runs
     #[arg(long, value_name = "MIB")]
     pub(super) retention_mib: Option<u64>,
     /// Override a key of every replica's configuration. Repeatable
