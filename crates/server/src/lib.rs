@@ -28,6 +28,7 @@ mod process;
 mod report;
 mod service;
 mod switchboard;
+mod tcp;
 mod threads;
 mod tls;
 

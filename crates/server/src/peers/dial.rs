@@ -16,7 +16,7 @@ use super::{
     outbox::Outbox,
     wire::{self, BEAT, Broken, Frames, Greeting, Lane},
 };
-use crate::tls::peer_name;
+use crate::{tcp, tls::peer_name};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
@@ -49,8 +49,7 @@ impl Peers {
         id: ReplicaId,
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let stream = TcpStream::connect(&self.peers[id.index()].address).await?;
-        stream.set_nodelay(true)?;
+        let stream = tcp::connect(&self.peers[id.index()].address).await?;
         let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
         wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
         match Greeting::read(&mut stream).await?.replica {
