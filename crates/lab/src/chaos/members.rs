@@ -268,27 +268,31 @@ impl Member {
         }
     }
 
+    /// One read of any kind: two in five with a token, and the rest linearizable.
     async fn read(&self, rng: &mut StdRng) {
-        let (replica, line) = self.any_line(rng);
-        let token = rng.random_bool(0.4).then(|| Height(self.token.load(Ordering::SeqCst)));
-        let (kind, account) = (rng.random_range(0..10), self.mostly_own_account(rng));
-        let number = self.earlier_batch(rng).map(|batch| (batch.client, batch.payments[0].0));
-        let begun_us = self.recorder.now_us();
+        let (with_token, account) = (rng.random_bool(0.4), self.mostly_own_account(rng));
         let read = async {
-            match (kind, number) {
-                (2, _) => self.read_header(line, token.filter(|token| token.0 > 0)).await.map(Some),
-                (3..5, Some(number)) => read_status(line, number, token).await.map(Some),
-                _ => self.read_balance(line, account, token).await,
+            if rng.random_ratio(1, 5) {
+                self.read_by_library(account, with_token).await;
+            } else {
+                self.read_directly(account, with_token, rng).await;
             }
         };
-        if kind < 2 {
-            return timeout(READ_TIMEOUT, self.read_by_library(account, token.is_some()))
-                .await
-                .unwrap_or_default();
-        }
-        if let Ok(result) = timeout(READ_TIMEOUT, read).await
-            && let Some(Some(exchange)) = self.excuse(begun_us, replica, result)
-        {
+        let _ = timeout(READ_TIMEOUT, read).await;
+    }
+
+    async fn read_directly(&self, account: AccountId, with_token: bool, rng: &mut StdRng) {
+        let (replica, line) = self.any_line(rng);
+        let token = with_token.then(|| Height(self.token.load(Ordering::SeqCst)));
+        let number = self.earlier_batch(rng).map(|batch| (batch.client, batch.payments[0].0));
+        let begun_us = self.recorder.now_us();
+        let result = match (rng.random_range(0..8), number) {
+            // Nobody signs the genesis, so its header is not asked for.
+            (0, _) => self.read_header(line, token.filter(|token| token.0 > 0)).await.map(Some),
+            (1..3, Some(number)) => read_status(line, number, token).await.map(Some),
+            _ => self.read_balance(line, account, token).await,
+        };
+        if let Some(Some(exchange)) = self.excuse(begun_us, replica, result) {
             self.recorder.add(begun_us, replica, exchange);
         }
     }
