@@ -43,9 +43,9 @@ pub(crate) struct Demand {
     height: Height,
     /// The least that has been owed so far, and since when.
     best: (Debt, Moment),
-    /// How many processes had died by then. A replica may yet die of what the storm did to it, and
-    /// then has more to do.
-    deaths: u32,
+    /// How many processes had died by then, and how many ran. A replica may yet die of what the
+    /// storm did to it. It then has more to do: all that is final when it starts again.
+    census: (u32, usize),
 }
 
 /// What a cluster owes, gravest kind first. Any of it that is paid counts as progress.
@@ -163,7 +163,12 @@ impl World {
         self.clients.gateways.clone_from(&healed);
         self.demand_service();
         let (errands, height) = (self.clients.last_errand(), self.chain.height());
-        Demand { healed, errands, height, best: ([u64::MAX; _], now), deaths: 0 }
+        Demand { healed, errands, height, best: ([u64::MAX; _], now), census: self.census() }
+    }
+
+    fn census(&self) -> (u32, usize) {
+        let running = self.machines.iter().flat_map(|machine| &machine.process).count();
+        (self.machines.iter().map(|machine| machine.lives).sum(), running)
     }
 
     fn debt(&self, demand: &Demand) -> Debt {
@@ -200,9 +205,14 @@ impl World {
 
 impl Demand {
     fn is_met(&mut self, debt: Debt, world: &World) -> Checked<bool> {
-        let (now, deaths) = (world.now(), world.machines.iter().map(|it| it.lives).sum());
-        if debt < self.best.0 || deaths > self.deaths {
-            (self.best, self.deaths) = ((debt, now), deaths);
+        let now = world.now();
+        if std::mem::replace(&mut self.census, world.census()) != self.census {
+            self.height = self.height.max(world.chain.height().previous());
+            self.best = ([u64::MAX; _], now);
+            return Ok(false);
+        }
+        if debt < self.best.0 {
+            self.best = (debt, now);
         }
         let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
         let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
