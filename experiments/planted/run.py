@@ -2,7 +2,7 @@
 """Plants each bug of this directory in a scratch copy of HEAD, and reports who catches it.
 
 The bugs exist only as patches, so no binary built from the repository can contain one.
-Exits non-zero if the simulator misses any, or fails with none planted.
+Exits non-zero if the simulator misses one that it should catch, or fails with none planted.
 """
 
 import argparse
@@ -81,7 +81,7 @@ def main():
             runs = options.chaos_runs
             real = chaos(scratch, runs, options.chaos_seconds) if runs else "not run"
             print(f"| {bug} | {failed} | {evidence} | {real} |", flush=True)
-            surprises += (failed == 0) != (bug == "none")
+            surprises += failed > 0 if bug == "none" else failed == 0 and "uncaught/" not in bug
     return min(surprises, 1)
 
 

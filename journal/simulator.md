@@ -1,0 +1,71 @@
+# The simulator
+
+**The problem.** The protocol's rules for coming back had been searched in a model, but the model had no raft-rs, no
+snapshots, no reads, no disk formats and no liveness. The bugs that matter need several faults within a few
+milliseconds, and real processes give a few hundred faults an hour and never the same run twice.
+
+**What runs.** `crates/sim` boots the production `Node` (replica, log, execution, archive and snapshot workers, ledger) on
+`SimDisk`, and plays the part of the server. Each thread becomes a *lane* with a queue and a pace. Threads, sockets, TLS and
+the API are left out; [chaos](chaos.md) has those. A seed is about 9 simulated seconds, 180 blocks and 43,000 steps, and costs
+0.08 CPU-seconds (measured on a machine that was shared). `kestrel-lab sim --from S --seeds 1 --trace` tells one in full.
+
+## Decisions
+
+**Our own event queue.** turmoil and madsim simulate Tokio, and nothing under test uses it. The queue is 40 lines.
+
+**The truth comes from the signers.** Comparing replicas with each other finds a fork only after two of them have
+finalised it, and cannot say whether an answer was premature. Instead the simulator owns each replica's `Signer`. It sees
+every signature as it is made, so it knows when a block is final before any replica does, and it executes that block again
+on a ledger that never speculates. Any finalisation, answer or read is then held against that chain at once. The reference
+is the production ledger, so a wrong *rule* would pass; the ledger's tests against their own model cover that, and the
+simulator only adds up the balances by itself.
+
+**Durability is checked in bytes.** A shadow copy of the log would believe the log worker when it said "synced". At each
+signature the simulator searches the disk's synced bytes for the encoded block and header. It needs no knowledge of the
+format, and the search runs backwards, so it ends within the last write.
+
+**A swarm, plus plots.** Each seed enables a random few of 25 kinds of mischief and shrinks a random few bounds; three in ten
+keep the production timers and bounds. That did not reach a rollback of 30 blocks even once in the first 200 seeds: a cut-off
+leader steps down within 400 ms, and some shrunken bound nearly always stopped it sooner. With the production bounds in
+some seeds it was 149 times in 2,000, but still never in one run of 200; with the plot in two seeds of five it is about 25
+times in any 200. Figure 8 is scripted too, election by election, and happens about 28 times in 200 seeds.
+
+**Calls take no time.** A read can then follow an acknowledgement at another gateway faster than any message, which is
+the race that breaks Raft's read index.
+
+**Stand-in signatures.** They bind the same fields as ed25519 and cost nothing; ed25519 takes 47 µs to verify, against
+2 µs for a whole step. About one seed in a hundred uses the real thing.
+
+**The limit on lost disks is kept honestly.** A disk counts from when it is wiped, restored or damaged until all replicas
+are trusted and have their whole history at once. One with a flipped bit counts until it is wiped, since the damage may
+show at any later start. The operator vouches only for a disk that is intact, or that the replica knows is not.
+
+## What demanding progress took
+
+After the storm a random majority is healed and every other fault is frozen as it stands, with the load still on. Most of
+[the bugs](bugs.md) were found here, and none of those would have been by healing everything: they need a bare majority, or a
+leader with half its links. Then all is healed, and every replica must come back whole.
+
+Our first demand was wrong, and so were two of its mends. Each is a commit of its own.
+
+| Demand | Why it failed a cluster that was right | Now |
+|---|---|---|
+| Everything within 30 s | some scenarios move history 256 bytes at a time | never 15 s without gaining ground |
+| Every read is served | 64-byte blocks in a window of four carry 16 parcels a second: overload for good | a scenario shrinks blocks or the window, not both |
+| Every gap in the history is filled | retention had taken the blocks from every peer | every gap that some replica can fill, where there is retention |
+| Ground is counted from the healing | a replica that diverged in the storm dies later, and starts from nothing | it is counted afresh, up to the height at which it starts again |
+
+## How strong it is
+
+[Planted bugs](../experiments/planted/README.md) measure that. All seven of the obvious ones were caught at once, and also
+by their outcomes alone. Of twelve smaller ones, six were missed at first, and each miss taught something:
+
+| Missed | Because | Added |
+|---|---|---|
+| a stale result | a worker always saw the rollback before it reported | a stalled worker resumes with the jobs that it had in hand |
+| a message for an earlier life | late messages were seconds late at most, and came at random moments | *ghosts*: old answers are delivered again just as a new question is put |
+| a roll call that raises no term | harm needs two lost disks and a block in flight | the fence is checked directly |
+| a snapshot that drops the tail | replicas fetched snapshots only when far behind | some scenarios fetch at the slightest lag |
+
+Two are still missed. It cannot see data races or anything about real time and memory: a lane runs atomically, and messages
+have no size. That is why it missed the retry livelock that chaos found, whose cause was CPU time.
