@@ -4,6 +4,8 @@ mod answers;
 mod coming_back;
 mod privacy;
 mod speculation;
+#[cfg(target_os = "linux")]
+mod threads;
 
 use std::time::Duration;
 
