@@ -1,0 +1,77 @@
+"""Records what clients send and get back while replicas fail under load, and holds the record against each promise."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+from random import Random
+
+from . import record, session
+from .cluster import Cluster
+from .contract import ROOT
+from .faults import Faults
+from .judge import Judge, report
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="check/run", description=__doc__)
+    add = parser.add_argument
+    add(
+        "--seconds",
+        type=float,
+        default=60,
+        help="how long the load lasts; on its own cluster, until each fault has struck",
+    )
+    add("--seed", type=int, default=1, help="chooses the faults and the traffic")
+    add("--rate", type=int, default=8_000, help="new requests a second")
+    add("--workers", type=int, default=4, help="processes of clients")
+    add("--kestrel", type=Path, default=ROOT / "target/release/kestrel", help="the binary to start")
+    add(
+        "--out",
+        type=Path,
+        help="a new directory for the record; without it, the record is kept only if the check fails",
+    )
+    add(
+        "--cluster",
+        type=Path,
+        metavar="DIR",
+        help="only record, against the running cluster that `kestrel init` wrote here, while you inject the faults. "
+        "Nobody else may send to it, and all its replicas must be back within two minutes of the load's end",
+    )
+    add("--judge", type=Path, metavar="DIR", help="only judge this record")
+    return parser.parse_args()
+
+
+def judge(directory: Path) -> bool:
+    recorded = record.load(directory)
+    findings = Judge(recorded).run()
+    print(report(recorded, findings))
+    return not findings.broken
+
+
+def main() -> bool:
+    options = parse()
+    if options.judge:
+        return judge(options.judge)
+    out = (options.out or Path(tempfile.mkdtemp(prefix="kestrel-check-")) / "record").resolve()
+    out.mkdir(parents=True)
+    print(f"seed {options.seed}, recording in {out}", flush=True)
+    if options.cluster:
+        session.record(options.cluster, out, options, lambda *_: time.sleep(options.seconds))
+        print(f"recorded. Now: check/run --judge {out}")
+        return True
+    random = Random(options.seed)
+    with Cluster(options.kestrel, out, random) as cluster:
+        session.record(cluster.directory, out, options, lambda *to: Faults(cluster, random, *to).run(options.seconds))
+    held = judge(out)
+    if held:
+        shutil.rmtree(cluster.directory if options.out else out.parent)
+    return held
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,148 @@
+"""Seven real replicas on this machine, and the things that can be done to them."""
+
+import http.client
+import json
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from contextlib import suppress
+from itertools import permutations
+from pathlib import Path
+from random import Random, SystemRandom
+
+from . import proxy
+from .session import PROCESSES
+
+REPLICAS = range(7)
+BALLAST_ACCOUNTS = 30_000
+
+
+def free_ports(how_many):
+    """Ports below the range that the kernel hands out, so that none is taken while its replica is down."""
+    ports = set()
+    while len(ports) < how_many:
+        with suppress(OSError), socket.socket() as probe:
+            probe.bind(("127.0.0.1", SystemRandom().randrange(10_000, 32_000)))
+            ports.add(probe.getsockname()[1])
+    return list(ports)
+
+
+class Cluster:
+    def __init__(self, binary: Path, out: Path, random: Random):
+        self.binary, self.out, self.directory = binary, out, out / "cluster"
+        self.ports, self.running = free_ports(3 * len(REPLICAS)), {}
+        rows = "".join(f"{account},1,1000\n" for account in range(1, BALLAST_ACCOUNTS))
+        (out / "genesis.csv").write_text("account,member,balance\n" + rows)
+        init = ["init", "--dir", self.directory, "--genesis", out / "genesis.csv"]
+        subprocess.run([binary, *init, "--ports", ",".join(map(str, self.ports))], check=True, capture_output=True)
+
+        listeners = {pair: socket.create_server(("127.0.0.1", 0)) for pair in permutations(REPLICAS, 2)}
+        delays = {pair: random.uniform(0.003, 0.02) for pair in listeners}
+        self.links = PROCESSES.RawArray("b", len(REPLICAS) ** 2)
+        self.proxy = PROCESSES.Process(target=proxy.serve, args=(listeners, self.ports[::3], delays, self.links))
+        self.proxy.start()
+        snapshots, self.settings = random.choice([200, 1_000]), {}
+        for a in REPLICAS:
+            peers = [listeners[a, b].getsockname()[1] if a != b else self.ports[3 * a] for b in REPLICAS]
+            self.settings[a] = [
+                "peers=" + json.dumps([f"127.0.0.1:{port}" for port in peers]),
+                "witness_dir=" + json.dumps(str(self.home(a) / "witness")),
+                f"execution.threads={1 + a % 3}",
+                f"storage.snapshot_interval_blocks={snapshots}",
+            ]
+
+    def __enter__(self):
+        self.start(*REPLICAS)
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.running)
+        self.proxy.kill()
+
+    def home(self, replica) -> Path:
+        return self.directory / f"replica-{replica}"
+
+    def _command(self, verb, replica):
+        settings = [word for setting in self.settings[replica] for word in ("--set", setting)]
+        return [self.binary, verb, "--config", self.home(replica) / "replica.toml", *settings]
+
+    def start(self, *replicas):
+        for replica in replicas:
+            with open(self.out / f"replica-{replica}.log", "a") as log:
+                command = [*self._command("start", replica), "--until-stdin-closes"]
+                self.running[replica] = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+
+    def kill(self, *replicas, how=signal.SIGKILL):
+        for replica in replicas:
+            self.running[replica].send_signal(how)
+        for process in map(self.running.pop, replicas):
+            process.wait()
+            process.stdin.close()
+
+    def pause(self, *replicas):
+        """Returns once every thread has stopped, which is some time after the signal."""
+        for process in map(self.running.get, replicas):
+            process.send_signal(signal.SIGSTOP)
+            while process.poll() is None and not _stopped(process.pid):
+                time.sleep(0.002)
+
+    def resume(self, *replicas):
+        for replica in replicas:
+            self.running[replica].send_signal(signal.SIGCONT)
+
+    def vouch(self, replica) -> bool:
+        return subprocess.run(self._command("vouch", replica), capture_output=True).returncode == 0
+
+    def cut(self, senders, receivers, how=proxy.HELD):
+        for a in senders:
+            for b in receivers:
+                self.links[a * len(REPLICAS) + b] = how
+
+    def heal(self):
+        self.cut(REPLICAS, REPLICAS, proxy.OPEN)
+
+    def reboot(self, replica):
+        """What a reboot does to a stopped replica, short of losing unsynced writes."""
+        shutil.rmtree(self.home(replica) / "witness", ignore_errors=True)
+
+    def wipe(self, replica):
+        shutil.rmtree(self.home(replica) / "data", ignore_errors=True)
+
+    def copy_disk(self, replica):
+        self.pause(replica)
+        shutil.rmtree(self.home(replica) / "old", ignore_errors=True)
+        shutil.copytree(self.home(replica) / "data", self.home(replica) / "old")
+        self.resume(replica)
+
+    def restore_disk(self, replica):
+        self.wipe(replica)
+        shutil.copytree(self.home(replica) / "old", self.home(replica) / "data")
+
+    def admin(self, replica, path) -> str | None:
+        connection = http.client.HTTPConnection("127.0.0.1", self.ports[3 * replica + 2], timeout=2)
+        try:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read().decode() if response.status == 200 else None
+        except (OSError, http.client.HTTPException):
+            return None
+        finally:
+            connection.close()
+
+    def metric(self, replica, name) -> float | None:
+        found = re.search(rf"^kestrel_{re.escape(name)} (\S+)$", self.admin(replica, "/metrics") or "", re.MULTILINE)
+        return found and float(found[1])
+
+    def whole(self, replica) -> bool:
+        """Whether it is trusted and has its whole history."""
+        return self.admin(replica, "/readyz") is not None and self.metric(replica, "history_missing_blocks") == 0
+
+
+def _stopped(pid) -> bool:
+    try:
+        return all(stat.read_text().rpartition(") ")[2][0] in "TZ" for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:
+        return False

@@ -1,0 +1,174 @@
+"""The one history that a record must fit: the log that the replicas gave, replayed through the model.
+
+The log is the system's own claim, and is believed only as an order. Each entry must have been sent by a client, and its
+outcome is worked out anew. Everything that any client was told is then held against that.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+from math import inf
+from typing import NamedTuple
+
+from .contract import OPERATOR, payer, pb, transfer
+from .load import answers
+from .model import Ledger
+from .proofs import header_hash
+from .record import Call, Record
+
+SUBMISSIONS = ("Submit", "SubmitBatch", "SubmitTransfer")
+
+
+class Findings:
+    """How often each rule was tried, and each time that it was broken."""
+
+    def __init__(self):
+        self.tried, self.broken = Counter(), defaultdict(list)
+
+    def hold(self, rule, kept, *evidence) -> bool:
+        self.tried[rule] += 1
+        if not kept:
+            self.broken[rule].append(evidence)
+        return bool(kept)
+
+
+class Decision(NamedTuple):
+    height: int
+    index: int
+    verdict: int
+    refusal: int
+    request: bytes
+
+
+def requests(call: Call):
+    sent = call.request
+    if call.method != "SubmitTransfer":
+        return sent.requests
+    return [pb.Request(seq=sent.seq, transfer=transfer(payer(sent), sent.to, sent.amount, sent.reference))]
+
+
+def past_a_bound(call: Call) -> bool:
+    return call.method in SUBMISSIONS and any(len(request.linked.transfers) > 16 for request in requests(call))
+
+
+def turned_away(call: Call) -> bool:
+    """Whether a submission was told that it recorded nothing."""
+    return (
+        call.code == "INVALID_ARGUMENT"
+        or isinstance(call.response, pb.BatchReply)
+        and call.response.HasField("problem")
+    )
+
+
+def shown_height(call: Call) -> int:
+    """The newest block that an answer tells of."""
+    told = call.response
+    if told is None or call.method in ("GetStatus", "ExportHistory", "ExportSnapshot"):
+        return 0
+    if call.method in SUBMISSIONS:
+        return max((answer.height for answer in answers(call)), default=0)
+    if call.method in ("Feed", "ReadFeed"):
+        return max((entry.height for entry in told.entries), default=0)
+    if call.method in ("GetReceipt", "GetBalanceProof"):
+        return told.finality.header.height
+    if call.method == "GetHeader":
+        return told.header.height
+    return told.to_height if call.method == "ReadLog" else told.height
+
+
+class History:
+    def __init__(self, record: Record, findings: Findings):
+        self.hold, self.ledger = findings.hold, Ledger()
+        self.headers, self.blocks = {}, {}
+        self.first_sent = {}  # (member, client, request) -> when
+        self.key_of = {}  # (member, client) -> the one key that this client uses
+        self.decisions = defaultdict(dict)  # (member, client) -> seq -> Decision, in the log's order
+        self.unrecorded = set()  # (member, client, seq) that came after its key's revocation
+        self.statements = defaultdict(list)  # account -> (height, index, leg, counterparty, change, balance, reference)
+        self.feeds = defaultdict(list)  # member -> (height, index, whether it sent it, what it received)
+        self.revoked = {}  # (member, key) -> (height, when the revocation was first sent)
+        self.births = []  # (when first sent, height) of each decided request
+        self._gather(record.calls)
+        self._replay()
+
+        told = sorted((call.end, shown_height(call)) for call in record.calls)
+        self._told_at, self._told = [end for end, _ in told], [0, *accumulate((height for _, height in told), max)]
+        self.births.sort()
+        self._unborn = [*accumulate((height for _, height in reversed(self.births)), min)][::-1] + [inf]
+
+    def floor(self, moment) -> int:
+        """The highest block that anybody had been told of before a moment."""
+        return self._told[bisect_left(self._told_at, moment)]
+
+    def ceiling(self, moment) -> float:
+        """No block above this existed at a moment, since it holds a request that was sent only later."""
+        return self._unborn[bisect_right(self.births, (moment, inf))] - 1
+
+    def owner(self, account) -> int | None:
+        found = self.ledger["account", account]
+        return found and found.owner
+
+    def _gather(self, calls):
+        for call in calls:
+            if call.method in SUBMISSIONS:
+                self.key_of[call.member, call.request.client] = call.key
+                if not turned_away(call):
+                    for request in requests(call):
+                        name = (call.member, call.request.client, request.SerializeToString())
+                        self.first_sent.setdefault(name, call.start)
+        # The latest to be read stands; the judge holds all the others against it.
+        for call in calls:
+            if call.method == "GetHeader" and call.response:
+                self.headers[call.response.header.height] = call.response.header
+            elif call.method == "ReadLog" and call.response:
+                self.blocks |= {block.height: block for block in call.response.blocks}
+
+    def _replay(self):
+        for height in range(min(self.headers) + 1, max(self.headers) + 1):
+            header, parent = self.headers.get(height), self.headers.get(height - 1)
+            block = self.blocks.get(height) or pb.LogBlock(time_us=header.time_us if header else self.ledger.time_us)
+            if self.hold("2 the headers form one chain", header and parent, "no header at or before", height):
+                chained = header.parent == header_hash(parent) and header.term >= parent.term
+                self.hold("2 the headers form one chain", chained, header, parent)
+                self.hold("2 time never goes back", header.time_us >= parent.time_us, header, parent)
+                claimed = (header.time_us, header.requests_total - parent.requests_total)
+                self.hold("2 the log fits the headers", claimed == (block.time_us, len(block.entries)), header)
+            self.ledger.begin(height, block.time_us)
+            for index, entry in enumerate(block.entries):
+                self._execute(height, index, entry)
+
+    def _execute(self, height, index, entry):
+        client, request, place = (entry.member, entry.client), entry.request, f"at {height}:{index}"
+        encoded = request.SerializeToString()
+        sent = self.first_sent.get((*client, encoded))
+        if not self.hold("5 the log holds only what was sent and not turned away", sent is not None, place, entry):
+            return
+        revoked = (entry.member, self.key_of[client]) in self.revoked
+        if revoked or entry.verdict == pb.VERDICT_KEY_REVOKED:
+            self.unrecorded.add((*client, request.seq))
+            self.hold("A a revoked key records nothing", revoked == (entry.verdict == pb.VERDICT_KEY_REVOKED), place)
+            return
+        if request.seq in self.decisions[client]:
+            self.hold("4 a number is applied at most once", entry.verdict == pb.VERDICT_DUPLICATE, place, entry)
+            return
+        refusal, movements = self.ledger.apply(entry.member, request)
+        verdict = pb.VERDICT_REFUSED if refusal else pb.VERDICT_SETTLED
+        kept = (entry.verdict, entry.refusal) == (verdict, refusal)
+        self.hold("R each outcome follows the rules", kept, place, entry, "the rules give refusal", refusal)
+        self.decisions[client][request.seq] = Decision(height, index, verdict, refusal, encoded)
+        self.births.append((sent, height))
+        if entry.member == OPERATOR and not refusal and request.admin.HasField("revoke_key"):
+            self.revoked[request.admin.revoke_key.member, request.admin.revoke_key.key] = (height, sent)
+        self._post(height, index, entry.member, movements)
+
+    def _post(self, height, index, sender, movements):
+        received = {sender: []}
+        for moved in movements:
+            received.setdefault(self.owner(moved.payee), []).append(moved)
+            for account, other, sign in ((moved.payer, moved.payee, -1), (moved.payee, moved.payer, 1)):
+                if account is not None:
+                    lines, change = self.statements[account], sign * moved.amount
+                    balance = (lines[-1][5] if lines else 0) + change
+                    lines.append((height, index, moved.leg, other, change, balance, moved.reference))
+        for member, credits in received.items():
+            self.feeds[member].append((height, index, member == sender, credits))

@@ -1,0 +1,185 @@
+"""Holds a record against the promises. Each rule's name starts with the number or letter of its part of PROMISES.md."""
+
+from collections import Counter
+
+from .contract import OPERATOR, optional, pb
+from .history import SUBMISSIONS, Findings, History, past_a_bound, requests, shown_height, turned_away
+from .load import answers
+from .reads import Reads, subject
+from .record import Record
+
+# UNKNOWN and CANCELLED are what gRPC makes of a connection that breaks in the middle of a call.
+RETRYABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "INTERNAL", "DEADLINE_EXCEEDED", "UNKNOWN", "CANCELLED"}
+RETRYABLE_PROBLEMS = range(pb.PROBLEM_CODE_OVERLOADED, pb.PROBLEM_CODE_INTERNAL + 1)
+OPERATORS_ONLY = ("ReadLog", "ListBalances", "GetStatus", "ExportSnapshot", "ExportHistory")
+OF_AN_ACCOUNT = ("GetAccount", "GetBalanceProof", "GetStatement")
+# A run that never tried one of these shows too little to pass.
+ESSENTIAL = [
+    "1 what was acknowledged is in the log",
+    "2 every replica has the same log",
+    "2 every replica has the same balances",
+    "3 a read without a token is linearizable",
+    "3 a read includes its token",
+    "4 a number is applied at most once",
+    "4 a conflict is with another operation",
+    "A a stranger is shown nothing",
+    "A a key is honoured only while in force",
+    "P a receipt verifies",
+    "S a feed has no gap and no repeat",
+    "S a statement's balances add up",
+]
+
+
+def token(call):
+    """The height that a read must include, or None if it must be linearizable."""
+    if "token" in call.request.DESCRIPTOR.fields_by_name:
+        return optional(call.request, "token")
+    return optional(call.request, "height") if call.method == "GetHeader" else 0
+
+
+class Judge:
+    def __init__(self, record: Record):
+        self.record, self.findings = record, Findings()
+        self.hold, self.history = self.findings.hold, History(record, self.findings)
+        self.reads = Reads(self.history, self.findings, record.profile)
+        self.fresh = []  # (first sent, answered, call) of whatever needs a majority
+
+    def run(self) -> Findings:
+        for sent, height in self.history.births:
+            self.hold("3 a request comes after all that was told before it", height > self.history.floor(sent), height)
+        for call in self.record.calls:
+            self.access(call)
+            if call.code != "OK":
+                self.failure(call)
+            elif call.method in SUBMISSIONS:
+                self.submission(call)
+            elif not call.method.startswith("Export"):
+                self.read(call)
+        for note in self.record.notes:
+            self.note(note)
+        for rule in ESSENTIAL:
+            self.hold("0 the run tried every essential rule", self.findings.tried[rule], rule)
+        return self.findings
+
+    def trespasses(self, call) -> bool:
+        if call.key is None:
+            return True
+        if call.member == OPERATOR:
+            return False
+        if call.method in OF_AN_ACCOUNT:
+            return self.history.owner(call.request.account) != call.member
+        names_member = "member" in call.request.DESCRIPTOR.fields_by_name
+        return call.method in OPERATORS_ONLY or (names_member and subject(call) != call.member)
+
+    def access(self, call):
+        if self.trespasses(call):
+            self.hold("A a stranger is shown nothing", call.response is None, call)
+        if revoked := self.history.revoked.get((call.member, call.key)):
+            # A request may precede the revocation in its own block; the replay holds it to its place.
+            limit = revoked[0] + (call.method in SUBMISSIONS or call.method in ("Feed", "ReadFeed"))
+            self.hold(
+                "A a key is honoured only while in force", shown_height(call) < limit, call, "revoked at", revoked[0]
+            )
+
+    def failure(self, call):
+        """An error that does not say "try again" is an answer, and must be as true as any other."""
+        if call.code in RETRYABLE:
+            true = True
+        elif call.code == "UNAUTHENTICATED":
+            # `GetStatus` checks the key against the state that the replica has, which may be from before the cast.
+            true = self.keyless(call) or (call.method == "GetStatus" and call.member != OPERATOR)
+        elif call.code == "ALREADY_EXISTS" and call.method == "SubmitTransfer":
+            true = True
+            self.answer(call, requests(call)[0], pb.Answer(verdict=pb.VERDICT_CONFLICT))
+        elif call.code == "INVALID_ARGUMENT":
+            true = past_a_bound(call)
+        elif call.code == "NOT_FOUND":
+            true = self.trespasses(call) or self.absent(call)
+        else:
+            # Another member's account must look like no account at all.
+            true = call.code == "PERMISSION_DENIED" and self.trespasses(call) and call.method not in OF_AN_ACCOUNT
+        self.hold("5 an error is retryable, or true", true, call, call.code, call.detail)
+
+    def keyless(self, call) -> bool:
+        revoked = self.history.revoked.get((call.member, call.key))
+        return call.key is None or (revoked is not None and revoked[1] < call.end)
+
+    def absent(self, call) -> bool:
+        low = self.history.floor(call.start) if token(call) is None else token(call)
+        span = (low, self.history.ceiling(call.end))
+        if call.method in OF_AN_ACCOUNT:
+            return self.history.ledger.ever_absent(*span, "account", call.request.account)
+        if call.method == "GetHold":
+            return self.history.ledger.ever_absent(*span, "hold", subject(call), call.request.id)
+        return call.method == "GetReceipt" and self.reads.receipt(call) is None
+
+    def submission(self, call):
+        sent, told = requests(call), answers(call)
+        if turned_away(call):
+            problem = call.response.problem
+            true = {pb.PROBLEM_CODE_UNAUTHENTICATED: self.keyless(call), pb.PROBLEM_CODE_INVALID: past_a_bound(call)}
+            true = true.get(problem.code, problem.code in RETRYABLE_PROBLEMS)
+            self.hold("5 an error is retryable, or true", true, call, problem)
+        elif self.hold("5 each request of a batch is answered", len(sent) == len(told), call):
+            for request, answer in zip(sent, told, strict=True):
+                self.answer(call, request, answer)
+            if places := [(answer.height, answer.index) for answer in told if answer.height]:
+                in_order = places == sorted(places) and places[0][0] == places[-1][0]
+                self.hold("2 a batch is executed in order, in one block", in_order, call, places)
+                name = (call.member, call.request.client, sent[0].SerializeToString())
+                self.fresh.append((self.history.first_sent[name], call.end, call))
+
+    def answer(self, call, request, answer):
+        client = (call.member, call.request.client)
+        decision = self.history.decisions[client].get(request.seq)
+        evidence = (call, "told of", request, "that", answer, "but the log has", decision)
+        if answer.verdict in (pb.VERDICT_SETTLED, pb.VERDICT_REFUSED):
+            if self.hold("1 what was acknowledged is in the log", decision, *evidence):
+                told = (answer.height, answer.index, answer.verdict, answer.refusal, request.SerializeToString())
+                self.hold("4 every answer is the first attempt's outcome and place", told == decision, *evidence)
+        elif answer.verdict == pb.VERDICT_CONFLICT:
+            other = decision and decision.request != request.SerializeToString()
+            self.hold("4 a conflict is with another operation", other, *evidence)
+        elif answer.verdict == pb.VERDICT_KEY_REVOKED:
+            self.hold("A a revoked key records nothing", (*client, request.seq) in self.history.unrecorded, *evidence)
+        else:
+            # The check keeps far within the bounds on gaps, and all history is retained.
+            self.hold(
+                "5 an error is retryable, or true", answer.verdict == pb.VERDICT_HISTORY_MISSING and decision, *evidence
+            )
+
+    def read(self, call):
+        height = shown_height(call)
+        if token(call) is None:
+            floor = self.history.floor(call.start)
+            self.hold("3 a read without a token is linearizable", height >= floor, call, height, "is below", floor)
+            self.fresh.append((call.start, call.end, call))
+        elif token(call):
+            self.hold("3 a read includes its token", height >= token(call), call, "is of height", height)
+        getattr(self.reads, call.method)(call)
+
+    def note(self, note):
+        within = [call for start, end, call in self.fresh if note.start < start and end < note.end]
+        if note.kind == "must stall":
+            self.hold("1 nothing is acknowledged without a trusted majority", not within, note, *within[:1])
+            for call in self.record.calls:
+                if call.replica in note.suspects and note.start < call.start and call.end < note.end:
+                    silent = not answers(call) if call.method in SUBMISSIONS else call.response is None
+                    self.hold("6 a suspect answers no member", silent or call.method == "GetStatus", note, call)
+        elif note.kind == "must settle":
+            self.hold("6 a connected majority settles", within, note)
+        elif note.kind != "fault":
+            self.hold("6 replicas come back, and doors stay shut", note.kind == "held", note.text)
+
+
+def report(record: Record, findings: Findings) -> str:
+    lines = []
+    for rule, tried in sorted(findings.tried.items()):
+        broken = findings.broken.get(rule, [])
+        lines.append(f"{f'BROKEN {len(broken)} of' if broken else 'held':>16} {tried:>9,}  {rule}")
+        for evidence in broken[:3]:
+            lines.append(" " * 8 + " ".join(" ".join(str(part).split())[:500] for part in evidence))
+    codes = Counter(call.code for call in record.calls)
+    lines.append(f"{len(record.calls):,} calls: " + ", ".join(f"{n:,} {code}" for code, n in codes.most_common()))
+    lines.append("PROMISES BROKEN" if findings.broken else "Every promise held.")
+    return "\n".join(lines)

@@ -1,0 +1,214 @@
+"""One process of clients. They go to any replica, well or not, and behave as badly as the documents allow."""
+
+import asyncio
+import time
+from collections import Counter, deque
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from .contract import Profile, pb, transfer
+from .record import Note, Recorder
+from .traffic import HOLDS_EACH, Cast, Traffic
+from .wire import Key, Wire
+
+BATCH_MEAN, READS_PER_SECOND, TASKS_MAX, PATIENCE_S = 40, 60, 300, 120
+
+
+@dataclass
+class Plan:
+    record: Path
+    cast: Cast
+    founded: int  # the height from which the cast exists
+    seed: int
+    workers: int
+    rate: int
+    stop: Any  # an event that all processes share
+    settled: Any  # a shared number: the latest time at which a batch that has been decided was first sent
+
+
+def work(plan: Plan, number: int):
+    asyncio.run(Worker(plan, number).run())
+
+
+def answers(call):
+    """A submission's answers, if it got any."""
+    if call.response is None:
+        return []
+    return [call.response] if call.method == "SubmitTransfer" else call.response.answers
+
+
+class Worker:
+    def __init__(self, plan: Plan, number: int):
+        self.plan, self.number, self.cast = plan, number, plan.cast
+        self.random = Random(f"{plan.seed} {number}")
+        self.traffic = Traffic(plan.cast, self.random)
+        self.client = plan.cast.base + 1 + number
+        self.used, self.old, self.token = Counter(), deque(maxlen=2_000), plan.founded
+
+    async def run(self):
+        recorder = Recorder(self.plan.record, f"clients-{self.number}")
+        self.wire = Wire(Profile.load(self.plan.record / "cluster.toml"), recorder)
+        async with asyncio.TaskGroup() as self.tasks:
+            self.tasks.create_task(self.pace(self.pay, self.plan.rate / self.plan.workers / BATCH_MEAN))
+            self.tasks.create_task(self.pace(self.read, READS_PER_SECOND))
+            self.tasks.create_task(self.pace(self.administer, 5))
+            self.tasks.create_task(self.follow(self.cast.keys[self.number % len(self.cast.keys)]))
+            if self.number == 0:
+                self.tasks.create_task(self.rotate_keys())
+        await self.wire.close()
+
+    async def pace(self, act, per_second):
+        """Starts `act` at a rate, whether or not the earlier ones are answered."""
+        room, due = asyncio.Semaphore(TASKS_MAX), time.monotonic()
+        while not self.plan.stop.is_set():
+            await room.acquire()
+            self.tasks.create_task(act()).add_done_callback(lambda _: room.release())
+            due = max(due, time.monotonic() - 0.2) + self.random.expovariate(per_second)
+            await asyncio.sleep(due - time.monotonic())
+
+    def anywhere(self):
+        return self.random.randrange(len(self.wire.channels))
+
+    def numbers(self, key, client, how_many):
+        self.used[key.member, client] += how_many
+        return range(self.used[key.member, client] - how_many, self.used[key.member, client])
+
+    def batch(self, key, client, size):
+        requests = [self.traffic.request(key.member, seq) for seq in self.numbers(key, client, size)]
+        self.random.shuffle(requests)
+        return pb.SubmitBatchRequest(client=client, requests=requests)
+
+    async def attempt(self, key, batch, timeout):
+        """Sends a batch once, by any of the ways in, and returns its answers."""
+        replica, first, luck = self.anywhere(), batch.requests[0], self.random.random()
+        if len(batch.requests) == 1 and first.HasField("transfer"):
+            fields = {field.name: value for field, value in first.transfer.ListFields()}
+            request = pb.SubmitTransferRequest(client=batch.client, seq=first.seq, **fields)
+            send = self.wire.http if luck < 0.3 else self.wire.call
+            call = await send("SubmitTransfer", replica, key, request, timeout)
+            return [pb.Answer(verdict=pb.VERDICT_CONFLICT)] if call.code == "ALREADY_EXISTS" else answers(call)
+        if luck < 0.4:
+            return answers((await self.wire.stream(replica, key, [batch] * (2 if luck < 0.05 else 1), timeout))[0])
+        return answers(await self.wire.call("SubmitBatch", replica, key, batch, timeout))
+
+    async def settle(self, key, batch):
+        """Sends a batch under the same numbers until each has a final answer."""
+        start, timeout, stopped = time.monotonic(), self.random.choice([0.05, 0.5, 1, 2]), None
+        while stopped is None or time.monotonic() < stopped + PATIENCE_S:
+            told = await self.attempt(key, batch, timeout)
+            if told and all(answer.verdict != pb.VERDICT_HISTORY_MISSING for answer in told):
+                self.token = max(self.token, *(answer.height for answer in told))
+                return told
+            timeout = min(timeout * 2, 8)
+            stopped = stopped or (time.monotonic() if self.plan.stop.is_set() else None)
+            await asyncio.sleep(self.random.uniform(0.02, 0.2))
+        self.wire.recorder.note(Note("broken", "a batch never got a final answer", start, time.monotonic()))
+        return []
+
+    async def pay(self):
+        random, key, start = self.random, self.random.choice(self.cast.keys), time.monotonic()
+        batch = self.batch(key, self.client, 1 if random.random() < 0.2 else random.randint(2, BATCH_MEAN * 5 // 2))
+        luck = random.random()
+        if luck < 0.002:  # a link that is too long, which spoils its whole batch
+            batch.requests[0].linked.transfers.extend(self.traffic.transfer(key.member) for _ in range(17))
+        if luck < 0.03:  # a client that dies, and never asks again
+            await self.attempt(key, batch, 2)
+            return
+        if luck < 0.13:  # the same at two replicas at once
+            self.tasks.create_task(self.settle(key, batch))
+        elif luck < 0.18:  # something else under one of its numbers, at once
+            self.tasks.create_task(self.settle(key, self.rival(key, batch)))
+        elif luck < 0.28 and self.old:  # a number from long ago, for the same or for something else
+            old_key, old = random.choice(self.old)
+            self.tasks.create_task(self.settle(old_key, old if luck < 0.24 else self.rival(old_key, old)))
+        told = await self.settle(key, batch)
+        if decided := [answer for answer in told if answer.height]:
+            self.plan.settled.value = max(self.plan.settled.value, start)
+            self.old.append((key, batch))
+            if random.random() < 0.5:
+                self.tasks.create_task(self.look_back(key, random.choice(decided)))
+
+    def rival(self, key, batch):
+        other = transfer(self.traffic.account(key.member), self.traffic.account(), 1, f"rival-{self.random.random()}")
+        request = pb.Request(seq=self.random.choice(batch.requests).seq, transfer=other)
+        return pb.SubmitBatchRequest(client=batch.client, requests=[request])
+
+    async def look_back(self, key, answer):
+        """Reads elsewhere the moment that an answer is in, and fetches its receipt as anybody."""
+        account = self.cast.account(key.member, answer.index)
+        await self.ask("GetAccount", key, account=account, token=self.random.choice([None, answer.height]))
+        reader = self.random.choice([key, self.random.choice([*self.cast.keys, self.cast.operator])])
+        await self.ask("GetReceipt", reader, height=answer.height, index=answer.index)
+
+    async def ask(self, method, caller, **fields):
+        request = getattr(pb, "FeedRequest" if method == "ReadFeed" else f"{method}Request")(**fields)
+        send = self.wire.http if method == "GetAccount" and self.random.random() < 0.1 else self.wire.call
+        return (await send(method, self.anywhere(), caller, request, 3)).response
+
+    async def read(self, key=None):
+        """Any read. One in five is of what belongs to another member, or comes with a made-up secret."""
+        random, luck = self.random, self.random.random()
+        owner = key or random.choice(self.cast.keys)
+        if key is None:
+            strangers = [random.choice(self.cast.keys)] * 3 + [self.cast.operator, owner.forged()]
+            key = random.choice(strangers + [self.cast.operator.forged()]) if luck < 0.2 else owner
+        past = random.randint(self.plan.founded, self.token)
+        fresh = {"token": random.choice([None, None, self.token, self.token, past])}
+        whose = fresh | {"member": None if key is owner else owner.member}
+        account, now = self.traffic.account(owner.member), time.time_ns() // 1_000
+        seq = random.randrange(self.used[owner.member, self.client] + 5)
+        span = [{}, {"from_height": past}, {"from_height": past, "to_height": past + 40}]
+        span += [{"from_time_us": now - 3_000_000, "to_time_us": now - 2_500_000}]
+        reads = [
+            ("GetAccount", fresh | {"account": account}),
+            ("GetBalanceProof", fresh | {"account": account}),
+            ("GetStatement", fresh | {"account": account, "limit": random.choice([0, 1, 30]), **random.choice(span)}),
+            ("GetHold", whose | {"id": random.randrange(HOLDS_EACH)}),
+            ("GetMember", whose),
+            ("GetClient", whose | {"client": self.client}),
+            ("GetRequest", whose | {"client": self.client, "seq": seq}),
+            ("GetHeader", {"height": random.choice([None, past, self.token])}),
+            ("GetReceipt", {"height": random.choice([past, self.token]), "index": random.randrange(20)}),
+            ("ReadFeed", {"member": whose["member"], "cursor": pb.Cursor(height=self.token, index=seq % 7)}),
+        ]
+        if luck < 0.05:
+            reads = [("ReadLog", {"from_height": past, "to_height": past}), ("GetStatus", {})]
+            reads += [("ExportHistory", {"from_height": past, "to_height": past}), ("ExportSnapshot", {"height": past})]
+            reads += [("ListBalances", fresh)]
+        method, fields = random.choice(reads)
+        page = await self.ask(method, key, **fields)
+        if method == "GetStatement" and page and page.HasField("next"):
+            await self.ask(method, key, cursor=page.next, **fields)
+
+    async def command(self, command):
+        [seq] = self.numbers(self.cast.operator, self.client, 1)
+        batch = pb.SubmitBatchRequest(client=self.client, requests=[pb.Request(seq=seq, admin=command)])
+        await self.settle(self.cast.operator, batch)
+
+    async def administer(self):
+        await self.command(self.traffic.command())
+
+    async def follow(self, key):
+        cursor = pb.Cursor(height=self.plan.founded)
+        while not self.plan.stop.is_set():
+            cursor = await self.wire.follow(self.anywhere(), key, cursor, self.random.uniform(0.2, 2))
+            await asyncio.sleep(0.05)
+
+    async def rotate_keys(self):
+        """Adds a key, and uses it before, while and after it is revoked. Each key has a client number of its own."""
+        for number in count(2):
+            if self.plan.stop.is_set():
+                return
+            key = Key.draw(self.random.choice(self.cast.keys).member, number)
+            await self.command(key.addition())
+            self.tasks.create_task(self.wire.follow(self.anywhere(), key, pb.Cursor(height=self.token), 3))
+            for step in range(40):
+                if step == 15:
+                    revocation = pb.Admin(revoke_key=pb.RevokeKey(member=key.member, key=number))
+                    self.tasks.create_task(self.command(revocation))
+                self.tasks.create_task(self.attempt(key, self.batch(key, number, 2), 2))
+                self.tasks.create_task(self.read(key))
+                await asyncio.sleep(0.02 if step < 30 else 0.1)

@@ -1,0 +1,109 @@
+"""Headers, receipts and balance proofs, verified as docs/receipts.md says."""
+
+from functools import cache
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .contract import Profile, payer, pb
+
+
+def u64(*numbers) -> bytes:
+    return b"".join((number % 2**64).to_bytes(8, "little") for number in numbers)
+
+
+def text(string) -> bytes:
+    return u64(len(string.encode())) + string.encode()
+
+
+def keyed(name, message) -> bytes:
+    return blake3(message, key=f"kestrel {name} v1".encode().ljust(32, b"\0")).digest()
+
+
+def header_hash(h) -> bytes:
+    numbers = u64(h.term, h.height, h.time_us, h.requests_total)
+    return blake3(b"kestrel header v1" + h.cluster + numbers + h.parent + h.requests_root + h.state).digest()
+
+
+@cache
+def _signed(public_key, signature, message) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def is_final(finality, profile: Profile) -> bool:
+    last, keys = finality.header, profile.public_keys
+    for header in finality.descendants:
+        if header.parent != header_hash(last):
+            return False
+        last = header
+    message = b"kestrel vote v1" + profile.cluster + u64(last.term, last.height) + header_hash(last)
+    return len({vote.replica for vote in finality.votes}) == len(finality.votes) > len(keys) // 2 and all(
+        vote.replica < len(keys) and _signed(keys[vote.replica], vote.signature, message) for vote in finality.votes
+    )
+
+
+def _root(leaf, path) -> bytes | None:
+    node, position = leaf, path.index
+    for level in range(0, len(path.siblings), 3):
+        children = list(path.siblings[level : level + 3])
+        children.insert(position % 4, node)
+        node, position = keyed("node", b"".join(children)), position // 4
+    return node if position == 0 else None
+
+
+def _transfer(t) -> bytes:
+    return u64(payer(t), t.to, t.amount) + (b"\1" + text(t.reference) if t.reference else b"\0")
+
+
+def _link(link, legs) -> bytes:
+    shown = iter(link.transfers)
+    hashes = [leg.hash or keyed("leg", leg.blind + _transfer(next(shown, pb.Transfer()))) for leg in legs]
+    return u64(len(legs)) + b"".join(hashes)
+
+
+_OPERATIONS = {
+    "transfer": (0, _transfer),
+    "hold": (2, lambda o: u64(o.id, o.lifetime_ms) + _transfer(o.transfer)),
+    "confirm": (3, lambda o: u64(o.id) + _transfer(o.transfer)),
+    "release": (4, lambda o: u64(o.id)),
+    "add_member": (16, lambda o: u64(o.member) + text(o.name)),
+    "add_key": (17, lambda o: u64(o.member, o.key) + o.hash),
+    "revoke_key": (18, lambda o: u64(o.member, o.key)),
+    "open_account": (19, lambda o: u64(o.account, o.owner) + o.currency.encode()),
+    "set_frozen": (20, lambda o: u64(o.account) + bytes([o.frozen])),
+    "close_account": (21, lambda o: u64(o.account)),
+    "issue": (22, lambda o: u64(o.account, o.amount)),
+    "set_overdraft": (23, lambda o: u64(o.account, o.limit)),
+    "set_debit_cap": (24, lambda o: u64(o.member) + o.currency.encode() + bytes([o.HasField("cap")]) + u64(o.cap)),
+}
+
+
+def operation(request):
+    """The name and the message of what a request asks for."""
+    kind = request.WhichOneof("operation")
+    holder, kind = (request.admin, request.admin.WhichOneof("command")) if kind == "admin" else (request, kind)
+    return kind, getattr(holder, kind)
+
+
+def proves_request(receipt) -> bool:
+    kind, body = operation(receipt.request)
+    tag, encode = (1, lambda link: _link(link, receipt.legs)) if kind == "linked" else _OPERATIONS[kind]
+    outcome = bytes([1, receipt.refusal - 1] if receipt.refusal else [0, 0])
+    leaf = (
+        receipt.blind + outcome + u64(receipt.member, receipt.client, receipt.request.seq) + bytes([tag]) + encode(body)
+    )
+    return (
+        _root(keyed("request", leaf + bytes(-len(leaf) % 128)), receipt.path) == receipt.finality.header.requests_root
+    )
+
+
+def proves_balance(proof) -> bool:
+    a = proof.account
+    leaf = proof.blind + u64(a.id, a.owner, a.balance, a.held, a.overdraft) + a.currency.encode() + bytes([a.state - 1])
+    root = _root(keyed("account", leaf + bytes(4)), proof.path)
+    return root is not None and keyed("state", root + proof.rest) == proof.finality.header.state

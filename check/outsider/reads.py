@@ -1,0 +1,200 @@
+"""What each read must show, given the history. The methods are named after the calls that they judge."""
+
+from bisect import bisect_left
+from itertools import takewhile
+
+from . import proofs
+from .contract import OPERATOR, optional, payer, pb
+from .history import Findings, History
+from .model import Position
+from .traffic import CURRENCY, OTHER_CURRENCY
+
+
+def between(lines, start, end):
+    return lines[bisect_left(lines, start) : bisect_left(lines, end)]
+
+
+def place(cursor):
+    return (cursor.height, cursor.index)
+
+
+def subject(call):
+    return optional(call.request, "member", call.member)
+
+
+class Reads:
+    def __init__(self, history: History, findings: Findings, profile):
+        self.history, self.ledger, self.hold, self.profile = history, history.ledger, findings.hold, profile
+        self.heights = sorted(history.headers)
+
+    def same(self, rule, call, told, expected):
+        self.hold(rule, told == expected, call, "was told", told, "and not", expected)
+
+    def account(self, call, height):
+        found = self.ledger.at(height, "account", call.request.account)
+        expected = found and pb.Account(id=call.request.account, **found._asdict())
+        self.same("3 an account is as the log leaves it", call, call.response.account, expected)
+
+    def header(self, call, header):
+        if header.height >= self.heights[0]:
+            self.same("2 every replica shows the same header", call, header, self.history.headers.get(header.height))
+
+    def finality(self, call, finality):
+        self.hold("1 a majority signed it", proofs.is_final(finality, self.profile), call, finality)
+        for header in [finality.header, *finality.descendants]:
+            if header is finality.header or header.height <= self.heights[-1]:
+                self.header(call, header)
+
+    def GetAccount(self, call):
+        self.account(call, call.response.height)
+        a = call.response.account
+        self.same(
+            "3 an account is as the log leaves it", call, call.response.available, a.balance + a.overdraft - a.held
+        )
+
+    def GetBalanceProof(self, call):
+        self.account(call, call.response.finality.header.height)
+        self.finality(call, call.response.finality)
+        self.hold("P a balance proof verifies", proofs.proves_balance(call.response), call)
+
+    def ListBalances(self, call):
+        page = call.response
+        for number, balance in zip(page.accounts, page.balances, strict=True):
+            if self.ledger["account", number]:
+                found = self.ledger.at(page.height, "account", number)
+                self.same("2 every replica has the same balances", call, balance, found and found.balance)
+
+    def GetHold(self, call):
+        told = call.response
+        expected = self.ledger.at(told.height, "hold", subject(call), call.request.id)
+        self.same(
+            "3 a hold is as the log leaves it", call, (payer(told), told.to, told.amount, told.expires_us), expected
+        )
+
+    def GetMember(self, call):
+        told, height, member = call.response.member, call.response.height, subject(call)
+        keys = dict.fromkeys(told.keys, True) | dict.fromkeys(told.revoked_keys, False)
+        positions = {p.currency: Position(p.net_debit, p.held, optional(p, "cap")) for p in told.positions}
+        shown, expected = [told.name, keys], [self.ledger.at(height, row, member) for row in ("member", "keys")]
+        for currency in (CURRENCY, OTHER_CURRENCY):
+            shown.append(positions.get(currency, Position()))
+            expected.append(self.ledger.at(height, "position", member, currency) or Position())
+        self.same("3 a member is as the log leaves it", call, shown, expected)
+
+    def GetRequest(self, call):
+        told, found = call.response, self.history.decisions[subject(call), call.request.client].get(call.request.seq)
+        a = told.answer
+        shown = (a.height, a.index, a.verdict, a.refusal, told.request.SerializeToString())
+        expected = tuple(found) if found and found.height <= told.height else (0, 0, 0, 0, b"")
+        self.same("4 a number can be looked up", call, shown, expected)
+
+    def GetClient(self, call):
+        told, decisions, ranges = call.response, self.history.decisions[subject(call), call.request.client], []
+        for seq in sorted(takewhile(lambda seq: decisions[seq].height <= told.height, decisions)):
+            if ranges and ranges[-1][1] == seq - 1:
+                ranges[-1][1] = seq
+            else:
+                ranges.append([seq, seq])
+        shown = (told.next_seq, [[used.first, used.last] for used in told.used])
+        self.same(
+            "4 a client's used numbers are exact", call, shown, (ranges[-1][1] + 1 if ranges else 1, ranges[-1024:])
+        )
+
+    def GetHeader(self, call):
+        told = call.response
+        self.header(call, told.header)
+        self.same(
+            "2 every replica shows the same header",
+            call,
+            told.header.height,
+            optional(call.request, "height", told.header.height),
+        )
+        if told.HasField("finality"):
+            self.same("2 every replica shows the same header", call, told.finality.header, told.header)
+            self.finality(call, told.finality)
+
+    def GetStatus(self, call):
+        self.header(call, call.response.final_header)
+
+    def ReadLog(self, call):
+        page, blocks = call.response, self.history.blocks
+        heights = range(call.request.from_height, min(page.next_height, page.to_height + 1))
+        self.hold(
+            "2 every replica has the same log", list(page.blocks) == [blocks[h] for h in heights if h in blocks], call
+        )
+
+    def receipt(self, call):
+        """The log's entry as this caller may see it, or None if there is no receipt for it."""
+        entries = self.history.blocks.get(call.request.height, pb.LogBlock()).entries
+        entry = entries[call.request.index] if call.request.index < len(entries) else pb.LogEntry()
+        if entry.verdict not in (pb.VERDICT_SETTLED, pb.VERDICT_REFUSED):
+            return None
+        if call.member in (entry.member, OPERATOR):
+            return entry
+
+        def owns(*accounts):
+            return any(self.history.owner(account) == call.member for account in accounts)
+
+        kind, body = proofs.operation(entry.request)
+        if kind == "linked":
+            entry = pb.LogEntry.FromString(entry.SerializeToString())
+            entry.request.linked.CopyFrom(pb.Linked(transfers=[t for t in body.transfers if owns(payer(t), t.to)]))
+            return entry if entry.request.linked.transfers else None
+        body = getattr(body, "transfer", body)
+        return entry if owns(*(getattr(body, field, None) for field in ("from", "to", "account"))) else None
+
+    def GetReceipt(self, call):
+        told, expected = call.response, self.receipt(call)
+        if self.hold("A a receipt goes only to its parties", expected, call):
+            shown = pb.LogEntry(
+                **{name: getattr(told, name) for name in ("member", "client", "request", "verdict", "refusal")}
+            )
+            shown = ((told.finality.header.height, told.path.index), shown)
+            self.same("P a receipt shows its request and no more", call, shown, (place(call.request), expected))
+        self.finality(call, told.finality)
+        self.hold("P a receipt verifies", proofs.proves_request(told), call, told)
+
+    def time(self, height):
+        return self.history.headers.get(height, pb.Header()).time_us
+
+    def first_at(self, time_us):
+        return self.heights[0] + bisect_left(self.heights, time_us, key=self.time)
+
+    def GetStatement(self, call):
+        asked, page, lines = call.request, call.response, self.history.statements[call.request.account]
+        start = max(place(asked.cursor), (asked.from_height, 0), (self.first_at(asked.from_time_us), 0))
+        last = min(page.height, optional(asked, "to_height", page.height))
+        end = (min(last + 1, self.first_at(optional(asked, "to_time_us", 2**64))), 0)
+        if page.HasField("next"):
+            self.hold(
+                "S a statement is the account's part of the log", start < place(page.next) <= end, call, page.next
+            )
+            end = place(page.next)
+        expected = [(*line, self.time(line[0])) for line in between(lines, start, end)]
+        shown = [
+            (e.height, e.index, e.leg, optional(e, "counterparty"), e.change, e.balance, e.reference, e.time_us)
+            for e in page.entries
+        ]
+        self.same("S a statement is the account's part of the log", call, shown, expected)
+        if start < end:
+            expected = [lines[n - 1][5] if (n := bisect_left(lines, edge)) else 0 for edge in (start, end)]
+            self.same("S a statement's balances add up", call, [page.opening_balance, page.closing_balance], expected)
+
+    def Feed(self, call):
+        page, start = call.response, place(call.request.cursor)
+        expected = [
+            (height, index, self.time(height), self.history.blocks[height].entries[index] if sent else None, credits)
+            for height, index, sent, credits in between(self.history.feeds[subject(call)], start, place(page.next))
+        ]
+        shown = [
+            (
+                *place(e),
+                e.time_us,
+                optional(e, "sent"),
+                [(c.leg, optional(c, "from"), c.to, c.amount, c.reference) for c in e.received],
+            )
+            for e in page.entries
+        ]
+        self.same("S a feed has no gap and no repeat", call, (shown, start <= place(page.next)), (expected, True))
+
+    ReadFeed = Feed

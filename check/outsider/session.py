@@ -1,0 +1,89 @@
+"""A recording from start to end: found the cast, run the clients while faults strike, then collect the evidence."""
+
+import asyncio
+import multiprocessing
+import shutil
+from pathlib import Path
+from time import monotonic
+
+from . import doors
+from .contract import Profile, optional, pb
+from .load import PATIENCE_S, Plan, work
+from .record import Note, Recorder
+from .traffic import Cast
+from .wire import Key, Wire
+
+PROCESSES = multiprocessing.get_context("spawn")
+
+
+class Unanswered(Exception):
+    """A cluster with no fault in force gave no answer in all the time that it was allowed."""
+
+
+async def insist(wire, method, replica, key, request):
+    deadline = monotonic() + PATIENCE_S
+    while (call := await wire.call(method, replica, key, request, 10)).response is None:
+        if monotonic() > deadline:
+            raise Unanswered(f"{call} still fails with {call.code}: {call.detail}")
+        await asyncio.sleep(0.2)
+    return call.response
+
+
+async def found(profile, recorder, operator):
+    wire = Wire(profile, recorder)
+    header = (await insist(wire, "GetHeader", 0, operator, pb.GetHeaderRequest())).header
+    cast = Cast.draw(10**12 + header.height * 10_000, operator)
+    requests = [pb.Request(seq=seq, admin=command) for seq, command in enumerate(cast.founding())]
+    told = await insist(wire, "SubmitBatch", 0, operator, pb.SubmitBatchRequest(client=cast.base, requests=requests))
+    await wire.close()
+    return cast, header.height, max(answer.height for answer in told.answers)
+
+
+async def collect(profile, recorder, operator, first):
+    """Reads every replica's balances, whole log and last header, and each height's header from one of them."""
+    wire, replicas = Wire(profile, recorder), range(len(profile.addresses))
+
+    async def balances(replica):
+        cursor = 0
+        while cursor is not None:
+            page = await insist(wire, "ListBalances", replica, operator, pb.ListBalancesRequest(cursor=cursor))
+            cursor = optional(page, "next")
+
+    async def history(replica):
+        height = first + 1
+        while height <= last:
+            request = pb.ReadLogRequest(from_height=height, to_height=last)
+            height = (await insist(wire, "ReadLog", replica, operator, request)).next_height
+        for height in [*range(first + replica, last, len(replicas)), last]:
+            await insist(wire, "GetHeader", replica, operator, pb.GetHeaderRequest(height=height))
+
+    await asyncio.gather(*map(balances, replicas))
+    last = (await insist(wire, "GetHeader", 0, operator, pb.GetHeaderRequest())).header.height
+    await asyncio.gather(*map(history, replicas))
+    await wire.close()
+
+
+def record(cluster: Path, out: Path, options, strike):
+    """Records against the cluster that `kestrel init` wrote to `cluster`, for as long as `strike` takes."""
+    shutil.copy(cluster / "cluster.toml", out)
+    profile, recorder = Profile.load(out / "cluster.toml"), Recorder(out, "session")
+    operator = Key.parse((cluster / "keys/operator.key").read_text())
+    cast, first, founded = asyncio.run(found(profile, recorder, operator))
+    stop, settled = PROCESSES.Event(), PROCESSES.RawValue("d", 0)
+    plan = Plan(out, cast, founded, options.seed, options.workers, options.rate, stop, settled)
+    workers = [PROCESSES.Process(target=work, args=(plan, n), daemon=True) for n in range(options.workers)]
+    for worker in workers:
+        worker.start()
+    print("the load is on", flush=True)
+    strike(recorder, settled)
+    stop.set()
+    print("the load is off: collecting each replica's log", flush=True)
+    for worker in workers:
+        worker.join()
+        if worker.exitcode:
+            recorder.note(Note("broken", "a process of clients crashed", monotonic(), monotonic()))
+    try:
+        asyncio.run(collect(profile, recorder, operator, first))
+        doors.try_all(cluster, cast, recorder)
+    except (Unanswered, OSError) as error:
+        recorder.note(Note("broken", str(error), monotonic(), monotonic()))

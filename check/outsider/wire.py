@@ -1,0 +1,141 @@
+"""Calls to one named replica, over gRPC or HTTP. Nothing here retries, and every call goes into the record."""
+
+import asyncio
+import http.client
+import json
+import os
+import ssl
+from time import monotonic
+from typing import NamedTuple
+
+import grpc
+from blake3 import blake3
+from google.protobuf import json_format
+
+from .contract import METHODS, Profile, optional, pb
+from .record import Call, Recorder
+
+CHANNEL = [
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 200),
+    ("grpc.max_receive_message_length", 32 << 20),
+]
+# The table in docs/integrating.md.
+HTTP_CODES = {
+    400: "INVALID_ARGUMENT",
+    401: "UNAUTHENTICATED",
+    403: "PERMISSION_DENIED",
+    404: "NOT_FOUND",
+    409: "ALREADY_EXISTS",
+    410: "OUT_OF_RANGE",
+    429: "RESOURCE_EXHAUSTED",
+    503: "UNAVAILABLE",
+}
+
+
+class Key(NamedTuple):
+    member: int
+    id: int | None
+    text: str
+
+    @staticmethod
+    def parse(text: str) -> "Key":
+        _, member, number, _ = text.split("_")
+        return Key(int(member), int(number), text.strip())
+
+    @staticmethod
+    def draw(member: int, number: int) -> "Key":
+        return Key(member, number, f"kestrel_{member}_{number}_{os.urandom(32).hex()}")
+
+    def forged(self) -> "Key":
+        return Key.draw(self.member, self.id)._replace(id=None)
+
+    def addition(self):
+        secret = bytes.fromhex(self.text.split("_")[3])
+        digest = blake3(secret, derive_key_context="kestrel member key v1").digest()
+        return pb.Admin(add_key=pb.AddKey(member=self.member, key=self.id, hash=digest))
+
+
+class Wire:
+    def __init__(self, profile: Profile, recorder: Recorder):
+        self.profile, self.recorder = profile, recorder
+        trust = grpc.ssl_channel_credentials(profile.authority.encode())
+        self.channels = [grpc.aio.secure_channel(address, trust, CHANNEL) for address in profile.addresses]
+        self.tls = ssl.create_default_context(cadata=profile.authority)
+
+    async def close(self):
+        await asyncio.gather(*(channel.close() for channel in self.channels))
+
+    def _open(self, shape, method, replica, key, request, timeout):
+        path, asked, told = METHODS[method]
+        stub = getattr(self.channels[replica], shape)(path, asked.SerializeToString, told.FromString)
+        return stub(request, timeout=timeout, metadata=[("authorization", f"Bearer {key.text}")])
+
+    def _keep(self, method, replica, key, start, request, response, code="OK", detail="") -> Call:
+        call = Call(method, replica, key.member, key.id, start, monotonic(), request, response, code, detail)
+        self.recorder.call(call)
+        return call
+
+    async def call(self, method, replica, key, request, timeout) -> Call:
+        about = (method, replica, key, monotonic(), request)
+        try:
+            return self._keep(*about, await self._open("unary_unary", method, replica, key, request, timeout))
+        except grpc.aio.AioRpcError as error:
+            return self._keep(*about, None, error.code().name, error.details())
+
+    async def stream(self, replica, key, batches, timeout) -> list[Call]:
+        """Sends batches on one `Submit` stream, closes its side, and hears the replica out."""
+        start, replied, end = monotonic(), {}, ("NO_REPLY", "")
+        batches = [pb.Batch(id=n, client=batch.client, requests=batch.requests) for n, batch in enumerate(batches)]
+        messages = iter([pb.SubmitRequest(batches=batches)])
+        try:
+            async for response in self._open("stream_stream", "Submit", replica, key, messages, timeout):
+                for reply in response.replies:
+                    code = "SECOND_REPLY" if reply.id in replied else "OK"
+                    replied[reply.id] = self._keep("Submit", replica, key, start, batches[reply.id], reply, code)
+        except grpc.aio.AioRpcError as error:
+            end = (error.code().name, error.details())
+        return [replied.get(b.id) or self._keep("Submit", replica, key, start, b, None, *end) for b in batches]
+
+    async def follow(self, replica, key, cursor, timeout):
+        """Follows the `Feed` stream until it breaks or the time is up, and returns where to resume."""
+        start, request = monotonic(), pb.FeedRequest(cursor=cursor)
+        try:
+            async for page in self._open("unary_stream", "Feed", replica, key, request, timeout):
+                self._keep("Feed", replica, key, start, request, page)
+                request = pb.FeedRequest(cursor=page.next)
+        except grpc.aio.AioRpcError as error:
+            self._keep("Feed", replica, key, start, request, None, error.code().name, error.details())
+        return request.cursor
+
+    async def http(self, method, replica, key, request, timeout) -> Call:
+        """`SubmitTransfer` or `GetAccount` over HTTP, recorded as its gRPC twin since they mean the same."""
+        if method == "SubmitTransfer":
+            path, body = "/v1/transfers", json_format.MessageToJson(request, always_print_fields_with_no_presence=True)
+        else:
+            token = optional(request, "token")
+            path, body = f"/v1/accounts/{request.account}" + ("" if token is None else f"?token={token}"), None
+        about = (method, replica, key, monotonic(), request)
+        try:
+            status, told = await asyncio.to_thread(self._fetch, replica, key, path, body, timeout)
+        except (OSError, http.client.HTTPException) as error:
+            return self._keep(*about, None, "UNAVAILABLE", repr(error))
+        if status != 200:
+            return self._keep(*about, None, HTTP_CODES.get(status, f"HTTP_{status}"), told.decode())
+        return self._keep(*about, json_format.ParseDict(json.loads(told, object_hook=_enums), METHODS[method][2]()))
+
+    def _fetch(self, replica, key, path, body, timeout):
+        connection = http.client.HTTPSConnection(self.profile.addresses[replica], timeout=timeout, context=self.tls)
+        try:
+            connection.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {key.text}"})
+            response = connection.getresponse()
+            return response.status, response.read()
+        finally:
+            connection.close()
+
+
+def _enums(fields):
+    prefixes = {"verdict": "VERDICT_", "refusal": "REFUSAL_", "state": "ACCOUNT_STATE_"}
+    return {name: prefixes[name] + value.upper() if name in prefixes else value for name, value in fields.items()}

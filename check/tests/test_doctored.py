@@ -1,0 +1,218 @@
+"""The check can fail. Each test doctors a true record in one way, and the rule that forbids it must object."""
+
+import time
+from dataclasses import replace
+from math import inf
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from outsider import doors, record, session
+from outsider.cluster import Cluster
+from outsider.contract import ROOT, Profile, optional, pb
+from outsider.judge import Judge, report
+from outsider.record import Note
+
+CALLS = 6_000
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    out = tmp_path_factory.mktemp("record")
+
+    def until_enough_calls(*_):
+        while sum(path.read_text().count('"code": "OK"') for path in out.glob("clients-*")) < CALLS:
+            time.sleep(1)
+
+    with Cluster(ROOT / "target/release/kestrel", out, Random(1)) as cluster:
+        session.record(cluster.directory, out, SimpleNamespace(seed=1, workers=4, rate=800), until_enough_calls)
+        yield out
+
+
+def last(r, method, test=lambda call: True):
+    """The last such call of a member that was answered."""
+    return next(c for c in reversed(r.calls) if c.method == method and c.response and c.member and test(c))
+
+
+def answer(r, verdict=pb.VERDICT_SETTLED):
+    told = last(r, "SubmitBatch", lambda c: any(a.verdict == verdict for a in c.response.answers)).response
+    return next(a for a in told.answers if a.verdict == verdict)
+
+
+def logs(r):
+    return [c for c in r.calls if c.method == "ReadLog" and c.response and c.response.blocks]
+
+
+def entries(r, verdict):
+    """Every copy of every such entry, so that all replicas tell the same lie."""
+    return [e for c in logs(r) for block in c.response.blocks for e in block.entries if e.verdict == verdict]
+
+
+def bump(message, field, by=1):
+    setattr(message, field, getattr(message, field) + by)
+
+
+def spoil(message, field):
+    setattr(message, field, bytes(len(getattr(message, field))))
+
+
+def fail(call, code):
+    call.response, call.code = None, code
+
+
+def lose_the_last_blocks(r):
+    for call in logs(r):
+        del call.response.blocks[len(call.response.blocks) // 2 :]
+
+
+def rewrite(r, verdict, instead):
+    for entry in entries(r, verdict):
+        entry.verdict, entry.refusal = instead, 0
+
+
+def rewrite_balances(r):
+    page = next(
+        c for c in reversed(r.calls) if c.method == "ListBalances" and c.response and c.response.accounts[-1] > 10**12
+    )
+    page.response.balances[-1] += 1
+
+
+def invent_requests(r):
+    for entry in entries(r, pb.VERDICT_DUPLICATE):
+        bump(entry.request, "seq", 10**9)
+
+
+def read_late(r):
+    call = next(c for c in r.calls if c.method == "GetAccount" and c.response and not c.request.HasField("token"))
+    call.start = call.end = r.calls[-1].end
+
+
+def order_a_request_before_it_was_sent(r):
+    call = last(r, "GetAccount")
+    call.start = call.end = r.calls[0].start
+
+
+def turn_away_what_was_recorded(r):
+    for call in r.calls:
+        if call.method == "Submit":
+            call.code, call.response = "OK", pb.BatchReply(problem=pb.Problem(code=pb.PROBLEM_CODE_OVERLOADED))
+
+
+def honour_a_revoked_key(r):
+    revoked = next(c for c in r.calls if c.code == "UNAUTHENTICATED" and c.key)
+    r.calls.append(replace(last(r, "GetMember", lambda c: c.member == revoked.member), key=revoked.key))
+
+
+def give_to_another_member(r, call):
+    call.member = next(c.member for c in r.calls if c.member not in (0, call.member))
+
+
+def show_a_receipt_to_everybody(r):
+    call = last(r, "GetReceipt")
+    r.calls += [replace(call, member=member) for member in {c.member for c in r.calls}]
+
+
+def header(r):
+    """The last copy to be read of a header in the middle of the chain."""
+    headers = {c.response.header.height: c.response.header for c in r.calls if c.method == "GetHeader" and c.response}
+    return headers[max(headers) // 2]
+
+
+def statement(r):
+    return last(r, "GetStatement", lambda c: c.response.entries).response
+
+
+def feed(r):
+    return last(r, "Feed", lambda c: c.response.entries).response.entries
+
+
+def votes(r):
+    return last(r, "GetReceipt").response.finality.votes
+
+
+def own_account(r):
+    return last(r, "GetAccount", lambda c: c.response.account.balance and c.request.account % 10_000 < 1_000)
+
+
+DOCTORS = [
+    ("0 the run tried", lambda r: setattr(r, "calls", [c for c in r.calls if c.method != "GetReceipt"])),
+    ("1 what was acknowledged", lose_the_last_blocks),
+    ("1 a majority signed", lambda r: votes(r).__delitem__(slice(3, None))),
+    ("1 a majority signed", lambda r: spoil(votes(r)[0], "signature")),
+    ("1 a majority signed", lambda r: votes(r)[0].CopyFrom(votes(r)[1])),
+    ("1 nothing is acknowledged", lambda r: r.notes.append(Note("must stall", "", 0, inf))),
+    ("2 every replica has the same log", lambda r: logs(r)[-1].response.blocks[-1].entries.add()),
+    ("2 every replica has the same balances", rewrite_balances),
+    ("2 every replica shows", lambda r: spoil(last(r, "GetBalanceProof").response.finality.header, "state")),
+    ("2 the headers form", lambda r: spoil(header(r), "parent")),
+    ("2 time never", lambda r: setattr(header(r), "time_us", 1)),
+    ("2 the log fits", lambda r: bump(header(r), "requests_total")),
+    (
+        "2 a batch",
+        lambda r: bump(
+            last(r, "SubmitBatch", lambda c: c.key == 1 and c.response.answers[9:]).response.answers[0], "height", 10**6
+        ),
+    ),
+    ("3 a read without a token", read_late),
+    (
+        "3 a read includes",
+        lambda r: bump(last(r, "GetAccount", lambda c: optional(c.request, "token")).request, "token", 10**6),
+    ),
+    ("3 a request comes after", order_a_request_before_it_was_sent),
+    ("3 an account", lambda r: bump(own_account(r).response.account, "balance")),
+    ("3 a hold", lambda r: bump(last(r, "GetHold").response, "amount")),
+    ("3 a member", lambda r: bump(last(r, "GetMember").response.member.positions[0], "net_debit")),
+    ("4 a number is applied", lambda r: rewrite(r, pb.VERDICT_DUPLICATE, pb.VERDICT_SETTLED)),
+    ("4 every answer", lambda r: bump(answer(r), "index")),
+    ("4 every answer", lambda r: setattr(answer(r, pb.VERDICT_REFUSED), "verdict", pb.VERDICT_SETTLED)),
+    ("4 a conflict", lambda r: setattr(answer(r), "verdict", pb.VERDICT_CONFLICT)),
+    (
+        "4 a number can",
+        lambda r: last(r, "GetRequest", lambda c: c.response.answer.height).response.ClearField("answer"),
+    ),
+    ("4 a client's", lambda r: bump(last(r, "GetClient").response, "next_seq")),
+    ("5 the log holds only", invent_requests),
+    ("5 the log holds only", turn_away_what_was_recorded),
+    ("5 each request", lambda r: last(r, "SubmitBatch").response.answers.pop()),
+    ("5 an error", lambda r: fail(last(r, "Submit"), "NO_REPLY")),
+    ("5 an error", lambda r: fail(own_account(r), "NOT_FOUND")),
+    ("5 an error", lambda r: fail(last(r, "GetAccount", lambda c: c.key == 1), "UNAUTHENTICATED")),
+    ("6 a suspect", lambda r: r.notes.append(Note("must stall", "", 0, inf, [3]))),
+    ("6 a connected majority", lambda r: r.notes.append(Note("must settle", "", 0, r.calls[0].start))),
+    ("6 replicas come back", lambda r: r.notes.append(Note("broken", "replica 3 stopped by itself", 0, 0))),
+    ("A a stranger", lambda r: give_to_another_member(r, own_account(r))),
+    ("A a stranger", lambda r: give_to_another_member(r, logs(r)[-1])),
+    ("A a stranger", lambda r: setattr(own_account(r), "key", None)),
+    ("A a receipt goes", show_a_receipt_to_everybody),
+    ("A a key is honoured", honour_a_revoked_key),
+    ("A a revoked key", lambda r: rewrite(r, pb.VERDICT_REFUSED, pb.VERDICT_KEY_REVOKED)),
+    ("P a receipt verifies", lambda r: spoil(last(r, "GetReceipt").response, "blind")),
+    ("P a receipt shows", lambda r: bump(last(r, "GetReceipt").response, "client")),
+    ("P a balance proof", lambda r: spoil(last(r, "GetBalanceProof").response, "rest")),
+    ("R each outcome", lambda r: rewrite(r, pb.VERDICT_REFUSED, pb.VERDICT_SETTLED)),
+    ("S a statement is", lambda r: statement(r).entries.pop()),
+    ("S a statement's balances", lambda r: bump(statement(r), "opening_balance")),
+    ("S a feed", lambda r: feed(r).pop()),
+    ("S a feed", lambda r: feed(r).append(feed(r)[-1])),
+]
+
+
+def test_the_true_record_passes_and_each_rule_has_a_doctor(directory):
+    true = record.load(directory)
+    findings = Judge(true).run()
+    assert not findings.broken, report(true, findings)
+    assert [rule for rule in findings.tried if not any(rule.startswith(name) for name, _ in DOCTORS)] == []
+
+
+@pytest.mark.parametrize(("rule", "doctor"), DOCTORS, ids=[rule for rule, _ in DOCTORS])
+def test_a_doctored_record_fails(directory, rule, doctor):
+    doctored = record.load(directory)
+    doctor(doctored)
+    assert any(name.startswith(rule) for name in Judge(doctored).run().broken)
+
+
+def test_a_port_that_asks_for_no_certificate_is_not_taken_for_shut(directory, monkeypatch):
+    monkeypatch.setattr(doors, "TIMEOUT_S", 2)
+    host, port = Profile.load(directory / "cluster.toml").addresses[0].rsplit(":", 1)
+    assert not doors.refuses((host, int(port)), None)
