@@ -64,9 +64,11 @@ impl Replica {
         }
     }
 
+    /// The timer runs after every parcel, even with nothing for the next one yet, so that the batches
+    /// which arrive meanwhile need not each wake the replica.
     pub(crate) fn parcel_due(&self) -> Option<Duration> {
         let due = self.forwarder.sealed_at + self.tuning.parcel_interval;
-        self.forwarder.has_unsealed().then_some(due)
+        (self.forwarder.has_unsealed() || due > self.now()).then_some(due)
     }
 
     pub(crate) fn on_reconnected(&mut self, peer: ReplicaId) {

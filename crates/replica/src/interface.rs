@@ -12,7 +12,7 @@ use kestrel_types::{
     Height, MemberId, Place, Record, ReplicaId, Term, Timestamp, codec,
 };
 
-use crate::{Envelope, Route};
+use crate::{Envelope, Message, Route};
 
 /// The time, as the caller tells it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,6 +86,20 @@ pub enum Event {
     Vouch,
     /// The process is about to stop: hand over leadership, take no new work, finish what is held.
     Drain,
+}
+
+impl Event {
+    /// Whether no transfer is the later if this waits for the replica's next parcel or block. A
+    /// wake-up costs more than most events do. `certified` is [the replica's](crate::Replica::certified).
+    pub fn can_wait(&self, certified: Height) -> bool {
+        match self {
+            Self::Submit(_) | Self::Archived(_) | Self::Read(_, Freshness::Linearizable) => true,
+            Self::Message(Envelope { message: Message::Vote(vote), .. }) => {
+                vote.claim.block.height <= certified
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Something that the replica wants done.

@@ -8,10 +8,12 @@ use crate::{Command, Envelope, LogJob, Message, Replica, WriteId};
 
 /// What any record is taken to cost, besides a block's bytes.
 const RECORD_OVERHEAD_BYTES: usize = 256;
+/// How long a block's sync waits for its execution.
+const HEADER_WAIT_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Writer {
-    /// Records for the write after `issued`. They go out together at the end of a poll.
+    /// Records for the write after `issued`. They go out together.
     pending: Vec<Record>,
     pending_bytes: usize,
     issued: WriteId,
@@ -28,6 +30,25 @@ pub(crate) struct Writer {
 }
 
 impl Replica {
+    /// Gives the log worker what has been written, if that is due.
+    pub(crate) fn persist(&mut self) {
+        let now = self.now();
+        if self.write_due().is_some_and(|due| due <= now) {
+            self.writer.flush(now, &mut self.out);
+        }
+    }
+
+    /// A vote needs a block and its header on disk. Execution is usually quicker than a sync, so a
+    /// block waits a moment for its header, and one sync does for both.
+    pub(crate) fn write_due(&self) -> Option<Duration> {
+        let only_blocks = |records: &[Record]| {
+            records.iter().all(|it| matches!(it, Record::Block(_) | Record::Certificate(_)))
+        };
+        let pending = Some(&self.writer.pending).filter(|pending| !pending.is_empty())?;
+        let executing_since = self.chain.executing_since().filter(|_| only_blocks(pending));
+        Some(executing_since.map_or(Duration::ZERO, |since| since + HEADER_WAIT_MAX))
+    }
+
     /// Sends a message once `write` is synced. It is addressed now, so that it cannot reach a later
     /// incarnation than the one that asked.
     pub(crate) fn send_after(&mut self, write: WriteId, to: ReplicaId, message: Message) {
@@ -91,7 +112,7 @@ impl Writer {
         self.issued
     }
 
-    pub(crate) fn flush(&mut self, now: Duration, out: &mut Vec<Command>) {
+    fn flush(&mut self, now: Duration, out: &mut Vec<Command>) {
         if !self.pending.is_empty() {
             self.issued = self.next();
             self.unsynced_bytes += self.pending_bytes;

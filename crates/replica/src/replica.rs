@@ -127,7 +127,7 @@ impl Replica {
             self.order();
             self.speculate();
             self.keep_time();
-            self.writer.flush(self.now(), &mut self.out);
+            self.persist();
         }
         mem::take(&mut self.out)
     }
@@ -137,8 +137,13 @@ impl Replica {
         if self.halted {
             return Duration::MAX;
         }
-        let timers = [self.parcel_due(), self.block_due(), self.election_due()];
+        let timers = [self.parcel_due(), self.block_due(), self.write_due(), self.election_due()];
         timers.into_iter().flatten().fold(self.pulse_due, Duration::min)
+    }
+
+    /// The highest block that it knows a certificate for.
+    pub fn certified(&self) -> Height {
+        self.certifier.certified_height()
     }
 
     fn on_message(&mut self, envelope: Envelope) {

@@ -163,10 +163,10 @@ impl Chain {
         self.slot(height)?.result.as_ref().map(|(executed, _)| &executed.header)
     }
 
-    /// How long the block that execution is working on has been here.
-    pub(crate) fn execution_lag(&self, now: Duration) -> Duration {
+    /// When the block that execution is working on arrived.
+    pub(crate) fn executing_since(&self) -> Option<Duration> {
         let slot = self.slot(self.executed.next()).filter(|_| self.dispatched > self.executed);
-        slot.map_or(Duration::ZERO, |slot| now - slot.arrived_at)
+        slot.map(|slot| slot.arrived_at)
     }
 
     pub(crate) fn on_synced(&mut self, synced: WriteId, now: Duration) {

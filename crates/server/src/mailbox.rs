@@ -13,51 +13,71 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A first-in, first-out queue with many senders and one receiver.
 pub(crate) struct Mailbox<T> {
-    letters: Mutex<Vec<T>>,
+    slot: Mutex<Slot<T>>,
     arrived: Condvar,
+}
+
+struct Slot<T> {
+    letters: Vec<T>,
+    /// When the receiver will wake by itself, if it sleeps.
+    alarm: Option<Instant>,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self { letters: Mutex::default(), arrived: Condvar::new() }
+        Self {
+            slot: Mutex::new(Slot { letters: Vec::new(), alarm: None }),
+            arrived: Condvar::new(),
+        }
     }
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn post(&self, letter: T) {
-        self.letters.lock().push(letter);
+        self.slot.lock().letters.push(letter);
         self.arrived.notify_one();
+    }
+
+    /// Lets the receiver sleep on, if it will wake by `latest` anyway.
+    pub(crate) fn post_by(&self, letter: T, latest: Instant) {
+        let mut slot = self.slot.lock();
+        slot.letters.push(letter);
+        if slot.alarm.is_none_or(|alarm| alarm > latest) {
+            drop(slot);
+            self.arrived.notify_one();
+        }
     }
 
     /// Posts all of `letters` with one wake-up. Until the delivery is dropped, nobody can collect
     /// them or post anything else.
     pub(crate) fn deliver(&self, mut letters: Vec<T>) -> Option<Delivery<'_, T>> {
         (!letters.is_empty()).then(|| {
-            let mut held = self.letters.lock();
-            held.append(&mut letters);
+            let mut held = self.slot.lock();
+            held.letters.append(&mut letters);
             Delivery { held: Some(held), arrived: &self.arrived }
         })
     }
 
     /// Takes all that there is, as soon as there is anything or the deadline has passed.
     pub(crate) fn collect(&self, deadline: Option<Instant>) -> Vec<T> {
-        let mut letters = self.letters.lock();
-        let is_empty = |letters: &mut Vec<T>| letters.is_empty();
+        let mut slot = self.slot.lock();
+        slot.alarm = deadline;
+        let is_empty = |slot: &mut Slot<T>| slot.letters.is_empty();
         match deadline {
-            Some(deadline) => _ = self.arrived.wait_while_until(&mut letters, is_empty, deadline),
-            None => self.arrived.wait_while(&mut letters, is_empty),
+            Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_empty, deadline),
+            None => self.arrived.wait_while(&mut slot, is_empty),
         }
-        mem::take(&mut letters)
+        mem::take(&mut slot.letters)
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.letters.lock().len()
+        self.slot.lock().letters.len()
     }
 }
 
 /// See [`Mailbox::deliver`].
 pub(crate) struct Delivery<'a, T> {
-    held: Option<MutexGuard<'a, Vec<T>>>,
+    held: Option<MutexGuard<'a, Slot<T>>>,
     arrived: &'a Condvar,
 }
 

@@ -12,12 +12,7 @@ use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{
-    gateway::Calls,
-    mailbox::Mailbox,
-    metrics::Metrics,
-    peers::{Inbox, Peers},
-};
+use crate::{gateway::Calls, inbox::Inbox, mailbox::Mailbox, metrics::Metrics, peers::Peers};
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
@@ -76,7 +71,7 @@ impl Switchboard {
     }
 
     pub(crate) fn tell_replica(&self, event: Event) {
-        self.replica.post((event, None));
+        self.replica.post(event, None);
     }
 
     pub(crate) fn route(&self, work: Work) {

@@ -44,7 +44,8 @@ fn drive(mut replica: Replica, board: &Switchboard) {
             board.publish(replica.status(clock));
             status_due = clock.monotonic + STATUS_INTERVAL;
         }
-        let events = board.replica.collect(board.epoch.instant(replica.deadline()));
+        let deadline = board.epoch.instant(replica.deadline());
+        let events = board.replica.collect(deadline, replica.certified());
         let clock = board.epoch.clock();
         for (event, _charge) in events {
             replica.handle(clock, event);

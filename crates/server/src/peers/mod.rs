@@ -23,25 +23,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event};
+use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
 use kestrel_types::{ClusterId, ReplicaId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
 
 use self::{outbox::Outbox, wire::Lane};
-use crate::{
-    Report,
-    mailbox::{Budget, Charge, Mailbox},
-    tls::Tls,
-};
+use crate::{Report, inbox::Inbox, mailbox::Budget, tls::Tls};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(2);
 /// A peer's report is forgotten after this long.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(1500);
-
-/// The replica's mailbox. An event from outside holds its charge until it has been handled.
-pub(crate) type Inbox = Mailbox<(Event, Option<Charge>)>;
 
 /// All of one replica's links.
 pub(crate) struct Peers {
