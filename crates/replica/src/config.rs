@@ -63,7 +63,7 @@ pub struct Tuning {
     pub pipeline: Pipeline,
     /// The least time between two parcels of a gateway.
     pub parcel_interval: Duration,
-    /// The least time between two blocks.
+    /// The usual time between two blocks, up to about twice the peak load.
     pub block_interval: Duration,
     /// The time between pulses, and between the leader's heartbeats.
     pub pulse_interval: Duration,

@@ -1,6 +1,6 @@
 //! Cut: the leader gathers parcels into blocks.
 //!
-//! It cuts a block as soon as it has a parcel, but at most one in each block interval, and none
+//! It cuts a block as soon as it has a parcel, but no more often than the `beat`, and none
 //! while the window of blocks that are ordered but not final is full. That window is the only way
 //! in which ordering waits for execution. A new leader's empty block comes from Raft itself and so
 //! bypasses it: a window full of inherited blocks becomes final only through that one.
@@ -26,8 +26,19 @@ pub(crate) struct Cutter {
     /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
     taken: BTreeSet<Ticket>,
     cut_at: Duration,
+    beat: Heard,
     entropy: [u8; 32],
     blocks_cut: u64,
+}
+
+/// When a parcel last came from the gateway that sets the beat.
+#[derive(Clone, Copy, PartialEq)]
+enum Heard {
+    /// It is in the queue, and the block should go.
+    Now,
+    /// So the next is about due, and the block should wait for it.
+    InLastBlock,
+    NotLately,
 }
 
 impl Replica {
@@ -38,6 +49,9 @@ impl Replica {
         if leader == self.id() && parcel.ticket.replica == from {
             self.cutter.enter(term);
             self.cutter.take(parcel, 2 * self.tuning.gateway_bytes_max);
+            if self.beat.setter == Some(from) {
+                self.cutter.beat = Heard::Now;
+            }
         }
     }
 
@@ -58,8 +72,14 @@ impl Replica {
         if !may_cut || self.cutter.queue.is_empty() {
             return None;
         }
-        let full = self.cutter.queue_bytes >= self.tuning.block_bytes_max;
-        Some(if full { Duration::ZERO } else { self.cutter.cut_at + self.tuning.block_interval })
+        let (cutter, interval) = (&self.cutter, self.beat.block_interval);
+        let wait = match cutter.beat {
+            _ if cutter.queue_bytes >= self.tuning.block_bytes_max => Duration::ZERO,
+            Heard::Now => interval / 2,
+            Heard::InLastBlock => interval * 3 / 2,
+            Heard::NotLately => interval,
+        };
+        Some(cutter.cut_at + wait)
     }
 
     /// The leader's clock, kept close to the time that a majority of clocks have reached. The
@@ -98,6 +118,7 @@ impl Cutter {
             queue_bytes: 0,
             taken: BTreeSet::new(),
             cut_at: Duration::ZERO,
+            beat: Heard::NotLately,
             entropy,
             blocks_cut: 0,
         }
@@ -131,6 +152,7 @@ impl Cutter {
         }
         self.queue_bytes -= bytes;
         self.cut_at = now;
+        self.beat = if self.beat == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         self.blocks_cut += 1;
         let salt = blake3::keyed_hash(&self.entropy, &self.blocks_cut.to_le_bytes());
         Block::pack(time, salt.as_bytes(), &parcels)

@@ -67,7 +67,7 @@ impl Replica {
     /// The timer runs after every parcel, even with nothing for the next one yet, so that the batches
     /// which arrive meanwhile need not each wake the replica.
     pub(crate) fn parcel_due(&self) -> Option<Duration> {
-        let due = self.forwarder.sealed_at + self.tuning.parcel_interval;
+        let due = self.forwarder.sealed_at + self.beat.parcel_interval;
         (self.forwarder.has_unsealed() || due > self.now()).then_some(due)
     }
 

@@ -88,14 +88,19 @@ pub enum Event {
     Drain,
 }
 
-impl Event {
-    /// Whether no transfer is the later if this waits for the replica's next parcel or block. A
-    /// wake-up costs more than most events do. `certified` is [the replica's](crate::Replica::certified).
-    pub fn can_wait(&self, certified: Height) -> bool {
-        match self {
-            Self::Submit(_) | Self::Archived(_) | Self::Read(_, Freshness::Linearizable) => true,
-            Self::Message(Envelope { message: Message::Vote(vote), .. }) => {
-                vote.claim.block.height <= certified
+/// See [`Replica::patience`](crate::Replica::patience). A wake-up costs more than most events do.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    pub(crate) certified: Height,
+}
+
+impl Patience {
+    /// Whether no transfer is any later if this event waits.
+    pub fn covers(self, event: &Event) -> bool {
+        match event {
+            Event::Submit(_) | Event::Archived(_) | Event::Read(_, Freshness::Linearizable) => true,
+            Event::Message(Envelope { message: Message::Vote(vote), .. }) => {
+                vote.claim.block.height <= self.certified
             }
             _ => false,
         }

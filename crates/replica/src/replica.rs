@@ -5,11 +5,11 @@ use std::{mem, time::Duration};
 use kestrel_types::{Height, Promise, Provenance, ReplicaId};
 
 use crate::{
-    ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Recovered,
-    SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
-    catch_up::CatchUp, certify::Certifier, cut::Cutter, elect::Elector, forward::Forwarder,
-    order::Order, peers::Peers, persist::Writer, rejoin::Rejoin, speculate::Chain,
-    throttle::Throttle,
+    ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Patience,
+    Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
+    beat::Beat, catch_up::CatchUp, certify::Certifier, cut::Cutter, elect::Elector,
+    forward::Forwarder, order::Order, peers::Peers, persist::Writer, rejoin::Rejoin,
+    speculate::Chain, throttle::Throttle,
 };
 
 /// The time between the [`Tick`]s that workers get.
@@ -37,6 +37,7 @@ pub struct Replica {
     pub(crate) peers: Peers,
     pub(crate) writer: Writer,
     pub(crate) throttle: Throttle,
+    pub(crate) beat: Beat,
     pub(crate) elector: Elector,
     /// Present while the replica pulls blocks, which a suspect always does.
     pub(crate) catch_up: Option<CatchUp>,
@@ -74,6 +75,7 @@ impl Replica {
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
             throttle: Throttle::new(&tuning),
+            beat: Beat::new(&tuning, now, final_header.requests_total),
             elector: Elector::new(now),
             catch_up: (!witnessed).then(|| CatchUp::new(final_header.height, Height(0))),
             abreast_at: now,
@@ -141,9 +143,10 @@ impl Replica {
         timers.into_iter().flatten().fold(self.pulse_due, Duration::min)
     }
 
-    /// The highest block that it knows a certificate for.
-    pub fn certified(&self) -> Height {
-        self.certifier.certified_height()
+    /// What it need not be woken for before its [`deadline`](Self::deadline). That is nothing,
+    /// unless it is going to wake for its next parcel.
+    pub fn patience(&self) -> Option<Patience> {
+        self.parcel_due().map(|_| Patience { certified: self.certifier.certified_height() })
     }
 
     fn on_message(&mut self, envelope: Envelope) {
@@ -181,6 +184,7 @@ impl Replica {
         self.take_own_measure(now - self.pulse_due);
         self.pulse_due = now + self.tuning.pulse_interval;
         self.review_leadership();
+        self.review_beat();
         self.review_progress();
         self.resend_overdue();
         self.expire_reads();

@@ -24,7 +24,7 @@ pub(crate) struct Throttle {
     burst_requests: u64,
     window_requests: u64,
     heaviest_requests: u64,
-    /// The network's floor for this gateway.
+    /// What the network and the leader's beat cost this gateway's parcels.
     floor: Duration,
     /// Delay above the floor that remains when nothing queues, as with slow disks.
     base: Duration,
@@ -77,7 +77,7 @@ impl Throttle {
         Limits { window_requests: self.window_requests, light_requests }
     }
 
-    /// Takes note of the network's floor, if known, and of the heaviest member at any gateway.
+    /// Takes note of the floor, if known, and of the heaviest member at any gateway.
     pub(crate) fn survey(&mut self, floor: Option<Duration>, heaviest_requests: u64) {
         self.floor = floor.unwrap_or(self.floor);
         self.heaviest_requests = heaviest_requests;

@@ -114,7 +114,7 @@ impl Gateway {
         const PAUSE: Duration = Duration::from_millis(50);
         let Switchboard { calls, replica, metrics, .. } = &*self.board;
         match calls.unhandled.try_charge(bytes) {
-            Some(charge) => replica.post(event, Some(charge)),
+            Some(charge) => replica.tell(event, Some(charge)),
             None => calls.close(Reply::Retry(call, Retry::Overloaded(PAUSE)), metrics),
         }
     }

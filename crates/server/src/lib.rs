@@ -20,7 +20,6 @@ mod gateway;
 mod grpc;
 mod host;
 mod http;
-mod inbox;
 mod lobby;
 mod mailbox;
 mod metrics;

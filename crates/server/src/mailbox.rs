@@ -8,44 +8,31 @@
 
 use std::{mem, sync::Arc, time::Instant};
 
+use kestrel_replica::{Event, Patience};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A first-in, first-out queue with many senders and one receiver.
-pub(crate) struct Mailbox<T> {
-    slot: Mutex<Slot<T>>,
+/// A first-in, first-out queue with many senders and one receiver, who may leave a note `N` on the
+/// door to say what it need not be woken for.
+pub(crate) struct Mailbox<T, N = ()> {
+    slot: Mutex<Slot<T, N>>,
     arrived: Condvar,
 }
 
-struct Slot<T> {
+struct Slot<T, N = ()> {
     letters: Vec<T>,
-    /// When the receiver will wake by itself, if it sleeps.
-    alarm: Option<Instant>,
+    note: Option<N>,
 }
 
-impl<T> Default for Mailbox<T> {
+impl<T, N> Default for Mailbox<T, N> {
     fn default() -> Self {
-        Self {
-            slot: Mutex::new(Slot { letters: Vec::new(), alarm: None }),
-            arrived: Condvar::new(),
-        }
+        Self { slot: Mutex::new(Slot { letters: Vec::new(), note: None }), arrived: Condvar::new() }
     }
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn post(&self, letter: T) {
-        self.slot.lock().letters.push(letter);
-        self.arrived.notify_one();
-    }
-
-    /// Lets the receiver sleep on, if it will wake by `latest` anyway.
-    pub(crate) fn post_by(&self, letter: T, latest: Instant) {
-        let mut slot = self.slot.lock();
-        slot.letters.push(letter);
-        if slot.alarm.is_none_or(|alarm| alarm > latest) {
-            drop(slot);
-            self.arrived.notify_one();
-        }
+        self.post_unless(letter, |(), _| false);
     }
 
     /// Posts all of `letters` with one wake-up. Until the delivery is dropped, nobody can collect
@@ -60,9 +47,27 @@ impl<T> Mailbox<T> {
 
     /// Takes all that there is, as soon as there is anything or the deadline has passed.
     pub(crate) fn collect(&self, deadline: Option<Instant>) -> Vec<T> {
+        self.collect_with(deadline, None)
+    }
+}
+
+impl<T, N> Mailbox<T, N> {
+    /// Posts a letter, and wakes the receiver unless its note says that this one `can_wait`.
+    pub(crate) fn post_unless(&self, letter: T, can_wait: impl FnOnce(&N, &T) -> bool) {
         let mut slot = self.slot.lock();
-        slot.alarm = deadline;
-        let is_empty = |slot: &mut Slot<T>| slot.letters.is_empty();
+        let can_wait = slot.note.as_ref().is_some_and(|note| can_wait(note, &letter));
+        slot.letters.push(letter);
+        drop(slot);
+        if !can_wait {
+            self.arrived.notify_one();
+        }
+    }
+
+    /// As [`collect`](Mailbox::collect), leaving a note while it sleeps.
+    pub(crate) fn collect_with(&self, deadline: Option<Instant>, note: Option<N>) -> Vec<T> {
+        let mut slot = self.slot.lock();
+        slot.note = note;
+        let is_empty = |slot: &mut Slot<T, N>| slot.letters.is_empty();
         match deadline {
             Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_empty, deadline),
             None => self.arrived.wait_while(&mut slot, is_empty),
@@ -72,6 +77,15 @@ impl<T> Mailbox<T> {
 
     pub(crate) fn len(&self) -> usize {
         self.slot.lock().letters.len()
+    }
+}
+
+/// The replica's own mailbox. An event from outside holds its charge until it has been handled.
+pub(crate) type Inbox = Mailbox<(Event, Option<Charge>), Patience>;
+
+impl Inbox {
+    pub(crate) fn tell(&self, event: Event, charge: Option<Charge>) {
+        self.post_unless((event, charge), |patience, (event, _)| patience.covers(event));
     }
 }
 
@@ -138,7 +152,7 @@ mod tests {
 
     #[test]
     fn letters_arrive_in_order_and_a_deadline_ends_the_wait() {
-        let mailbox = Mailbox::default();
+        let mailbox = Mailbox::<_>::default();
         assert!(mailbox.collect(Some(Instant::now() + Duration::from_millis(1))).is_empty());
         let mut received = Vec::new();
         thread::scope(|scope| {

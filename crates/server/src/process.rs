@@ -23,7 +23,7 @@ use crate::{
     admin::Admin,
     clients::ClientPort,
     failure, host,
-    inbox::Inbox,
+    mailbox::Inbox,
     peers::Peers,
     service::SnapshotFiles,
     switchboard::{Epoch, Switchboard},
@@ -64,7 +64,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         admin = %config.listen.admin,
         "started"
     );
-    let inbox = Arc::new(Inbox::new(config.tuning().parcel_interval));
+    let inbox = Arc::new(Inbox::default());
     let peers = Peers::new(config.cluster, config.id, &config.peers, tls.clone(), inbox.clone());
     let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
     let gateway =

@@ -12,7 +12,12 @@ use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{gateway::Calls, inbox::Inbox, mailbox::Mailbox, metrics::Metrics, peers::Peers};
+use crate::{
+    gateway::Calls,
+    mailbox::{Inbox, Mailbox},
+    metrics::Metrics,
+    peers::Peers,
+};
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
@@ -71,7 +76,7 @@ impl Switchboard {
     }
 
     pub(crate) fn tell_replica(&self, event: Event) {
-        self.replica.post(event, None);
+        self.replica.tell(event, None);
     }
 
     pub(crate) fn route(&self, work: Work) {

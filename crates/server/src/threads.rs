@@ -45,7 +45,7 @@ fn drive(mut replica: Replica, board: &Switchboard) {
             status_due = clock.monotonic + STATUS_INTERVAL;
         }
         let deadline = board.epoch.instant(replica.deadline());
-        let events = board.replica.collect(deadline, replica.certified());
+        let events = board.replica.collect_with(deadline, replica.patience());
         let clock = board.epoch.clock();
         for (event, _charge) in events {
             replica.handle(clock, event);

@@ -97,7 +97,7 @@ impl Peers {
             let payload = frames.next().await?;
             let charge = self.unhandled[lane as usize].charge(payload.len()).await;
             let envelope = wire::open_envelope(&payload, replica)?;
-            self.inbox.post(Event::Message(envelope), Some(charge));
+            self.inbox.tell(Event::Message(envelope), Some(charge));
         }
     }
 

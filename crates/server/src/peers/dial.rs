@@ -63,7 +63,7 @@ impl Peers {
         outbox.open();
         self.note_trouble(id, lane, None);
         if lane == Lane::Urgent {
-            self.inbox.post(Event::Reconnected(id), None);
+            self.inbox.tell(Event::Reconnected(id), None);
         }
         let (reader, writer) = tokio::io::split(stream);
         let Err(broken) = tokio::select! {

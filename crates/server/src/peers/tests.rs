@@ -78,7 +78,7 @@ async fn until_linked(from: &Peers, to: usize) {
 async fn messages(at: &Peers) -> Vec<Envelope> {
     let inbox = at.inbox.clone();
     let deadline = Instant::now() + Duration::from_millis(20);
-    let events = spawn_blocking(move || inbox.collect(Some(deadline), Height(0))).await.unwrap();
+    let events = spawn_blocking(move || inbox.collect_with(Some(deadline), None)).await.unwrap();
     let message = |(event, _)| if let Event::Message(one) = event { Some(one) } else { None };
     events.into_iter().filter_map(message).collect()
 }
@@ -195,6 +195,6 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
         }
     });
     until(|| dialer.inbox.len() >= 2).await;
-    let events = dialer.inbox.collect(None, Height(0));
+    let events = dialer.inbox.collect_with(None, None);
     assert!(events.iter().all(|(event, _)| matches!(event, Event::Reconnected(ReplicaId(1)))));
 }
