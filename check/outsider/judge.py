@@ -111,7 +111,7 @@ class Judge:
             return self.history.ledger.ever_absent(*span, "account", call.request.account)
         if call.method == "GetHold":
             return self.history.ledger.ever_absent(*span, "hold", subject(call), call.request.id)
-        return call.method == "GetReceipt" and self.reads.receipt(call) is None
+        return call.method == "GetReceipt" and None in self.reads.receipts(call)
 
     def submission(self, call):
         sent, told = requests(call), answers(call)

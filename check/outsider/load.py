@@ -52,20 +52,31 @@ class Worker:
         recorder = Recorder(self.plan.record, f"clients-{self.number}")
         self.wire = Wire(Profile.load(self.plan.record / "cluster.toml"), recorder)
         async with asyncio.TaskGroup() as self.tasks:
-            self.tasks.create_task(self.pace(self.pay, self.plan.rate / self.plan.workers / BATCH_MEAN))
-            self.tasks.create_task(self.pace(self.read, READS_PER_SECOND))
-            self.tasks.create_task(self.pace(self.administer, 5))
-            self.tasks.create_task(self.follow(self.cast.keys[self.number % len(self.cast.keys)]))
+            self.spawn(self.pace(self.pay, self.plan.rate / self.plan.workers / BATCH_MEAN))
+            self.spawn(self.pace(self.read, READS_PER_SECOND))
+            self.spawn(self.pace(self.administer, 5))
+            self.spawn(self.follow(self.cast.keys[self.number % len(self.cast.keys)]))
             if self.number == 0:
-                self.tasks.create_task(self.rotate_keys())
+                self.spawn(self.rotate_keys())
         await self.wire.close()
+
+    def spawn(self, coroutine):
+        """A task group overlooks a task that is cancelled, whose call would then be missing from the record."""
+
+        async def guarded():
+            try:
+                await coroutine
+            except asyncio.CancelledError as error:
+                raise RuntimeError("a client vanished in the middle of a call") from error
+
+        return self.tasks.create_task(guarded())
 
     async def pace(self, act, per_second):
         """Starts `act` at a rate, whether or not the earlier ones are answered."""
         room, due = asyncio.Semaphore(TASKS_MAX), time.monotonic()
         while not self.plan.stop.is_set():
             await room.acquire()
-            self.tasks.create_task(act()).add_done_callback(lambda _: room.release())
+            self.spawn(act()).add_done_callback(lambda _: room.release())
             due = max(due, time.monotonic() - 0.2) + self.random.expovariate(per_second)
             await asyncio.sleep(due - time.monotonic())
 
@@ -118,18 +129,18 @@ class Worker:
             await self.attempt(key, batch, 2)
             return
         if luck < 0.13:  # the same at two replicas at once
-            self.tasks.create_task(self.settle(key, batch))
+            self.spawn(self.settle(key, batch))
         elif luck < 0.18:  # something else under one of its numbers, at once
-            self.tasks.create_task(self.settle(key, self.rival(key, batch)))
+            self.spawn(self.settle(key, self.rival(key, batch)))
         elif luck < 0.28 and self.old:  # a number from long ago, for the same or for something else
             old_key, old = random.choice(self.old)
-            self.tasks.create_task(self.settle(old_key, old if luck < 0.24 else self.rival(old_key, old)))
+            self.spawn(self.settle(old_key, old if luck < 0.24 else self.rival(old_key, old)))
         told = await self.settle(key, batch)
         if decided := [answer for answer in told if answer.height]:
             self.plan.settled.value = max(self.plan.settled.value, start)
             self.old.append((key, batch))
             if random.random() < 0.5:
-                self.tasks.create_task(self.look_back(key, random.choice(decided)))
+                self.spawn(self.look_back(key, random.choice(decided)))
 
     def rival(self, key, batch):
         other = transfer(self.traffic.account(key.member), self.traffic.account(), 1, f"rival-{self.random.random()}")
@@ -204,11 +215,11 @@ class Worker:
                 return
             key = Key.draw(self.random.choice(self.cast.keys).member, number)
             await self.command(key.addition())
-            self.tasks.create_task(self.wire.follow(self.anywhere(), key, pb.Cursor(height=self.token), 3))
+            self.spawn(self.wire.follow(self.anywhere(), key, pb.Cursor(height=self.token), 3))
             for step in range(40):
                 if step == 15:
                     revocation = pb.Admin(revoke_key=pb.RevokeKey(member=key.member, key=number))
-                    self.tasks.create_task(self.command(revocation))
-                self.tasks.create_task(self.attempt(key, self.batch(key, number, 2), 2))
-                self.tasks.create_task(self.read(key))
+                    self.spawn(self.command(revocation))
+                self.spawn(self.attempt(key, self.batch(key, number, 2), 2))
+                self.spawn(self.read(key))
                 await asyncio.sleep(0.02 if step < 30 else 0.1)

@@ -64,6 +64,9 @@ class Ledger:
         heights, values = self.past[name]
         return values[n - 1] if (n := bisect_right(heights, height)) else None
 
+    def since(self, *name) -> int:
+        return self.past[name][0][0]
+
     def ever_absent(self, low, high, *name) -> bool:
         heights, values = self.past[name]
         return self.at(low, *name) is None or None in values[bisect_right(heights, low) : bisect_right(heights, high)]

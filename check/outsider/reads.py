@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from itertools import takewhile
+from math import inf
 
 from . import proofs
 from .contract import OPERATOR, optional, payer, pb
@@ -123,34 +124,44 @@ class Reads:
             "2 every replica has the same log", list(page.blocks) == [blocks[h] for h in heights if h in blocks], call
         )
 
-    def receipt(self, call):
-        """The log's entry as this caller may see it, or None if there is no receipt for it."""
-        entries = self.history.blocks.get(call.request.height, pb.LogBlock()).entries
-        entry = entries[call.request.index] if call.request.index < len(entries) else pb.LogEntry()
+    def receipts(self, call) -> list:
+        """The log's entry as this caller may see it, or None for no receipt.
+
+        There can be several: a refused request may name an account that is opened later, and the replica may or may
+        not have got that far.
+        """
+        asked = call.request
+        entries = self.history.blocks.get(asked.height, pb.LogBlock()).entries
+        entry = entries[asked.index] if asked.index < len(entries) else pb.LogEntry()
         if entry.verdict not in (pb.VERDICT_SETTLED, pb.VERDICT_REFUSED):
-            return None
+            return [None]
         if call.member in (entry.member, OPERATOR):
-            return entry
-
-        def owns(*accounts):
-            return any(self.history.owner(account) == call.member for account in accounts)
-
+            return [entry]
         kind, body = proofs.operation(entry.request)
-        if kind == "linked":
-            entry = pb.LogEntry.FromString(entry.SerializeToString())
-            entry.request.linked.CopyFrom(pb.Linked(transfers=[t for t in body.transfers if owns(payer(t), t.to)]))
-            return entry if entry.request.linked.transfers else None
-        body = getattr(body, "transfer", body)
-        return entry if owns(*(getattr(body, field, None) for field in ("from", "to", "account"))) else None
+        parts = list(body.transfers) if kind == "linked" else [getattr(body, "transfer", body)]
+        party_from = [self.party_from(call.member, part) for part in parts]
+        ceiling, views = min(self.history.ceiling(call.end), self.heights[-1]), []
+        for height in {asked.height, *(h for h in party_from if asked.height < h <= ceiling)}:
+            view = pb.LogEntry.FromString(entry.SerializeToString())
+            shown = [part for part, since in zip(parts, party_from, strict=True) if since <= height]
+            if kind == "linked":
+                view.request.linked.CopyFrom(pb.Linked(transfers=shown))
+            views.append(view if shown else None)
+        return views
+
+    def party_from(self, member, part) -> float:
+        """The height from which the member owns an account that a transfer or a command names."""
+        named = [getattr(part, field, None) for field in ("from", "to", "account")]
+        return min((self.ledger.since("account", a) for a in named if self.history.owner(a) == member), default=inf)
 
     def GetReceipt(self, call):
-        told, expected = call.response, self.receipt(call)
-        if self.hold("A a receipt goes only to its parties", expected, call):
-            shown = pb.LogEntry(
-                **{name: getattr(told, name) for name in ("member", "client", "request", "verdict", "refusal")}
-            )
-            shown = ((told.finality.header.height, told.path.index), shown)
-            self.same("P a receipt shows its request and no more", call, shown, (place(call.request), expected))
+        told, views = call.response, [view for view in self.receipts(call) if view]
+        if self.hold("A a receipt goes only to its parties", views, call):
+            fields = {name: getattr(told, name) for name in ("member", "client", "request", "verdict", "refusal")}
+            kept = (told.finality.header.height, told.path.index) == place(call.request) and pb.LogEntry(
+                **fields
+            ) in views
+            self.hold("P a receipt shows its request and no more", kept, call, "was told", told, "and not", views)
         self.finality(call, told.finality)
         self.hold("P a receipt verifies", proofs.proves_request(told), call, told)
 

@@ -7,8 +7,11 @@ and its `end` after its answer is in, so the true interval lies within the recor
 import json
 from base64 import b64decode, b64encode
 from dataclasses import asdict, dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
+
+from blake3 import blake3
 
 from .contract import METHODS, Profile, pb
 
@@ -53,14 +56,22 @@ class Record:
 
 class Recorder:
     def __init__(self, directory: Path, name: str):
-        self.file = open(directory / f"{name}.jsonl", "a", buffering=1)
+        self.directory, self.file = directory, open(directory / f"{name}.jsonl", "a", buffering=1)
 
     def call(self, call: Call):
         line = {name: getattr(call, name) for name in Call.__slots__}
         for name in ("request", "response"):
             if line[name] is not None:
-                line[name] = b64encode(line[name].SerializeToString()).decode()
+                line[name] = self._encode(line[name].SerializeToString())
         self.file.write(json.dumps(line) + "\n")
+
+    def _encode(self, message: bytes) -> str:
+        """A large message goes in a file named by its hash, so that seven equal logs take the room of one."""
+        if len(message) < 100_000:
+            return b64encode(message).decode()
+        name = f"{blake3(message).hexdigest()}.page"
+        (self.directory / name).write_bytes(message)
+        return name
 
     def note(self, note: Note):
         self.file.write(json.dumps(asdict(note)) + "\n")
@@ -68,6 +79,7 @@ class Recorder:
 
 def load(directory: Path) -> Record:
     record = Record(Profile.load(directory / "cluster.toml"), [], [])
+    page = cache(lambda kind, name: kind.FromString((directory / name).read_bytes()))
     for path in sorted(directory.glob("*.jsonl")):
         with open(path) as lines:
             for line in map(json.loads, lines):
@@ -76,8 +88,8 @@ def load(directory: Path) -> Record:
                     continue
                 kinds = (pb.Batch, pb.BatchReply) if line["method"] == "Submit" else METHODS[line["method"]][1:]
                 for name, kind in zip(("request", "response"), kinds, strict=True):
-                    if line[name] is not None:
-                        line[name] = kind.FromString(b64decode(line[name]))
+                    if (text := line[name]) is not None:
+                        line[name] = page(kind, text) if text.endswith(".page") else kind.FromString(b64decode(text))
                 record.calls.append(Call(**line))
     record.calls.sort(key=lambda call: call.start)
     return record

@@ -97,6 +97,11 @@ class Wire:
                     replied[reply.id] = self._keep("Submit", replica, key, start, batches[reply.id], reply, code)
         except grpc.aio.AioRpcError as error:
             end = (error.code().name, error.details())
+        except asyncio.CancelledError:
+            # gRPC's library cancels a stream that fails under its writer, which may have sent the batches by then.
+            if asyncio.current_task().cancelling():
+                raise
+            end = ("CANCELLED", "by gRPC's library")
         return [replied.get(b.id) or self._keep("Submit", replica, key, start, b, None, *end) for b in batches]
 
     async def follow(self, replica, key, cursor, timeout):

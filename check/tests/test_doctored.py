@@ -1,6 +1,7 @@
 """The check can fail. Each test doctors a true record in one way, and the rule that forbids it must object."""
 
 import time
+from copy import deepcopy
 from dataclasses import replace
 from math import inf
 from random import Random
@@ -64,6 +65,12 @@ def fail(call, code):
 def lose_the_last_blocks(r):
     for call in logs(r):
         del call.response.blocks[len(call.response.blocks) // 2 :]
+
+
+def fork_one_log(r):
+    call = logs(r)[-1]
+    call.response = deepcopy(call.response)
+    bump(call.response.blocks[-1].entries[0], "client")
 
 
 def rewrite(r, verdict, instead):
@@ -142,7 +149,7 @@ DOCTORS = [
     ("1 a majority signed", lambda r: spoil(votes(r)[0], "signature")),
     ("1 a majority signed", lambda r: votes(r)[0].CopyFrom(votes(r)[1])),
     ("1 nothing is acknowledged", lambda r: r.notes.append(Note("must stall", "", 0, inf))),
-    ("2 every replica has the same log", lambda r: logs(r)[-1].response.blocks[-1].entries.add()),
+    ("2 every replica has the same log", fork_one_log),
     ("2 every replica has the same balances", rewrite_balances),
     ("2 every replica shows", lambda r: spoil(last(r, "GetBalanceProof").response.finality.header, "state")),
     ("2 the headers form", lambda r: spoil(header(r), "parent")),
