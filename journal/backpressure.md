@@ -38,3 +38,9 @@ which the throttle took for a queue. It was meant to learn such a delay once a g
 with members of all sizes the light ones kept the load above that mark while the heavy ones starved: 43,000 a second and
 a p99 of 12 s. Slow disks would have done the same to the real pipeline. Our scenario had one member only. The test is now
 whether holding back *helps*: four rounds with a quarter less in flight and no shorter a wait make that wait the base.
+
+That rule then passed its scenario by luck. A 2 ms change to the floor exposed a gateway whose light members alone kept its
+load within a quarter of the peak, so that it held its heaviest member back for ever. A wait that stays within 5% while the
+throttle keeps asking for less now counts too, unless blocks are seen to queue before execution. Opening the window on each
+quick parcel, and not once a round, brought the burst down to 583 ms. **Known limit:** a constant delay of 50 to 58 ms falls
+between the rules, and can hold back the heaviest member of a gateway.

@@ -108,7 +108,8 @@ impl Replica {
         let theirs = self.peers.live(now).map(|(_, pulse)| pulse.heaviest_requests);
         let heaviest = theirs.fold(pulse.heaviest_requests, u64::max);
         let floor = self.leader().and_then(|leader| self.map().wait_at(self.id(), leader));
-        self.throttle.survey(floor.map(|floor| floor + self.beat.block_interval), heaviest);
+        let floor = floor.map(|floor| floor + self.beat.block_interval);
+        self.throttle.survey(floor, heaviest, self.chain.execute_wait.get());
     }
 
     pub(crate) fn on_pulse(&mut self, from: ReplicaId, mut pulse: Pulse) {

@@ -28,6 +28,8 @@ pub(crate) struct Throttle {
     floor: Duration,
     /// Delay above the floor that remains when nothing queues, as with slow disks.
     base: Duration,
+    /// Whether blocks queue before execution here, which leaves no doubt about what the delay is.
+    executor_lags: bool,
     /// The trips of this round.
     trips: Vec<Trip>,
     round_ends: Duration,
@@ -38,7 +40,7 @@ pub(crate) struct Throttle {
 struct Congestion {
     /// The trip with the most in flight.
     peak: Trip,
-    /// Rounds in a row with much less in flight than that, or next to nothing, and as long a wait.
+    /// Rounds in a row in which the wait did not answer to holding back.
     futile_rounds: u32,
 }
 
@@ -66,6 +68,7 @@ impl Throttle {
             heaviest_requests: 0,
             floor: Duration::ZERO,
             base: Duration::ZERO,
+            executor_lags: false,
             trips: Vec::new(),
             round_ends: Duration::ZERO,
             congestion: None,
@@ -77,13 +80,24 @@ impl Throttle {
         Limits { window_requests: self.window_requests, light_requests }
     }
 
-    /// Takes note of the floor, if known, and of the heaviest member at any gateway.
-    pub(crate) fn survey(&mut self, floor: Option<Duration>, heaviest_requests: u64) {
+    /// Takes note of the floor, if known, of the heaviest member at any gateway, and of how long
+    /// blocks wait for execution here.
+    pub(crate) fn survey(
+        &mut self,
+        floor: Option<Duration>,
+        heaviest_requests: u64,
+        execute_wait: Duration,
+    ) {
+        self.executor_lags = execute_wait > self.allowance / 2;
         self.floor = floor.unwrap_or(self.floor);
         self.heaviest_requests = heaviest_requests;
     }
 
     pub(crate) fn observe(&mut self, now: Duration, trip: Trip) {
+        // With no queue in sight the window opens fast.
+        if self.is_clear(trip) {
+            self.window_requests = self.window_requests.max(2 * trip.load_requests);
+        }
         self.trips.push(trip);
         if now >= self.round_ends {
             // The first parcel of a clump always finds the queue empty, so the least wait misleads.
@@ -99,6 +113,10 @@ impl Throttle {
         self.floor + self.base + self.allowance
     }
 
+    fn is_clear(&self, trip: Trip) -> bool {
+        trip.wait < self.floor + self.base + self.allowance / 3
+    }
+
     fn adjust(&mut self, trip: Trip) {
         let Trip { wait, load_requests } = trip;
         let excess = wait.saturating_sub(self.floor);
@@ -107,11 +125,10 @@ impl Throttle {
         let fitting = load_requests * percent / 100 + WINDOW_REQUESTS_STEP;
         if wait <= self.aim() {
             self.congestion = None;
-            // With no queue in sight the window opens fast, and an unused one returns to the burst.
-            let clear = excess - self.base < self.allowance / 3;
-            let opened =
-                (2 * load_requests).max(self.burst_requests.min(self.window_requests * 9 / 8));
-            self.window_requests = if clear { opened } else { fitting.max(self.window_requests) };
+            // A window that is not in use drifts back to the burst, from either side.
+            let window = self.window_requests;
+            let unused = self.burst_requests.clamp(window - window / 8, window + window / 8);
+            self.window_requests = fitting.max(if self.is_clear(trip) { unused } else { window });
             return;
         }
         // One late round may be a hiccup, which holding back would only prolong.
@@ -122,7 +139,10 @@ impl Throttle {
         self.window_requests = WINDOW_REQUESTS_MIN.max(fitting);
         let eased = load_requests <= peak.load_requests * 3 / 4;
         let closed = load_requests <= 2 * WINDOW_REQUESTS_MIN;
-        let futile = closed || (eased && wait >= peak.wait * 9 / 10);
+        // Light members alone can keep the load where it is, however far the window closes.
+        let stuck = fitting < load_requests * 19 / 20 && wait.abs_diff(peak.wait) < wait / 20;
+        let futile =
+            closed || (eased && wait >= peak.wait * 9 / 10) || (stuck && !self.executor_lags);
         *futile_rounds = if futile { *futile_rounds + 1 } else { 0 };
         if *futile_rounds >= ROUNDS_BEFORE_REBASE {
             (self.base, self.window_requests) =
