@@ -63,3 +63,10 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Symptom | Cause | Fix | Found by |
 |---|---|---|---|
 | Forty connections without a key took a replica to 605 MB, and 4,096 were allowed. | Connections and message sizes were bounded, but not the calls that a connection leaves half sent. | Every call is counted until its response has left; strangers share 4,096 seats and push out each other (`server/src/api.rs`). | Adding up the bounds, then `strangers_who_stall_their_calls_push_out_only_each_other` |
+
+## Found by the independent check
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An account's owner could not fetch the receipt for its opening, freezing, overdraft or closing, which the contract promises. | Of the operator's commands, only an issue counted as naming an account. | All that name one count. |
+| The documents said that a link of more than 16 transfers is refused and uses up its number. The gateway rejects its whole batch, and records nothing. | The text described the ledger's rule, which such a link never reaches. | The text. |

@@ -87,7 +87,7 @@ refusals! {
     CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
     InsufficientFunds "insufficient_funds" Some("AM04"), "The payer has too little available.";
     DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap.";
-    InvalidLink "invalid_link" None, "A link holds no transfers, or too many.";
+    InvalidLink "invalid_link" None, "A link holds no transfers.";
     HoldExists "hold_exists" None, "The member already has an open hold of that id.";
     UnknownHold "unknown_hold" None, "The member has no such open hold: it may have expired.";
     HoldMismatch "hold_mismatch" None, "The accounts are not those of the hold.";

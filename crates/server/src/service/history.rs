@@ -186,7 +186,11 @@ impl Service {
 /// The accounts whose owners are parties to an operation.
 fn accounts_named(operation: &Operation) -> Vec<AccountId> {
     if let Operation::Admin(admin) = operation
-        && let Admin::Issue { account, .. } = **admin
+        && let Admin::OpenAccount { account, .. }
+        | Admin::SetFrozen { account, .. }
+        | Admin::CloseAccount { account }
+        | Admin::Issue { account, .. }
+        | Admin::SetOverdraft { account, .. } = **admin
     {
         return vec![account];
     }
