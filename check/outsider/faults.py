@@ -85,8 +85,8 @@ class Faults:
         order, aim = self.random.sample(REPLICAS, len(REPLICAS)), self.random.random() < 0.8
         return sorted(order, key=lambda replica: not (aim and self.cluster.metric(replica, "leader")))[:how_many]
 
-    def split(self, side):
-        how = self.random.choice([HELD, BROKEN])
+    def split(self, side, ways=(HELD, BROKEN)):
+        how = self.random.choice(ways)
         self.cluster.cut(side, others(side), how)
         self.cluster.cut(others(side), side, how)
 
@@ -155,7 +155,7 @@ class Faults:
         forgetful = self.random.sample(knowing, self.random.choice([1, 3, 3]))
         for replica in forgetful:
             self.cluster.copy_disk(replica)
-        self.split(knowing)
+        self.split(knowing, [BROKEN])  # a stream that was only held back would tell the others once it is healed
         self.must_settle("three cut off")
         self.cluster.kill(*knowing)
         for replica in forgetful:

@@ -197,10 +197,13 @@ class Worker:
     async def command(self, command):
         [seq] = self.numbers(self.cast.operator, self.client, 1)
         batch = pb.SubmitBatchRequest(client=self.client, requests=[pb.Request(seq=seq, admin=command)])
-        await self.settle(self.cast.operator, batch)
+        return await self.settle(self.cast.operator, batch)
 
     async def administer(self):
-        await self.command(self.traffic.command())
+        """One of the operator's commands, whose receipt two members then ask for."""
+        for answer in await self.command(self.traffic.command()):
+            for reader in self.random.sample(self.cast.keys, 2):
+                await self.ask("GetReceipt", reader, height=answer.height, index=answer.index)
 
     async def follow(self, key):
         cursor = pb.Cursor(height=self.plan.founded)

@@ -25,9 +25,6 @@ class Cast:
     def account(self, member: int, n: int) -> int:
         return self.base + (member - self.base) * ACCOUNTS_EACH + n % ACCOUNTS_EACH
 
-    def owner(self, account: int) -> Key:
-        return self.keys[(account - self.base) // ACCOUNTS_EACH % MEMBERS]
-
     def founding(self):
         for key in self.keys:
             yield pb.Admin(add_member=pb.AddMember(member=key.member, name=f"outsider-{key.member}"))
