@@ -3,7 +3,7 @@
 These were decided by argument, not measurement.
 
 **Each replica sends only on connections that it dialed.** One connection for a pair would halve the sockets, but two
-ends that dial at once must then agree which to keep, and a restart can leave them each holding a different one. With 12
+ends that dial at once must then agree which to keep, and a restart can leave them each holding a different one. With 18
 connections out of each replica, there is nothing to save.
 
 **A link drops; it never buffers for a peer that is down.** The protocol already repeats whatever matters, because the

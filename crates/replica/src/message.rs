@@ -81,6 +81,18 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether the message is small and timed: a peer whose signals are late is taken for dead, and
+    /// an election is lost. Nothing rests on their order among the other messages.
+    pub fn is_signal(&self) -> bool {
+        use RaftKind::{Ballot, Canvass, Heartbeat, HeartbeatReply};
+        match self {
+            Self::Raft(RaftMessage { kind, .. }) => {
+                matches!(kind, Heartbeat | HeartbeatReply | Canvass { .. } | Ballot { .. })
+            }
+            other => matches!(other, Self::Pulse(_)),
+        }
+    }
+
     /// Whether the message may be large and can wait, and so must not delay those that cannot.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::FinalBlocks(_) | Self::Archive(_) | Self::Snapshot(_))

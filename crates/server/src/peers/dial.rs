@@ -97,7 +97,7 @@ impl Peers {
     fn note_trouble(&self, id: ReplicaId, lane: Lane, trouble: Option<String>) {
         let peer = &self.peers[id.index()];
         let mut known = peer.trouble.lock();
-        if lane == Lane::Bulk || (trouble.is_some() && *known == trouble) {
+        if lane != Lane::Urgent || (trouble.is_some() && *known == trouble) {
             return;
         }
         match &trouble {

@@ -47,7 +47,7 @@ pub(crate) struct Peers {
     tls: Arc<Tls>,
     inbox: Arc<Inbox>,
     /// For each lane, what has been read but not yet handled.
-    unhandled: [Budget; 2],
+    unhandled: [Budget; Lane::ALL.len()],
     /// By id. The replica's own entry is used only for its report.
     peers: Vec<Peer>,
     turned_away: AtomicU64,
@@ -56,12 +56,12 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     address: String,
-    outboxes: [Outbox; 2],
+    outboxes: [Outbox; Lane::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
     seen: Notify,
     /// For each lane, rung when the peer dials in: it has given up on any earlier link.
-    replaced: [Notify; 2],
+    replaced: [Notify; Lane::ALL.len()],
     /// Why the urgent link to it is down.
     trouble: Mutex<Option<String>>,
     report: Mutex<Option<(Instant, Report)>>,
@@ -106,8 +106,7 @@ impl Peers {
     /// Queues a message, from any thread, without waiting.
     pub(crate) fn send(&self, envelope: &Envelope) {
         let peer = &self.peers[envelope.route.to.replica.index()];
-        let lane = if envelope.message.is_bulk() { Lane::Bulk } else { Lane::Urgent };
-        if !peer.outboxes[lane as usize].put(envelope) {
+        if !peer.outboxes[Lane::of(&envelope.message) as usize].put(envelope) {
             peer.dropped.fetch_add(1, Ordering::Relaxed);
         }
     }

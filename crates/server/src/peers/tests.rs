@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_replica::{Endpoint, Event, Message, Route};
-use kestrel_types::{Digest, Height, Incarnation, codec};
+use kestrel_replica::{Endpoint, Event, Message, RaftKind, RaftMessage, Route};
+use kestrel_types::{Digest, Height, Incarnation, Term, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -101,6 +101,20 @@ async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
         let in_lane = |envelope: &&Envelope| envelope.message.is_bulk() == bulk;
         assert!(received.iter().filter(in_lane).eq(sent.iter().filter(in_lane)));
     }
+}
+
+#[tokio::test]
+async fn a_ballot_passes_a_link_that_is_jammed() {
+    let rig = Rig::new();
+    let (sender, receiver) = (rig.run(0), rig.run(1));
+    until_linked(&sender, 1).await;
+    let _jam = receiver.unhandled[Lane::Urgent as usize].charge(ENVELOPE_BYTES_MAX).await;
+    let kind = RaftKind::Ballot { pre: false, granted: true };
+    let ballot = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
+    sender.send(&envelope(0, 1, Message::Pull(Height(1))));
+    sender.send(&ballot);
+    until(|| receiver.inbox.len() > 0).await;
+    assert_eq!(messages(&receiver).await, [ballot]);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@
 use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
-use kestrel_replica::Envelope;
+use kestrel_replica::{Envelope, Message};
 use kestrel_types::{ReplicaId, codec};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -30,15 +30,25 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// All links share a thread, so none moves more than this before it lets the others run.
 const SLICE_BYTES: usize = 128 << 10;
 
-/// Each peer is reached by two connections, so that a vote never waits behind a snapshot.
+/// Each peer is reached by three connections, so that a vote never waits behind a snapshot, nor a
+/// ballot or a pulse behind the megabytes of parcels and blocks that follow an outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
     Urgent,
     Bulk,
+    Signal,
 }
 
 impl Lane {
-    pub(crate) const ALL: [Self; 2] = [Self::Urgent, Self::Bulk];
+    pub(crate) const ALL: [Self; 3] = [Self::Urgent, Self::Bulk, Self::Signal];
+
+    pub(super) fn of(message: &Message) -> Self {
+        match message {
+            message if message.is_signal() => Self::Signal,
+            message if message.is_bulk() => Self::Bulk,
+            _ => Self::Urgent,
+        }
+    }
 }
 
 /// Why a link ended or never began.
