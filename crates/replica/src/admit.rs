@@ -5,9 +5,12 @@
 //! in a queue for each member. A *light* member, one with under half as much in flight as the
 //! heaviest member of the cluster, is not held back at all. Under overload the heaviest are cut
 //! down first, then the next, until the load fits.
+//!
+//! In an outage nothing leaves the pipeline, and hundreds of light members would fill it with
+//! megabytes that must all be sent again to each new leader. So they too are bounded, together.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -25,8 +28,11 @@ pub(crate) struct Admission {
     /// Only members that have something queued or in flight.
     members: BTreeMap<MemberId, Member>,
     /// The members whose queues are not empty, in the order of their turns.
-    turns: VecDeque<MemberId>,
+    turns: BTreeSet<Turn>,
+    turns_given: u64,
     in_flight_requests: u64,
+    /// Those of them that light members sent past a full window.
+    extra_requests: u64,
     bytes: usize,
     bytes_max: usize,
 }
@@ -36,6 +42,16 @@ struct Member {
     queue: VecDeque<Submission>,
     queued_requests: u64,
     in_flight_requests: u64,
+    /// How many turns had been given before its latest.
+    turn_number: u64,
+}
+
+/// The member with the least in flight goes first, and of equals the one that has waited longest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    in_flight_requests: u64,
+    number: u64,
+    member: MemberId,
 }
 
 /// How much may be in flight.
@@ -45,6 +61,14 @@ pub(crate) struct Limits {
     pub(crate) window_requests: u64,
     /// For a member to count as light.
     pub(crate) light_requests: u64,
+    /// For all light members together, beyond the window.
+    pub(crate) extra_requests: u64,
+}
+
+impl Member {
+    fn turn(&self, member: MemberId) -> Turn {
+        Turn { in_flight_requests: self.in_flight_requests, number: self.turn_number, member }
+    }
 }
 
 impl Replica {
@@ -75,7 +99,15 @@ impl Replica {
 impl Admission {
     pub(crate) fn new(bytes_max: usize) -> Self {
         let (members, turns) = Default::default();
-        Self { members, turns, in_flight_requests: 0, bytes: 0, bytes_max }
+        Self {
+            members,
+            turns,
+            turns_given: 0,
+            in_flight_requests: 0,
+            extra_requests: 0,
+            bytes: 0,
+            bytes_max,
+        }
     }
 
     /// Returns the batch if it may go at once, and nothing if it was queued.
@@ -84,7 +116,7 @@ impl Admission {
         let held = self.members.get(&batch.member);
         let (queued, in_flight) =
             held.map_or((0, 0), |m| (m.queued_requests, m.in_flight_requests));
-        let light = in_flight + requests <= limits.light_requests;
+        let light = self.is_light(in_flight + requests, limits);
         let room = self.turns.is_empty() && self.in_flight_requests < limits.window_requests;
         let goes = queued == 0 && (light || room);
 
@@ -94,37 +126,57 @@ impl Admission {
             return Err(Retry::Overloaded(RETRY_AFTER));
         }
         self.bytes += cost(&batch);
-        let member = self.members.entry(batch.member).or_default();
         if goes {
-            member.in_flight_requests += requests;
-            self.in_flight_requests += requests;
-            return Ok(Some(batch));
+            return Ok(Some(self.let_in(batch, limits)));
         }
-        if member.queue.is_empty() {
-            self.turns.push_back(batch.member);
-        }
+        let member = self.members.entry(batch.member).or_default();
+        let (id, is_first) = (batch.member, member.queue.is_empty());
         member.queued_requests += requests;
         member.queue.push_back(batch);
+        if is_first {
+            self.give_turn(id);
+        }
         Ok(None)
+    }
+
+    /// Whether a member may have this much in flight even though the window is full.
+    fn is_light(&self, requests: u64, limits: Limits) -> bool {
+        requests <= limits.light_requests && self.extra_requests < limits.extra_requests
+    }
+
+    fn let_in(&mut self, batch: Submission, limits: Limits) -> Submission {
+        let requests = u64::from(batch.requests);
+        let is_extra = self.in_flight_requests >= limits.window_requests;
+        self.members.entry(batch.member).or_default().in_flight_requests += requests;
+        self.in_flight_requests += requests;
+        self.extra_requests += if is_extra { requests } else { 0 };
+        Submission { is_extra, ..batch }
+    }
+
+    fn give_turn(&mut self, id: MemberId) {
+        let member = self.members.get_mut(&id).expect("it has a queue");
+        member.turn_number = self.turns_given;
+        self.turns_given += 1;
+        self.turns.insert(member.turn(id));
     }
 
     /// The next queued batch that may go: that of the waiting member with the least in flight.
     fn next_in_turn(&mut self, limits: Limits) -> Option<Submission> {
-        let load = |id: &MemberId| self.members[id].in_flight_requests;
-        let (turn, &id) = self.turns.iter().enumerate().min_by_key(|(_, id)| load(id))?;
-        let member = self.members.get_mut(&id)?;
-        let requests = u64::from(member.queue.front()?.requests);
-        let light = member.in_flight_requests + requests <= limits.light_requests;
+        let Turn { in_flight_requests, member: id, .. } = *self.turns.first()?;
+        let requests = u64::from(self.members[&id].queue.front()?.requests);
+        let light = self.is_light(in_flight_requests + requests, limits);
         if !light && self.in_flight_requests >= limits.window_requests {
             return None;
         }
-        let batch = member.queue.pop_front();
+        self.turns.pop_first();
+        let member = self.members.get_mut(&id)?;
+        let (batch, has_more) = (member.queue.pop_front()?, !member.queue.is_empty());
         member.queued_requests -= requests;
-        member.in_flight_requests += requests;
-        self.in_flight_requests += requests;
-        self.turns.remove(turn);
-        self.turns.extend((!member.queue.is_empty()).then_some(id));
-        batch
+        let batch = self.let_in(batch, limits);
+        if has_more {
+            self.give_turn(id);
+        }
+        Some(batch)
     }
 
     /// Frees what an admitted batch held, now that it is final.
@@ -132,9 +184,14 @@ impl Admission {
         let requests = u64::from(batch.requests);
         self.bytes -= cost(batch);
         self.in_flight_requests -= requests;
+        self.extra_requests -= if batch.is_extra { requests } else { 0 };
         if let Some(member) = self.members.get_mut(&batch.member) {
+            let turn = member.turn(batch.member);
             member.in_flight_requests -= requests;
-            if member.in_flight_requests == 0 && member.queue.is_empty() {
+            if !member.queue.is_empty() {
+                self.turns.remove(&turn);
+                self.turns.insert(member.turn(batch.member));
+            } else if member.in_flight_requests == 0 {
                 self.members.remove(&batch.member);
             }
         }
@@ -155,4 +212,37 @@ impl Admission {
 
 fn cost(batch: &Submission) -> usize {
     batch.bytes.len() + BATCH_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::CallId;
+
+    const LIMITS: Limits = Limits { window_requests: 100, light_requests: 50, extra_requests: 200 };
+
+    fn offer(admission: &mut Admission, member: u64, requests: u32) -> Option<Submission> {
+        let (call, member, bytes) = (CallId(0), MemberId(member), Bytes::new());
+        let batch = Submission { call, member, requests, bytes, is_extra: false };
+        admission.offer(batch, LIMITS).unwrap()
+    }
+
+    #[test]
+    fn light_members_pass_a_full_window_but_not_without_bound() {
+        let mut admission = Admission::new(1 << 20);
+        let flood = offer(&mut admission, 0, 1000).unwrap();
+        assert!(offer(&mut admission, 0, 10).is_none());
+        let passed = Vec::from_iter((1..=900).filter_map(|id| offer(&mut admission, id, 10)));
+        assert_eq!(passed.len(), 20);
+
+        // Those that waited longest follow as others leave, and the flood waits for the window.
+        admission.release(&passed[0]);
+        assert_eq!(admission.next_in_turn(LIMITS).unwrap().member, MemberId(21));
+        assert!(admission.next_in_turn(LIMITS).is_none());
+        admission.release(&flood);
+        admission.release(&passed[1]);
+        assert_eq!(admission.next_in_turn(LIMITS).unwrap().member, MemberId(0));
+    }
 }

@@ -34,13 +34,15 @@ pub struct Submission {
     pub(crate) member: MemberId,
     pub(crate) requests: u32,
     pub(crate) bytes: Bytes,
+    /// Whether it was let in past a full window, because its member is light.
+    pub(crate) is_extra: bool,
 }
 
 impl Submission {
     /// Encodes `batch`, whose key and bounds the caller has checked.
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, requests) = (batch.client.member, batch.requests.len() as u32);
-        Self { call, member, requests, bytes: codec::encode(batch).into() }
+        Self { call, member, requests, bytes: codec::encode(batch).into(), is_extra: false }
     }
 
     /// The length of the encoded batch, in bytes.

@@ -77,7 +77,8 @@ impl Throttle {
 
     pub(crate) fn limits(&self) -> Limits {
         let light_requests = LIGHT_REQUESTS_MIN.max(self.heaviest_requests / 2);
-        Limits { window_requests: self.window_requests, light_requests }
+        let extra_requests = self.window_requests.max(self.burst_requests);
+        Limits { window_requests: self.window_requests, light_requests, extra_requests }
     }
 
     /// Takes note of the floor, if known, of the heaviest member at any gateway, and of how long
