@@ -2,7 +2,7 @@
 
 **The problem.** The protocol's rules for coming back had been searched in a model, but the model had no raft-rs, no
 snapshots, no reads, no disk formats and no liveness. The bugs that matter need several faults within a few
-milliseconds, and real processes give a few hundred faults an hour and never the same run twice.
+milliseconds, and real processes neither aim that well nor give the same run twice.
 
 **What runs.** `crates/sim` boots the production `Node` (replica, log, execution, archive and snapshot workers, ledger) on
 `SimDisk`, and plays the part of the server. Each thread becomes a *lane* with a queue and a pace. Threads, sockets, TLS and
@@ -43,8 +43,8 @@ show at any later start. The operator vouches only for a disk that is intact, or
 ## What demanding progress took
 
 After the storm a random majority is healed and every other fault is frozen as it stands, with the load still on. Most of
-[the bugs](bugs.md) were found here, and none of those would have been by healing everything: they need a bare majority, or a
-leader with half its links. Then all is healed, and every replica must come back whole.
+[the bugs](bugs.md) are stalls, and the worst of those need just this: a bare majority, or a leader with half its
+links. Then all is healed, and every replica must come back whole.
 
 Our first demand was wrong, and so were two of its mends. Each is a commit of its own.
 
