@@ -164,10 +164,12 @@ impl World {
         self.attempt(client, id, replica);
     }
 
-    /// A client's patience ran out. It tries again and leaves the earlier call open.
-    pub(crate) fn retry(&mut self, client: usize, errand: ErrandId) {
+    /// A client's patience ran out. It tries the next replica and leaves the earlier call open.
+    pub(crate) fn retry(&mut self, client: usize, errand: ErrandId, tried: ReplicaId) {
         if self.clients.all[client].errands.contains_key(&errand) {
-            let replica = self.dice.pick(&self.clients.gateways);
+            let gateways = &self.clients.gateways;
+            let next = gateways.iter().position(|id| *id == tried).map_or(0, |index| index + 1);
+            let replica = gateways[next % gateways.len()];
             self.clients.all[client].home = replica;
             self.attempt(client, errand, replica);
         }
@@ -175,7 +177,7 @@ impl World {
 
     fn attempt(&mut self, client: usize, errand: ErrandId, replica: ReplicaId) {
         let patience = self.dice.spread(self.scenario.client_patience_min, ms(1500));
-        self.agenda.after(patience, Happening::Retry { client, errand });
+        self.agenda.after(patience, Happening::Retry { client, errand, tried: replica });
         let Some(process) = &mut self.machines[replica.index()].process else { return };
         self.clients.last_call += 1;
         let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);

@@ -35,7 +35,7 @@ pub(crate) enum Happening {
     Start { replica: ReplicaId, life: u32 },
     Die { replica: ReplicaId, life: u32, death: Death },
     StirClients,
-    Retry { client: usize, errand: ErrandId },
+    Retry { client: usize, errand: ErrandId, tried: ReplicaId },
     Review,
     Mischief,
     Strike(ReplicaId, Fault),
@@ -124,7 +124,7 @@ impl World {
             }
             Happening::Run { .. } | Happening::Start { .. } | Happening::Die { .. } => {}
             Happening::StirClients => self.stir_clients(),
-            Happening::Retry { client, errand } => self.retry(client, errand),
+            Happening::Retry { client, errand, tried } => self.retry(client, errand, tried),
             Happening::Review => self.review()?,
             _ if self.nemesis.is_retired() => {}
             Happening::Mischief => self.make_mischief(),
