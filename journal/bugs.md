@@ -20,6 +20,8 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Linearizable reads never succeeded while writes did, slowly. | A read gave up after 2 s, and its barrier was queued behind more than 2 s of writes. | It waits for as long as its gateway's parcels keep becoming final. |
 | One leader with its clock hours ahead expired every hold, put the history past its retention by age, and then froze the ledger's time for those hours. (Found by reading; then made a check, which 7 of 200 seeds failed.) | A block's time was its leader's clock, and never goes back. | Pulses carry wall clocks, and a block's time stays within a second of what a majority's have reached. |
 | A follower with a perfect link pulled what it had missed, fell out of Raft again half a second later, and so on for ever, while the cluster crawled along on a follower with a bad one. | Blocks that were not final counted against the leader's memory for final ones. With the window full it kept none, and a follower is always a round trip behind when it returns. | Blocks that a live follower lacks get a window's worth of room besides. |
+| On a link that reorders, a follower gained a block or two in each round trip, and with a full window never got to the end (3 of 48,000 seeds). | Raft rejects an append that overtakes its parent, and the leader sends everything again. | The follower keeps such appends, up to 4 MiB, until they fit (`order/early.rs`). |
+| A replica that was pulling blocks fell ever further behind (2 of 48,000 seeds). | A pull brought one message in each round trip, however much the cluster added in that time. | A message stretches, up to sixfold, to span half a second of the log. |
 
 ## Found in the server
 

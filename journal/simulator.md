@@ -46,7 +46,7 @@ After the storm a random majority is healed and every other fault is frozen as i
 [the bugs](bugs.md) are stalls, and the worst of those need just this: a bare majority, or a leader with half its
 links. Then all is healed, and every replica must come back whole.
 
-Our first demand was wrong, and so were two of its mends. Each is a commit of its own.
+Our first demand was wrong, and so were its first mends.
 
 | Demand | Why it failed a cluster that was right | Now |
 |---|---|---|
@@ -54,6 +54,7 @@ Our first demand was wrong, and so were two of its mends. Each is a commit of it
 | Every read is served | 64-byte blocks in a window of four carry 16 parcels a second: overload for good | a scenario shrinks blocks or the window, not both |
 | Every gap in the history is filled | retention had taken the blocks from every peer | every gap that some replica can fill, where there is retention |
 | Ground is counted from the healing | a replica that diverged in the storm dies later, and starts from nothing | it is counted afresh, up to the height at which it starts again |
+| Clients retry at random | one could miss, for 15 s, the only gateway that reached the leader | they try each in turn |
 
 ## How strong it is
 

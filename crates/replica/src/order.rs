@@ -6,6 +6,7 @@
 //! its Raft instance, pulls what it lacks (see `catch_up`), and starts another, which to Raft looks
 //! like a restart.
 
+mod early;
 mod entries;
 mod wire;
 
@@ -16,6 +17,7 @@ use kestrel_types::{Block, BlockId, Height, Promise, Record, ReplicaId, Term};
 use raft::{INVALID_ID, ProgressState, RawNode, StateRole, eraftpb::Entry};
 
 use self::{
+    early::Early,
     entries::Entries,
     wire::{raft_id, replica_id},
 };
@@ -28,6 +30,7 @@ pub(crate) struct Order {
     node: RawNode<Entries>,
     /// raft-rs's numbers for its batches of output, each with the write that makes it durable.
     unsynced: VecDeque<(WriteId, u64)>,
+    early: Early,
 }
 
 /// One batch of Raft's output.
@@ -50,7 +53,14 @@ impl Replica {
             return;
         }
         let me = self.id();
-        self.order.as_mut().expect("checked above").step(from, me, message);
+        let order = self.order.as_mut().expect("checked above");
+        order.early.offer(from, &message, order.end().height);
+        order.step(from, me, message);
+        while let Some((from, message)) = order.early.take(order.end().height) {
+            if message.term == order.term() {
+                order.step(from, me, message);
+            }
+        }
     }
 
     /// Starts Raft if it should be running, and carries out what it has decided.
@@ -166,7 +176,7 @@ impl Order {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        Self { node, unsynced: VecDeque::new() }
+        Self { node, unsynced: VecDeque::new(), early: Early::default() }
     }
 
     pub(crate) fn term(&self) -> Term {
@@ -235,8 +245,14 @@ impl Order {
         })
     }
 
+    /// Forgets all that an earlier life of `peer` has said.
+    pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        self.early = Early::default();
+        self.probe(peer);
+    }
+
     /// Forgets what `follower` was believed to hold, and asks it afresh.
-    pub(crate) fn probe(&mut self, follower: ReplicaId) {
+    fn probe(&mut self, follower: ReplicaId) {
         self.probe_at(follower, Height(self.node.raft.raft_log.last_index()));
     }
 

@@ -68,7 +68,7 @@ impl Replica {
         peer.challenge.0 += 1;
         peer.heard = None;
         if let Some(order) = &mut self.order {
-            order.probe(endpoint.replica);
+            order.forget(endpoint.replica);
         }
         self.abandon_roll_call();
         self.pulse_soon();

@@ -18,8 +18,11 @@ use crate::{Fatal, LogWork, Work, Worker};
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
 const CERTIFICATE_STRIDE: u64 = 32;
-/// A message grows up to this many times its usual size in order to reach a certificate.
+/// A message grows up to this many times its usual size in order to reach a certificate,
 const STRETCH_MAX: usize = 6;
+/// or to span this much of the log's time. A pull takes a round trip, and one that brings less than
+/// the cluster has added meanwhile never gains ground.
+const SPAN_US_MIN: u64 = 500_000;
 
 /// What the archive worker's queue holds.
 #[derive(Debug)]
@@ -81,11 +84,13 @@ impl<D: Disk> ArchiveWorker<D> {
     fn blocks_after(&self, after: Height) -> FinalBlocks {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
-        let (mut bytes, mut highest) = (0, None);
+        let (mut bytes, mut highest, mut began) = (0, None, None);
         for stored in self.reader.stored(after.0.saturating_add(1)..u64::MAX).map_while(Result::ok)
         {
             bytes += stored.size();
             blocks.push(stored.block());
+            let span_us =
+                stored.header.time.0.saturating_sub(began.get_or_insert(stored.header.time).0);
             if let Some(certificate) = stored.certificate {
                 let previous = certificates.last().map_or(after, |last| last.claim.block.height);
                 highest = Some(certificate);
@@ -94,7 +99,8 @@ impl<D: Disk> ArchiveWorker<D> {
                 }
             }
             let is_certified = highest.is_some() || !certificates.is_empty();
-            if bytes >= if is_certified { bytes_max } else { bytes_max * STRETCH_MAX } {
+            let is_enough = is_certified && span_us >= SPAN_US_MIN;
+            if bytes >= if is_enough { bytes_max } else { bytes_max * STRETCH_MAX } {
                 break;
             }
         }

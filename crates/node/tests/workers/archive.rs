@@ -151,7 +151,7 @@ fn a_damaged_block_is_fetched_again() {
 
 #[test]
 fn what_retention_would_drop_is_not_fetched() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
     archives[0] = Archive::with(HistoryOptions { retention, ..options() }, []);
     assert!(run(&mut archives, |_| {}) <= 12);
@@ -161,7 +161,7 @@ fn what_retention_would_drop_is_not_fetched() {
 
 #[test]
 fn the_start_of_the_history_is_given_up_only_once_every_peer_has() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let mut archives =
         [(); 3].map(|()| Archive::with(HistoryOptions { retention, ..options() }, 78..=99));
     run(&mut archives, |_| {});
@@ -222,7 +222,7 @@ fn a_repeat_gets_the_first_outcome_or_says_why_not() {
         unresolved.effects[2] = Effect::Recorded(Outcome::Settled);
         Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
     };
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_micros(20)) };
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let mut expired = Archive::with(HistoryOptions { retention, ..options() }, 70..=99);
     expired.send(ArchiveJob::Tick(Tick { now: TICK, peers: Vec::new() }));
     let cases = [

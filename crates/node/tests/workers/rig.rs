@@ -69,7 +69,7 @@ pub(crate) fn block(term: u64, height: u64) -> Block {
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: height };
     let parcel = Parcel { ticket, bytes: codec::encode(&batch).into() };
     let id = BlockId { term: Term(term), height: Height(height) };
-    Block { id, bytes: Block::pack(Timestamp(height), &[0; 32], &[parcel]) }
+    Block { id, bytes: Block::pack(Timestamp(height * 1_000_000), &[0; 32], &[parcel]) }
 }
 
 pub(crate) fn certify(header: &Header) -> Certificate {
