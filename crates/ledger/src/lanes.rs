@@ -18,7 +18,7 @@ impl Pool {
         Self((threads > 1).then(start).flatten())
     }
 
-    /// Does `work` on at most `threads_max` threads.
+    /// Does `work`, cut up for at most `threads_max` threads.
     pub(crate) fn run<T: Send>(
         &self,
         threads_max: usize,
