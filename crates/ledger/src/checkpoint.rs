@@ -140,6 +140,9 @@ pub struct Restore {
 }
 
 impl Restore {
+    /// Enough chunks to keep the threads busy.
+    pub const CHUNKS_AT_ONCE: usize = 16;
+
     /// Checks `manifest` against `header`, which the caller must have reason to trust.
     pub fn new(header: Header, manifest: Manifest, options: Options) -> Result<Self, RestoreError> {
         if manifest.state() != Some(header.state) {
@@ -155,19 +158,45 @@ impl Restore {
         Ok(Self { header, manifest, state, forest, is_added, pool })
     }
 
-    /// Checks a chunk and adds it, unless it has been added. It shares the work among the threads.
+    /// Checks a chunk and adds it, unless it has been added.
     pub fn add(&mut self, index: usize, bytes: &[u8]) -> Result<(), RestoreError> {
-        let wrong = RestoreError::Chunk(index);
-        let (nth, chunk) = self.manifest.locate(index).ok_or(wrong)?;
-        if self.is_added[index] {
-            return Ok(());
+        self.add_many(index, &[bytes])
+    }
+
+    /// The same for the chunks from `first` on, which is quicker for
+    /// [several at once](Self::CHUNKS_AT_ONCE). The error names the first that is wrong.
+    pub fn add_many(&mut self, first: usize, chunks: &[&[u8]]) -> Result<(), RestoreError> {
+        let mut done = 0;
+        while done < chunks.len() {
+            let index = first + done;
+            let (table, chunk) = self.manifest.locate(index).ok_or(RestoreError::Chunk(index))?;
+            let in_table = self.manifest.roots[table].len() - chunk;
+            let rest = self.is_added[index..][..in_table.min(chunks.len() - done)].iter();
+            let count = rest.take_while(|is_added| !**is_added).count();
+            self.load(index, (table, chunk), &chunks[done..][..count]);
+            done += count.max(1);
+        }
+        let wrong = (first..first + chunks.len()).find(|index| !self.is_added[*index]);
+        wrong.map_or(Ok(()), |index| Err(RestoreError::Chunk(index)))
+    }
+
+    /// Loads consecutive chunks of one table, and notes those that prove right.
+    fn load(&mut self, index: usize, (nth, first): (usize, usize), chunks: &[&[u8]]) {
+        if chunks.is_empty() {
+            return;
         }
         let (table, forest) = (&mut self.state.tables_mut()[nth], &mut self.forest);
-        table.decode_chunk(chunk, bytes).map_err(|_| wrong)?;
-        self.pool.run(usize::MAX, |lanes| forest.load(nth, table.chunk_changes(chunk), lanes));
-        self.is_added[index] =
-            forest.trees[nth].chunk_root(chunk) == self.manifest.roots[nth][chunk];
-        if self.is_added[index] { Ok(()) } else { Err(wrong) }
+        let are_whole = self.pool.run(usize::MAX, |lanes| {
+            let are_whole = table.decode_chunks(first, chunks, lanes);
+            forest.load(nth, table.chunk_changes(first..first + chunks.len(), lanes), lanes);
+            are_whole
+        });
+        for ((is_added, is_whole), chunk) in
+            self.is_added[index..].iter_mut().zip(are_whole).zip(first..)
+        {
+            *is_added =
+                is_whole && forest.trees[nth].chunk_root(chunk) == self.manifest.roots[nth][chunk];
+        }
     }
 
     /// The chunks that are yet to be added, rising.

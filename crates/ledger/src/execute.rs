@@ -30,7 +30,8 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub(crate) fn new(block: &Block, directory: &Directory, lanes: Lanes) -> Self {
         let body = block.open();
-        let mut ids: Vec<[AccountId; 2]> = Vec::with_capacity(body.batches.len());
+        let mut ids: Vec<[AccountId; 2]> =
+            Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
         body.requests().for_each(|(_, request)| {
             ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
         });

@@ -7,7 +7,7 @@ use kestrel_types::{
 };
 
 use crate::{
-    Ledger, Limits, Options,
+    Ledger, Limits, Options, Restore,
     digest::{Charter, Forest},
     lanes::Pool,
     rows::AccountRow,
@@ -148,8 +148,9 @@ impl Ledger {
         let forest = pool.run(usize::MAX, |lanes| {
             let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
             for (nth, table) in state.tables().into_iter().enumerate() {
-                for chunk in 0..lens[nth].div_ceil(CHUNK_ROWS) {
-                    forest.load(nth, table.chunk_changes(chunk), lanes);
+                for first in (0..lens[nth].div_ceil(CHUNK_ROWS)).step_by(Restore::CHUNKS_AT_ONCE) {
+                    let chunks = first..first + Restore::CHUNKS_AT_ONCE;
+                    forest.load(nth, table.chunk_changes(chunks, lanes), lanes);
                 }
             }
             forest

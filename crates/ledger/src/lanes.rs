@@ -62,14 +62,19 @@ impl Lanes {
         });
     }
 
-    /// Lengthens `items` to `len`. Most of the work is the system's, in finding fresh pages.
-    pub(crate) fn grow<T: Send>(self, items: &mut Vec<T>, len: usize, new: impl Fn() -> T + Sync) {
+    /// Lengthens `items` to `len`, with `new(position)`. Even if that is cheap, the system's work in
+    /// finding fresh pages is not.
+    pub(crate) fn grow<T: Send>(
+        self,
+        items: &mut Vec<T>,
+        len: usize,
+        new: impl Fn(usize) -> T + Send + Sync,
+    ) {
+        let positions = items.len()..len;
         if self.0 == 1 {
-            items.resize_with(len, new);
+            items.extend(positions.map(new));
         } else {
-            items.par_extend(
-                (items.len()..len).into_par_iter().with_min_len(1 << 16).map(|_| new()),
-            );
+            items.par_extend(positions.into_par_iter().with_min_len(1 << 14).map(new));
         }
     }
 

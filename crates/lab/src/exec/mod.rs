@@ -184,7 +184,10 @@ fn time_upkeep(args: &Args) -> Result<(f64, f64)> {
         (0..checkpoint.manifest().chunks()).map(|nth| checkpoint.chunk(nth)).collect();
     let start = Instant::now();
     let mut restore = Restore::new(*checkpoint.header(), checkpoint.manifest().clone(), options)?;
-    chunks.iter().enumerate().try_for_each(|(nth, chunk)| restore.add(nth, chunk))?;
+    for (nth, several) in chunks.chunks(Restore::CHUNKS_AT_ONCE).enumerate() {
+        let several: Vec<_> = several.iter().map(Vec::as_slice).collect();
+        restore.add_many(nth * Restore::CHUNKS_AT_ONCE, &several)?;
+    }
     let _restored = restore.finish()?;
     Ok((rollback_ms, milliseconds(start)))
 }

@@ -101,7 +101,7 @@ impl Directory {
     fn vacant(len: usize, lanes: Lanes) -> Self {
         let mut entries = Vec::new();
         make_room(&mut entries, 2 * len);
-        lanes.grow(&mut entries, 2 * len, || AtomicU64::new(VACANT.packed()));
+        lanes.grow(&mut entries, 2 * len, |_| AtomicU64::new(VACANT.packed()));
         Self(Arc::new(entries))
     }
 

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::codec::{self, Malformed};
+use kestrel_types::codec;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -210,11 +210,12 @@ pub(crate) trait AnyTable: Send + Sync {
     /// Fills an unopened table with `len` blank rows.
     fn allocate(&mut self, len: usize, lanes: Lanes);
 
-    /// Overwrites a chunk of an unopened table with what [`copy_chunk`](Self::copy_chunk) encoded.
-    fn decode_chunk(&mut self, chunk: usize, bytes: &[u8]) -> Result<(), Malformed>;
+    /// Overwrites chunks of an unopened table, from `first` on, with what
+    /// [`copy_chunk`](Self::copy_chunk) encoded. Says of each whether it was well formed.
+    fn decode_chunks(&mut self, first: usize, chunks: &[&[u8]], lanes: Lanes) -> Vec<bool>;
 
-    /// A chunk of an unopened table, as if a block had just written it.
-    fn chunk_changes(&self, chunk: usize) -> Changes;
+    /// Some chunks, as if a block had just written them.
+    fn chunk_changes(&self, chunks: Range<usize>, lanes: Lanes) -> Changes;
 
     /// Indexes the rows and makes them the final state.
     fn open(&mut self, lanes: Lanes);
@@ -305,20 +306,28 @@ impl<R: Row> AnyTable for Table<R> {
     }
 
     fn allocate(&mut self, len: usize, lanes: Lanes) {
-        lanes.grow(self.unopened(len), len, R::blank);
+        lanes.grow(self.unopened(len), len, |_| R::blank());
     }
 
-    fn decode_chunk(&mut self, chunk: usize, mut bytes: &[u8]) -> Result<(), Malformed> {
-        let slots = chunk_slots(chunk, self.rows.len());
-        for row in &mut self.rows[slots] {
-            (*row, bytes) = codec::decode_prefix(bytes)?;
-        }
-        if bytes.is_empty() { Ok(()) } else { Err(Malformed) }
+    fn decode_chunks(&mut self, first: usize, chunks: &[&[u8]], lanes: Lanes) -> Vec<bool> {
+        let mut are_whole = vec![false; chunks.len()];
+        let rows = self.rows[first * CHUNK_ROWS..].chunks_mut(CHUNK_ROWS);
+        lanes.each(rows.zip(chunks).zip(&mut are_whole), |((rows, bytes), is_whole)| {
+            let rest = rows.iter_mut().try_fold(*bytes, |bytes, row| {
+                let rest;
+                (*row, rest) = codec::decode_prefix(bytes).ok()?;
+                Some(rest)
+            });
+            *is_whole = rest.is_some_and(<[u8]>::is_empty);
+        });
+        are_whole
     }
 
-    fn chunk_changes(&self, chunk: usize) -> Changes {
-        let (len, slots) = (self.rows.len(), chunk_slots(chunk, self.rows.len()));
-        let leaves = self.rows[slots.clone()].iter().map(R::leaf).collect();
+    fn chunk_changes(&self, chunks: Range<usize>, lanes: Lanes) -> Changes {
+        let len = self.rows.len();
+        let slots = chunks.start * CHUNK_ROWS..len.min(chunks.end * CHUNK_ROWS);
+        let mut leaves = Vec::with_capacity(slots.len());
+        lanes.grow(&mut leaves, slots.len(), |nth| self.rows[slots.start + nth].leaf());
         Changes { len, slots: slots.map(|slot| slot as Slot).collect(), leaves }
     }
 

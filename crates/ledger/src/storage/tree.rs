@@ -180,7 +180,7 @@ impl Tree {
             width = width.div_ceil(ARITY);
             if width > families.len() {
                 make_room(families, width);
-                lanes.grow(families, width, Family::default);
+                lanes.grow(families, width, |_| Family::default());
             }
         }
     }

@@ -48,7 +48,12 @@ fn a_wrong_chunk_is_refused_and_can_be_replaced() {
     }
     assert_eq!(restore.add(chunks.len(), &[]), Err(RestoreError::Chunk(chunks.len())));
     assert!(restore.missing().eq(0..chunks.len()));
-    chunks.iter().enumerate().for_each(|(index, chunk)| restore.add(index, chunk).unwrap());
+    let mut all: Vec<_> = chunks.iter().map(Vec::as_slice).collect();
+    all[1] = &stale[1];
+    assert_eq!(restore.add_many(0, &all), Err(RestoreError::Chunk(1)));
+    assert!(restore.missing().eq([1]));
+    (all[0], all[1], all[2]) = (&[], &chunks[1], &stale[2]);
+    restore.add_many(0, &all).unwrap();
     restore.add(1, &stale[1]).unwrap();
 
     let blocks = next_blocks(&mut traffic, &ledger, 3);

@@ -97,8 +97,12 @@ pub(crate) fn restore<D: Disk>(
     options: Options,
 ) -> io::Result<Option<Ledger>> {
     let Some(mut restore) = begin_restore(file.summary(), options) else { return Ok(None) };
-    for index in 0..file.summary().chunks {
-        if file.chunk(index)?.is_none_or(|chunk| restore.add(index as usize, &chunk).is_err()) {
+    let count = file.summary().chunks;
+    for first in (0..count).step_by(Restore::CHUNKS_AT_ONCE) {
+        let chunks = (first..count).take(Restore::CHUNKS_AT_ONCE).map(|index| file.chunk(index));
+        let Some(chunks) = chunks.collect::<io::Result<Option<Vec<_>>>>()? else { return Ok(None) };
+        let chunks: Vec<_> = chunks.iter().map(|chunk| &chunk[..]).collect();
+        if restore.add_many(first as usize, &chunks).is_err() {
             return Ok(None);
         }
     }
