@@ -15,7 +15,81 @@ each, on 1, 2, 3 and 8 threads, to the naive model in `crates/model`.
 - **The default** (`crates/ledger/src/stages.rs`): one thread decides and changes balances, in order, and does nothing
   else. Other threads decode the coming blocks and look up their accounts, and sort and hash what the past ones changed.
 
-RESULTS
+## The table
+
+`kestrel-lab exec --rivals`: nanoseconds a request for everything from the block's bytes to its header, with 3 million
+accounts, 900 members and 8 threads, on a quiet virtual machine (32 AMD EPYC vCPUs, AVX2). Eight blocks wait at each call,
+except under *alone*, where the default gets one at a time and nothing can overlap. *CPU* is the default's, over all its
+threads. *Redone* counts executions beyond one a request, and *in order* the requests that the scheduler could not free.
+Every contestant gave the same headers in every case.
+
+| Workload | Block | Settled | Sequential | **Default** | Gain | CPU | Alone | Optimistic | Redone | Scheduler | In order |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| uniform | 120 | 100% | 1994 | 1973 | 1.01 | 1976 | 1988 | 2591 | 0% | 2422 | 0% |
+| uniform | 5000 | 100% | 1022 | 392 | 2.61 | 1488 | 921 | 863 | 0% | 582 | 0% |
+| uniform | 50000 | 100% | 886 | 325 | 2.72 | 1128 | 488 | 543 | 0% | 390 | 0% |
+| zipf | 120 | 100% | 1842 | 1828 | 1.01 | 1833 | 1844 | 2360 | 0% | 2205 | 0% |
+| zipf | 5000 | 100% | 739 | 280 | 2.65 | 1005 | 580 | 539 | 0% | 372 | 0% |
+| zipf | 50000 | 100% | 468 | 162 | 2.89 | 742 | 309 | 317 | 0% | 236 | 0% |
+| hot5 | 120 | 100% | 1751 | 1734 | 1.01 | 1734 | 1734 | 2230 | 0% | 2071 | 0% |
+| hot5 | 5000 | 100% | 904 | 335 | 2.70 | 1254 | 791 | 735 | 0% | 514 | 0% |
+| hot5 | 50000 | 100% | 513 | 182 | 2.83 | 748 | 345 | 338 | 0% | 284 | 0% |
+| hot50 | 120 | 100% | 2063 | 2057 | 1.00 | 2059 | 2081 | 2573 | 0% | 2347 | 0% |
+| hot50 | 5000 | 100% | 922 | 316 | 2.92 | 1153 | 730 | 718 | 0% | 496 | 0% |
+| hot50 | 50000 | 100% | 456 | 175 | 2.61 | 717 | 308 | 340 | 0% | 245 | 0% |
+| hot100 | 120 | 100% | 1282 | 1293 | 0.99 | 1295 | 1289 | 1690 | 0% | 1538 | 0% |
+| hot100 | 5000 | 100% | 724 | 240 | 3.01 | 874 | 554 | 570 | 0% | 388 | 0% |
+| hot100 | 50000 | 100% | 358 | 123 | 2.91 | 524 | 265 | 318 | 0% | 223 | 0% |
+| hot-payer | 120 | 100% | 1506 | 1504 | 1.00 | 1506 | 1513 | 1961 | 0% | 1781 | 1% |
+| hot-payer | 5000 | 100% | 823 | 268 | 3.07 | 1008 | 580 | 595 | 3% | 386 | 21% |
+| hot-payer | 50000 | 99% | 400 | 149 | 2.69 | 609 | 276 | 344 | 10% | 234 | 35% |
+| near-zero | 120 | 44% | 1378 | 1353 | 1.02 | 1357 | 1364 | 1915 | 7% | 1704 | 66% |
+| near-zero | 5000 | 41% | 642 | 232 | 2.77 | 868 | 502 | 1097 | 135% | 473 | 83% |
+| near-zero | 50000 | 38% | 334 | 144 | 2.32 | 547 | 250 | 606 | 165% | 254 | 90% |
+| chains | 120 | 100% | 1289 | 1288 | 1.00 | 1290 | 1292 | 1818 | 99% | 1652 | 100% |
+| chains | 5000 | 100% | 916 | 284 | 3.22 | 1097 | 563 | 801 | 101% | 648 | 100% |
+| chains | 50000 | 100% | 794 | 208 | 3.82 | 894 | 481 | 743 | 101% | 420 | 100% |
+| caps | 120 | 63% | 1448 | 1458 | 0.99 | 1457 | 1432 | 2134 | 10% | 1774 | 54% |
+| caps | 5000 | 47% | 668 | 221 | 3.03 | 834 | 496 | 994 | 186% | 412 | 99% |
+| caps | 50000 | 10% | 308 | 103 | 2.99 | 391 | 228 | 626 | 250% | 197 | 99% |
+| linked | 120 | 100% | 2563 | 2542 | 1.01 | 2546 | 2566 | 3255 | 0% | 2939 | 0% |
+| linked | 5000 | 100% | 1312 | 483 | 2.72 | 1813 | 955 | 865 | 0% | 593 | 0% |
+| linked | 50000 | 100% | 1107 | 255 | 4.33 | 1383 | 522 | 437 | 0% | 334 | 0% |
+| linked-holds | 120 | 100% | 2436 | 2439 | 1.00 | 2442 | 2452 | 2714 | 0% | 2706 | 0% |
+| linked-holds | 5000 | 100% | 1371 | 523 | 2.62 | 1709 | 870 | 644 | 0% | 658 | 0% |
+| linked-holds | 50000 | 100% | 857 | 355 | 2.41 | 1141 | 563 | 466 | 0% | 438 | 0% |
+
+**Against the targets.** The default is nowhere more than 1% slower than sequential. The target of 3 times on Zipf with a
+hot account is **missed for blocks of 5,000**, and met in most runs for 50,000. The gains in the run above and three more:
+
+| | 5,000 | 50,000 |
+|---|---|---|
+| 5% to the fee account | 2.70, 2.50, 2.63, 2.59 | 2.83, 3.47, 3.21, 3.00 |
+| 50% | 2.92, 2.47, 2.49, 2.98 | 2.61, 3.25, 3.02, 3.75 |
+
+When we last timed the stages, the applying thread took about a quarter of the sequential time, which caps the gain near
+4. The rest goes on the first block's decoding and the last one's hashing, which overlap nothing, and on waking threads.
+A replica hands its ledger a bounded batch of blocks, so in a cluster the gain lies between *default* and *alone*.
+
+## Where each wins
+
+**The default** beats both rivals in every row, and contention does not hurt it: hot accounts, empty accounts and binding
+caps are its cheapest cases. There is nothing to detect and nothing to configure.
+
+**Sequential** uses the least CPU: the default spends 10 to 65% more. Where cores are the limit, as with seven replicas on
+one machine, one thread is the better setting.
+
+**The scheduler** comes nearest, within a fifth to a third, on large blocks of links and of uniform traffic. Sorting steps into
+shards and summing them costs more than the comparison and four additions that it saves. With balances near zero or caps
+that bind it frees almost nothing.
+
+**The optimistic executor** wins nowhere. Validating a bound check is as much work as making it. With binding caps it
+executes each request three times over, and is slower than one thread. The trials had it winning once a transfer costs
+more than about 1 µs of rules; ours cost a small fraction of that. If the ledger ever runs programs, measure again.
+
+Two things are unfair to the rivals. One thread writes their net changes back, because undo records are kept by one. And a
+hold ends a run, so on `linked-holds` they fall back to taking requests in order. A scheduler with tables sharded by thread
+would also share out the cache misses that the default's one thread bears alone: that is the next design to try.
 
 ## How the default got there
 
@@ -29,7 +103,7 @@ about 0.3 at 5,000 and 0.5 at 50,000.
 | Sorting and encoding leaves move off the applying thread | 2.3 | 2.4 |
 | No lockstep: applying runs ahead of hashing | 2.5 | 3.3, 3.8 |
 | Three pieces a thread, from one queue | 2.5, 2.8 | 2.7, 3.0 |
-| All waiting blocks go into the trees together | above | above |
+| All waiting blocks go into the trees together | 2.5 to 2.7 | 2.8 to 3.5 |
 
 **Wrong guesses.**
 
