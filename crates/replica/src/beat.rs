@@ -26,7 +26,7 @@ pub(crate) struct Beat {
     pub(crate) parcel_interval: Duration,
     pub(crate) setter: Option<ReplicaId>,
     /// Requests that become final in a second, smoothed over a few pulses.
-    rate: u64,
+    pub(crate) rate: u64,
     /// How many were final when that was last measured.
     counted: (Duration, u64),
 }

@@ -60,7 +60,9 @@ impl Replica {
             self.cutter.enter(order.term());
         }
         while self.block_due().is_some_and(|due| due <= self.now()) {
-            let bytes = self.cutter.cut(self.now(), self.block_time(), self.tuning.block_bytes_max);
+            let bytes_max = self.brake.block_bytes_max(self.tuning.block_bytes_max);
+            let bytes = self.cutter.cut(self.now(), self.block_time(), bytes_max);
+            self.brake.charge(self.now(), bytes.len());
             self.order.as_mut().expect("only a leader has a block due").propose(bytes);
             self.order();
         }
@@ -79,7 +81,7 @@ impl Replica {
             Heard::InLastBlock => interval * 3 / 2,
             Heard::NotLately => interval,
         };
-        Some(cutter.cut_at + wait)
+        Some(self.brake.due().max(cutter.cut_at + wait))
     }
 
     /// The leader's clock, kept close to the time that a majority of clocks have reached. The

@@ -255,6 +255,8 @@ pub enum Notice {
     CatchingUp { behind: u64 },
     /// The replica took part in Raft again, after pulling this many blocks.
     CaughtUp { blocks_pulled: u64 },
+    /// This leader slows ordering, so that a replica that is catching up gains ground.
+    Braking { straggler: ReplicaId },
     /// A snapshot replaced the state.
     SnapshotInstalled { at: BlockId },
     /// The replica began a roll call.

@@ -20,6 +20,7 @@
 mod admit;
 mod answer;
 mod beat;
+mod brake;
 mod catch_up;
 mod certify;
 mod config;

@@ -7,7 +7,7 @@ use kestrel_types::{Height, Promise, Provenance, ReplicaId};
 use crate::{
     ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Patience,
     Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
-    beat::Beat, catch_up::CatchUp, certify::Certifier, cut::Cutter, elect::Elector,
+    beat::Beat, brake::Brake, catch_up::CatchUp, certify::Certifier, cut::Cutter, elect::Elector,
     forward::Forwarder, order::Order, peers::Peers, persist::Writer, rejoin::Rejoin,
     speculate::Chain, throttle::Throttle,
 };
@@ -38,6 +38,7 @@ pub struct Replica {
     pub(crate) writer: Writer,
     pub(crate) throttle: Throttle,
     pub(crate) beat: Beat,
+    pub(crate) brake: Brake,
     pub(crate) elector: Elector,
     /// Present while the replica pulls blocks, which a suspect always does.
     pub(crate) catch_up: Option<CatchUp>,
@@ -76,6 +77,7 @@ impl Replica {
             writer: Writer::default(),
             throttle: Throttle::new(&tuning),
             beat: Beat::new(&tuning, now, final_header.requests_total),
+            brake: Brake::default(),
             elector: Elector::new(now),
             catch_up: (!witnessed).then(|| CatchUp::new(final_header.height, Height(0))),
             abreast_at: now,
@@ -186,6 +188,7 @@ impl Replica {
         self.review_leadership();
         self.review_beat();
         self.review_progress();
+        self.review_brake();
         self.resend_overdue();
         self.expire_reads();
         self.pulse();

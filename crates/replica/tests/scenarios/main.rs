@@ -265,3 +265,46 @@ fn a_failover_at_peak_refuses_nobody_and_leaves_no_backlog() {
     assert_within(worst_wait(&mut stage, |call| call.site != 3), 0..=550);
     assert_within(worst_wait(&mut stage, |call| call.made_at >= lost_at + 400 * MS), 0..=140);
 }
+
+/// 70 members offer twice the 50,000 a second that the cluster can take.
+fn saturate(stage: &mut Stage) {
+    let member = stage.now.as_millis() as u64 % 70;
+    stage.submit(member as usize % 6, member, 100);
+}
+
+/// A saturated cluster to which site 6 has just returned, 3 s behind, and slower by `percent`.
+fn with_a_straggler(percent: u32) -> Stage {
+    let mut stage = Stage::new(&Tuning { retained_blocks_max: 256, ..Tuning::default() });
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    stage.sites[6].request_time = MS / 50 * (100 + percent) / 100;
+    stage.sites[6].cut_off = true;
+    stage.run(3000 * MS, saturate);
+    stage.sites[6].cut_off = false;
+    stage
+}
+
+/// The requests a second that become final during `seconds` more of saturation.
+fn goodput(stage: &mut Stage, seconds: u32) -> u64 {
+    let before = stage.status(3).final_header.requests_total;
+    stage.run(1000 * seconds * MS, saturate);
+    (stage.status(3).final_header.requests_total - before) / u64::from(seconds)
+}
+
+#[test]
+fn ordering_slows_until_a_replica_as_fast_as_the_rest_has_caught_up() {
+    let mut stage = with_a_straggler(0);
+    let (meanwhile, after) = (goodput(&mut stage, 22), goodput(&mut stage, 4));
+    println!("{meanwhile} a second meanwhile, {after} after; {:?}", stage.status(6).standing);
+    assert!(stage.status(6).serving);
+    assert_within(stage.status(6).execute_wait, 0..=250);
+    assert!(meanwhile >= 38_000 && after >= 47_000);
+}
+
+#[test]
+fn a_replica_that_stays_slow_does_not_set_the_pace() {
+    for (percent, seconds, goodput_min) in [(30, 120, 42_000), (100, 15, 47_000)] {
+        let goodput = goodput(&mut with_a_straggler(percent), seconds);
+        println!("{goodput} a second");
+        assert!(goodput >= goodput_min);
+    }
+}
