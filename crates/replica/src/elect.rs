@@ -20,8 +20,14 @@ const GAIN_MIN: Duration = Duration::from_micros(800);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// A replica is sluggish when its lag is above this, and several times the median replica's.
 const SLUGGISH_LAG: Duration = Duration::from_millis(30);
-/// A leader stays so for this long, since it may be slow only while it leads.
+/// It counts as such for this much longer, which bridges the gaps between a slow replica's pulses.
+const SLUGGISH_HOLD: Duration = Duration::from_millis(300);
+/// A leader that has been sluggish for this long makes way. Anything shorter may be a hiccup.
+const SLUGGISH_PATIENCE: Duration = Duration::from_secs(1);
+/// It then stays out for this long, since it may be slow only while it leads.
 const SLUGGISH_FOR: Duration = Duration::from_secs(15);
+/// When most replicas lag, so may a sound leader's messages. Timeouts grow by this many such lags.
+const SLACK_LAGS: u32 = 3;
 /// A leader gives up after this long without finality, if some replica is out of its reach.
 const BARREN_AFTER: Duration = Duration::from_secs(2);
 
@@ -49,6 +55,8 @@ pub(crate) struct Elector {
     pub(crate) placed: bool,
     lag: Average,
     sluggish_until: Duration,
+    /// Added to the election timeout while the whole cluster lags.
+    slack: Duration,
 }
 
 impl Replica {
@@ -113,7 +121,7 @@ impl Replica {
         let timeout = self.tuning.election_timeout;
         // Without a leader an election may be under way, and that takes two round trips.
         let patience = match self.leader() {
-            Some(_) => timeout,
+            Some(_) => timeout + self.elector.slack,
             None if self.peers.replicas() == 1 => self.tuning.pulse_interval,
             None => timeout + 2 * self.longest_round_trip() + self.elector.backoff,
         };
@@ -147,9 +155,10 @@ impl Replica {
         lags.sort_unstable();
         let (own, median) = (self.elector.lag(), lags.get(lags.len() / 2));
         if own > SLUGGISH_LAG && median.is_some_and(|median| own / 4 > *median) {
-            let penalty = if self.is_leader() { SLUGGISH_FOR } else { PATIENCE };
-            self.elector.sluggish_until = self.elector.sluggish_until.max(now + penalty);
+            self.elector.sluggish_until = self.elector.sluggish_until.max(now + SLUGGISH_HOLD);
         }
+        let common = median.map_or(Duration::ZERO, |median| own.min(*median));
+        self.elector.slack = common * SLACK_LAGS;
     }
 
     fn lead(&mut self, map: Map) {
@@ -157,7 +166,8 @@ impl Replica {
         if self.peers.trusted(now) + 1 >= quorum(self.peers.replicas()) {
             self.elector.led_at = Some(now);
         }
-        let lost = self.elector.led_at.is_none_or(|at| now - at > self.tuning.election_timeout);
+        let timeout = self.tuning.election_timeout + self.elector.slack;
+        let lost = self.elector.led_at.is_none_or(|at| now - at > timeout);
         let barren = self.is_barren();
         if barren {
             self.elector.sluggish_until = now + SLUGGISH_FOR;
@@ -180,7 +190,12 @@ impl Replica {
         };
         let since = *self.elector.misplaced_since.get_or_insert(now);
         let ready = self.order.as_ref().is_some_and(|order| order.keeps_up(to));
-        if ready && (self.draining || now - since >= PATIENCE) {
+        let sluggish = self.elector.is_sluggish(now);
+        let patience = if sluggish { SLUGGISH_PATIENCE } else { PATIENCE };
+        if ready && (self.draining || now - since >= patience) {
+            if sluggish {
+                self.elector.sluggish_until = now + SLUGGISH_FOR;
+            }
             // The link keeps order, so this arrives right behind the last block.
             let take_over = RaftMessage { term: self.promise.term, kind: RaftKind::TakeOver };
             self.send(to, Message::Raft(take_over));
@@ -260,6 +275,7 @@ impl Elector {
             placed: false,
             lag: Average::default(),
             sluggish_until: Duration::ZERO,
+            slack: Duration::ZERO,
         }
     }
 

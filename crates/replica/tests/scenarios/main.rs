@@ -115,6 +115,19 @@ fn a_leader_with_a_slow_disk_is_replaced_and_stays_replaced() {
 }
 
 #[test]
+fn a_hiccup_of_its_disk_does_not_cost_the_leader_its_place() {
+    let mut stage = Stage::new(&Tuning::default());
+    let (term, sync_time) = (stage.status(0).term, stage.sites[3].sync_time);
+    for ms in (1..=300).rev() {
+        stage.sites[3].sync_time = sync_time + ms * MS;
+        stage.run(MS, trickle);
+    }
+    stage.sites[3].sync_time = sync_time;
+    stage.run(3000 * MS, trickle);
+    assert_eq!(stage.status(0).term, term);
+}
+
+#[test]
 fn slow_disks_everywhere_cause_no_election() {
     let mut stage = Stage::new(&Tuning::default());
     let term = stage.status(0).term;
