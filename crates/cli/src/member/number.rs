@@ -2,12 +2,14 @@
 //!
 //! Two commands that took the same number for equal transfers would both be told "settled" of one
 //! payment. So each command holds a client number of its own while it runs: a random one, kept in
-//! a locked file. Later commands use it again, because the ledger bounds a member's clients.
+//! a locked file. Later commands use it again, because the ledger bounds a member's clients,
+//! unless its request may still be on its way: the ledger would then offer that number a second time.
 
 use std::{
     env,
     fs::{self, File, TryLockError},
-    io::{Read, Write},
+    io::{self, Read, Write},
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -62,10 +64,18 @@ impl Numbering {
         if let Some((client, seq)) = self.given() {
             return Ok(send(client, seq).await);
         }
-        let (client, _lock) = lease().context("no client number: give --client and --seq")?;
+        let lease = lease_directory().and_then(|directory| Lease::take(&directory));
+        let mut lease = lease.context("no client number: give --client and --seq")?;
+        let client = lease.client;
         for _ in 0..CONFLICTS_MAX {
             let seq = session.wait("a fresh number", session.client.next_seq(client)).await;
-            let submitted = send(client, seq.context("nothing was sent")?).await;
+            let seq = seq.context("nothing was sent")?;
+            lease.withhold().context("nothing was sent")?;
+            let submitted = send(client, seq).await;
+            if !matches!(submitted.result, Err(Error::Unknown(_) | Error::Unauthenticated(_))) {
+                // Failing costs only a client number, and must not hide the outcome.
+                let _ = lease.pass_on();
+            }
             if submitted.result != Err(Error::Conflict) {
                 return Ok(submitted);
             }
@@ -74,28 +84,48 @@ impl Numbering {
     }
 }
 
-/// A client number that no other running command has, for as long as the file is open.
-fn lease() -> Result<(u64, File)> {
+fn lease_directory() -> Result<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").map(Into::into);
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    let directory = state.context("there is no home directory")?.join("kestrel");
-    fs::create_dir_all(&directory).with_context(|| directory.display().to_string())?;
-    for slot in 0..LEASES_MAX {
-        let path = directory.join(format!("client-number-{slot}"));
-        let mut file = File::options().read(true).append(true).create(true).open(path)?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => continue,
-            locked => locked?,
-        }
-        let mut text = String::new();
-        if file.read_to_string(&mut text)? == 0 {
+    Ok(state.context("there is no home directory")?.join("kestrel"))
+}
+
+/// A client number that no other running command has, and under which nothing is in doubt.
+struct Lease {
+    client: u64,
+    /// Locked. It names the number for as long as the next command may have it.
+    file: File,
+}
+
+impl Lease {
+    fn take(directory: &Path) -> Result<Self> {
+        fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
+        for slot in 0..LEASES_MAX {
+            let path = directory.join(format!("client-number-{slot}"));
+            let mut file = File::options().read(true).append(true).create(true).open(path)?;
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => continue,
+                locked => locked?,
+            }
+            let mut text = String::new();
+            file.read_to_string(&mut text)?;
             // Far above what an application would choose, and exact in any JSON reader.
-            text = rand::random_range(1u64 << 32..1 << 48).to_string();
-            file.write_all(text.as_bytes())?;
+            let fresh = |_| rand::random_range(1u64 << 32..1 << 48);
+            return Ok(Self { client: text.trim().parse().unwrap_or_else(fresh), file });
         }
-        return Ok((text.trim().parse()?, file));
+        bail!("{LEASES_MAX} commands are already sending")
     }
-    bail!("{LEASES_MAX} commands are already sending")
+
+    /// Keeps the number from later commands, however this one ends.
+    fn withhold(&mut self) -> io::Result<()> {
+        self.file.set_len(0)?;
+        self.file.sync_all()
+    }
+
+    /// Lets a later command have the number that was withheld.
+    fn pass_on(&mut self) -> io::Result<()> {
+        self.file.write_all(self.client.to_string().as_bytes())
+    }
 }
 
 /// A decision for programs and for people.

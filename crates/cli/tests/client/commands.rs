@@ -2,10 +2,11 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, process::Command, thread};
 
-use kestrel_lab::cluster::Cluster;
+use kestrel_lab::cluster::{Cluster, eventually};
+use kestrel_types::ReplicaId;
 use serde_json::Value;
 
-use crate::{FUNDS, launch};
+use crate::{FUNDS, launch, spec};
 
 fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
     let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
@@ -63,6 +64,25 @@ async fn equal_transfers_at_one_moment_are_each_paid() {
     let pay = || assert_eq!(kestrel(&cluster, "transfer --from 10 --to 20 --amount 1").0, 0);
     thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(pay))));
     assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 16);
+}
+
+/// While the first is on its way the ledger calls its number unused. An equal transfer that took it
+/// would be one payment, of which both commands are told "settled".
+#[tokio::test]
+async fn a_client_number_is_used_again_unless_its_request_is_in_doubt() {
+    // A request takes an hour, and the read that finds it a number takes no time.
+    let slow = spec(1).set("execution.slowdown_ns=3600000000000");
+    let cluster = Cluster::launch(slow).await.unwrap();
+    let (only, pay) = (ReplicaId(0), "transfer --from 10 --to 20 --amount 1");
+    let impatient = || Some(kestrel(&cluster, &format!("{pay} --deadline-ms 1000")));
+    let doubtful = eventually(|| async { impatient().filter(|(exit, _)| *exit == 5) }).await;
+
+    cluster.kill(only);
+    cluster.set(only, "execution.slowdown_ns=0");
+    cluster.start(only).unwrap();
+    let [next, last] = [(); 2].map(|()| kestrel(&cluster, pay).1);
+    assert_eq!((&last["client"], last["outcome"].as_str()), (&next["client"], Some("settled")));
+    assert_ne!(next["client"], doubtful.unwrap().1["client"]);
 }
 
 #[tokio::test]
