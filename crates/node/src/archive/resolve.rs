@@ -1,32 +1,44 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict.
 //!
 //! A recent attempt is found in one step, but an old one takes a step for every segment since. So
-//! batches take turns: a member that replays last year's traffic delays neither the history nor the
-//! retries of the others.
+//! members take turns, and within each turn one of the member's batches does: a member that replays
+//! last year's traffic delays neither the history nor the retries of the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use kestrel_replica::{Reply, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Search, Unavailable},
 };
-use kestrel_types::{Answer, Batch, Effect, Place, codec};
+use kestrel_types::{Answer, Batch, Effect, MemberId, Place, codec};
 
 use crate::Work;
 
 /// The steps that one batch may take before the next has its turn.
 const TURN_STEPS: usize = 32;
-/// The turns between two looks at the worker's queue.
-const SLICE_TURNS: usize = 32;
-/// With more requests than this waiting, a repeat is told to come again.
-const WAITING_REQUESTS_MAX: usize = 512 << 10;
+/// The steps between two looks at the worker's queue. Each may read and decode a block.
+const SLICE_STEPS: usize = 64;
+/// What may wait in all. A member gets no more than it leaves free, and then its repeats are told
+/// to come again.
+const WAITING_BYTES_MAX: usize = 96 << 20;
+/// About what a request takes once it is decoded and answered, besides its text and its links.
+const REQUEST_BYTES: usize = 128;
 
 /// The batches that wait for the history's word.
 #[derive(Default)]
 pub(super) struct Resolver {
-    waiting: VecDeque<Pending>,
-    requests: usize,
+    /// Only members that have a batch waiting.
+    queues: BTreeMap<MemberId, Queue>,
+    /// The same members, in the order of their turns.
+    turns: VecDeque<MemberId>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Pending>,
+    bytes: usize,
 }
 
 struct Pending {
@@ -41,15 +53,19 @@ impl Resolver {
     pub(super) fn push(&mut self, unresolved: Unresolved, out: &mut dyn FnMut(Work)) {
         let batch: Batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
         let mut pending = Pending { unresolved, batch, answers: Vec::new(), search: None };
-        if self.requests < WAITING_REQUESTS_MAX {
-            self.requests += pending.batch.requests.len();
-            self.waiting.push_back(pending);
-        } else {
+        let member = pending.batch.client.member;
+        let held = self.queues.get(&member).map_or(0, |queue| queue.bytes);
+        if self.bytes + held >= WAITING_BYTES_MAX {
             while !pending.answer_up_to_a_repeat() {
                 pending.answers.push(Answer::HistoryMissing);
             }
-            out(pending.reply());
+            return out(pending.reply());
         }
+        let queue = self.queues.entry(member).or_default();
+        self.turns.extend(queue.batches.is_empty().then_some(member));
+        queue.bytes += pending.bytes();
+        self.bytes += pending.bytes();
+        queue.batches.push_back(pending);
     }
 
     /// Does a slice of searching, and says whether there is more.
@@ -58,26 +74,42 @@ impl Resolver {
         history: &HistoryReader<D>,
         out: &mut dyn FnMut(Work),
     ) -> bool {
-        for _ in 0..SLICE_TURNS {
-            let Some(mut pending) = self.waiting.pop_front() else { break };
-            if pending.take_turn(history) {
-                self.requests -= pending.batch.requests.len();
+        let mut steps = 0;
+        while steps < SLICE_STEPS
+            && let Some(member) = self.turns.pop_front()
+        {
+            let queue = self.queues.get_mut(&member).expect("only a queue has a turn");
+            let mut pending = queue.batches.pop_front().expect("no queue is empty");
+            if pending.take_turn(history, &mut steps) {
+                queue.bytes -= pending.bytes();
+                self.bytes -= pending.bytes();
                 out(pending.reply());
             } else {
-                self.waiting.push_back(pending);
+                queue.batches.push_back(pending);
+            }
+            if queue.batches.is_empty() {
+                self.queues.remove(&member);
+            } else {
+                self.turns.push_back(member);
             }
         }
-        !self.waiting.is_empty()
+        !self.turns.is_empty()
     }
 }
 
 impl Pending {
-    /// Says whether every request now has its answer.
-    fn take_turn<D: Disk>(&mut self, history: &HistoryReader<D>) -> bool {
+    /// The batch is held both encoded and decoded.
+    fn bytes(&self) -> usize {
+        2 * self.unresolved.batch.len() + REQUEST_BYTES * self.batch.requests.len()
+    }
+
+    /// Counts the steps that it takes, and says whether every request now has its answer.
+    fn take_turn<D: Disk>(&mut self, history: &HistoryReader<D>, steps: &mut usize) -> bool {
         for _ in 0..TURN_STEPS {
             if self.answer_up_to_a_repeat() {
                 return true;
             }
+            *steps += 1;
             let request = &self.batch.requests[self.answers.len()];
             let start =
                 || Search::new(self.batch.client, request.seq, self.unresolved.first.height);

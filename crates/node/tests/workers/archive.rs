@@ -242,6 +242,38 @@ fn old_repeats_do_not_hold_up_recent_ones() {
     assert!(matches!(replies[..], [Reply::Answered(CallId(2), _), Reply::Answered(CallId(1), _)]));
 }
 
+/// The same from a member that has no part in the history, so that every search goes through all.
+fn hopeless(call: u64, requests: usize) -> Unresolved {
+    let (mut batch, unresolved) = repeat(call, vec![1; requests]);
+    batch.client.member = MemberId(77);
+    Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
+}
+
+/// The replies that one run of the worker gives.
+fn first_replies(batches: impl IntoIterator<Item = Unresolved>) -> Vec<Reply> {
+    let jobs = batches.into_iter().map(ArchiveJob::Resolve).map(ArchiveWork::Job).collect();
+    let mut replies = Vec::new();
+    let out = &mut |work| replies.extend(if let Work::Reply(it) = work { Some(it) } else { None });
+    Archive::holding(1..=99).worker.run(Duration::ZERO, jobs, out).unwrap();
+    replies
+}
+
+#[test]
+fn a_member_that_floods_the_search_neither_shuts_out_nor_holds_up_another() {
+    let flood = (1..=600).map(|call| hopeless(call, BATCH_REQUESTS_MAX));
+    let replies = first_replies(flood.chain([repeat(0, [98]).1]));
+    let settled = Answer::Final(Outcome::Settled, Place { height: Height(98), index: 0 });
+    let honest = replies.iter().find(|it| matches!(it, Reply::Answered(CallId(0), _)));
+    assert_eq!(honest, Some(&Reply::Answered(CallId(0), vec![settled])));
+    assert!(replies.len() > 1, "the flood is bounded");
+}
+
+#[test]
+fn searching_makes_way_for_appends_after_a_few_dozen_blocks() {
+    let replies = first_replies((0..32).map(|call| repeat(call, [99; 30]).1));
+    assert!((1..=4).contains(&replies.len()), "{}", replies.len());
+}
+
 #[test]
 fn the_log_is_compacted_only_once_the_history_is_durable_that_far() {
     let disk = SimDisk::new();
