@@ -53,7 +53,7 @@ async fn enter(State(door): State<Arc<Door>>, request: Request, next: Next) -> R
     if let Ok(key) = bearer(request.headers())
         && door.service.recognises(&key).await
     {
-        connection.inspect(Connection::authenticated);
+        connection.inspect(|connection| connection.authenticated(key.identity.member));
         return match door.service.reserve(&key, Use::Call).await {
             Ok(quota) => holding(quota, next.run(request).await),
             Err(problem) => refuse(&request, problem),

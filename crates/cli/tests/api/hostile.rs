@@ -181,3 +181,21 @@ async fn a_member_that_stalls_its_calls_uses_up_only_its_own_quota() {
     assert_eq!(Caller::new(&cluster, 0, 1).get("/v1/accounts/10").await.status, 429);
     assert_eq!(Caller::new(&cluster, 0, 2).balance(20).await, 1000);
 }
+
+#[tokio::test]
+async fn a_member_that_hoards_connections_pushes_out_only_its_own() {
+    let cluster = launch(1).await;
+    let (sender, mut responses) = Caller::new(&cluster, 0, 2).submit().await.unwrap();
+    let (_sender, mut oldest) = Caller::new(&cluster, 0, 1).submit().await.unwrap();
+    let mut hoard = Vec::new();
+    for _ in 0..1024 {
+        let connection = Caller::new(&cluster, 0, 1);
+        connection.get("/v1/ping").await.ok();
+        hoard.push(connection);
+    }
+    while let Ok(Some(_)) = next(&mut oldest).await {}
+
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)] }).await.unwrap();
+    while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
+    assert_eq!(hoard[1023].balance(10).await, 1001);
+}
