@@ -72,3 +72,15 @@ What the simulator, chaos, the fuzzers and the tests found.
 |---|---|---|
 | An account's owner could not fetch the receipt for its opening, freezing, overdraft or closing, which the contract promises. | Of the operator's commands, only an issue counted as naming an account. | All that name one count. |
 | The documents said that a link of more than 16 transfers is refused and uses up its number. The gateway rejects its whole batch, and records nothing. | The text described the ledger's rule, which such a link never reaches. | The text. |
+
+## Found by a second engineer's reading
+
+Each was first made a failing test.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| **Two equal `kestrel transfer` commands could both be told "settled" of one payment.** | The first ended in `unknown`, or was interrupted, with its request still on its way. The second inherited its client number, was offered the same sequence number, and settled. Repeating the first, as advised, then found that outcome. | A client number is withheld from later commands while a request under it is in doubt. |
+| One member that replayed old numbers got every other member's retries answered `history missing`, at as many replicas as it liked. Retries are what a failover consists of. | The search for first outcomes had one queue and one bound for all, and a batch leaves the gateway's own fair bound before it gets there. | Members take turns, and none may hold more than it leaves free. The bound is in bytes. |
+| The same member could keep the archive from appending for 1,024 block decodes at a time, and reads wait for appends. | A slice of searching was 32 turns of 32 steps. | It ends with the turn that brings it to 64 steps. |
+| One member, or a stolen key even after its revocation, could hold every connection of a replica. | A connection that had shown a good key counted against no bound but the port's. | A member has 1,024, and one more closes its oldest. |
+| A Python batch over 512 KiB was retried until its deadline, ended as `Unknown`, and had every replica marked unreachable for the client's other threads. | gRPC refuses it with no Kestrel problem attached, which the client took for a dead replica. | It is `Invalid` at once. |

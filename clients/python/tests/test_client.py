@@ -44,6 +44,14 @@ def test_settled_refused_and_conflict_are_told_apart(cluster: Dev) -> None:
             stranger.balance(101)
 
 
+def test_a_batch_that_is_too_large_is_invalid_and_blames_no_replica(cluster: Dev) -> None:
+    link = Linked((Transfer(101, 201, 1, "x" * 64),) * 16)
+    with cluster.client(1) as bank:
+        results = bank.submit_batch(7, [(seq, link) for seq in range(1, 1025)])
+        assert all(isinstance(result, kestrel.Invalid) for result in results)
+        assert bank.balance(101).balance == FUNDS
+
+
 @pytest.mark.parametrize("failure", [signal.SIGKILL, signal.SIGSTOP])
 def test_calls_fail_over_and_the_feed_goes_on(cluster: Dev, failure: signal.Signals) -> None:
     with cluster.client(1) as bank:

@@ -190,6 +190,9 @@ class Route:
         problem = metadata.get("kestrel-problem")
         if problem in LASTING:
             raise LASTING[problem](failed.details())
+        if problem is None and failed.code() == grpc.StatusCode.OUT_OF_RANGE:
+            # The transport turns a message away for its size before Kestrel sees it.
+            raise errors.Invalid(f"send fewer requests at once: {failed.details()}")
         if problem == "overloaded":
             wait_s = max(int(metadata.get("retry-after-ms", 0)), 2) / 1000
             self._held_until = max(self._held_until, time.monotonic() + wait_s)
