@@ -66,14 +66,15 @@ twenty seconds would copy nearly every page. A checkpoint instead keeps the old 
 lives, taken from the undo records. Its reader locks the state to copy 16,384 rows, and patches and encodes them unlocked.
 A chunk is a subtree, so it is checked alone against the certified digest. The accounts of our trials took 14 bytes each.
 
-Checking and restoring chunks that are in memory, on 8 threads, takes about 0.3 s for 3 million accounts and 18 s* for
-100 million. Decoding is the part that is still on one thread. With 100 million accounts and 60,000 clients, a block of 120
+Checking and restoring chunks that are in memory, on 8 threads, takes about 0.3 s for 3 million accounts and 10 s* for
+100 million (18 s* when chunks were taken one at a time). With 100 million accounts and 60,000 clients, a block of 120
 transfers drawn evenly takes 0.41 ms*, against 0.20 ms* with 3 million.
 
 ## Wrong guesses
 
 - Taking a checkpoint looked free. At 100 million accounts it stopped execution for 50 ms*, searching 60 blocks' records
-  for each of 6,100 chunk roots. It now copies the level and patches it, in 6 ms*. A page of balances had the same flaw.
+  for each of 6,100 chunk roots. It now copies the level and patches it. Two runs gave 6 and 43 ms*;
+  we have not found out whether the second was the busy machine or fresh pages for its 12 MB set of saved rows. A page of balances had the same flaw.
 - A read of a client's used numbers returned them all. A member may have two million ranges, and could have stopped
   its replica's execution with one call. It now returns the highest 1,024.
 - Restoring 100 million accounts took 34 s*, of which 12 went on one thread touching fresh pages and 8 on indexing. Both
