@@ -22,6 +22,8 @@ pub mod pb {
 /// The encoded `FileDescriptorSet` of the contract, for reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// The longest that a replica asks a member to leave between messages.
+pub const PACE_MAX: std::time::Duration = std::time::Duration::from_millis(30);
 /// The largest message that a replica takes on a `Submit` stream.
 pub const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The largest message that a replica sends.

@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_types::{ClusterKeys, Height, Identity, MemberKey, ReplicaId};
@@ -48,6 +48,8 @@ pub struct Stats {
     pub overloads: u64,
     /// How often it gave up on the replica that it was using.
     pub failovers: u64,
+    /// The longest that a busy replica has asked it to leave between sends.
+    pub pace_max: Duration,
 }
 
 impl Client {
@@ -128,6 +130,7 @@ impl Client {
             replica: self.0.view.borrow().usable.first().map(|&(id, _)| id),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers.load(Ordering::Relaxed),
+            pace_max: Duration::from_micros(self.0.shared.pace_us_max.load(Ordering::Relaxed)),
         }
     }
 

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{PACE_MAX, Problem, ProblemCode, pb};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -45,6 +45,7 @@ pub(crate) struct Shared {
     pub(crate) doubted: AtomicU8,
     pub(crate) overloads: AtomicU64,
     pub(crate) failovers: AtomicU64,
+    pub(crate) pace_us_max: AtomicU64,
 }
 
 impl Shared {
@@ -57,6 +58,7 @@ impl Shared {
             doubted: AtomicU8::new(0),
             overloads: AtomicU64::new(0),
             failovers: AtomicU64::new(0),
+            pace_us_max: AtomicU64::new(0),
         }
     }
 
@@ -102,6 +104,8 @@ pub(crate) struct Driver {
     view: watch::Sender<View>,
     /// No batch leaves before this, so that those which follow closely share a message.
     linger_until: Instant,
+    /// The time between messages that the current replica last asked for.
+    pace: Duration,
 }
 
 impl Driver {
@@ -116,6 +120,7 @@ impl Driver {
             outbox: Outbox::new(shared.options),
             links: endpoints.iter().map(|_| None).collect(),
             linger_until: now,
+            pace: Duration::ZERO,
             shared,
             endpoints,
             view,
@@ -194,6 +199,10 @@ impl Driver {
         if response.pong {
             self.route.ponged(now, id);
         }
+        if self.route.current() == Some(id) {
+            self.pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
+            self.shared.pace_us_max.fetch_max(self.pace.as_micros() as u64, Ordering::Relaxed);
+        }
         for reply in response.replies {
             self.route.answered(now, id);
             if let Some(problem) = reply.problem {
@@ -231,7 +240,7 @@ impl Driver {
         self.outbox.resume(now);
         self.give_up(now);
         if now >= self.linger_until && self.flush(now) {
-            self.linger_until = now + self.shared.options.linger;
+            self.linger_until = now + self.shared.options.linger.max(self.pace);
             wake_at = self.steer(now);
         }
         let oldest = self.shared.inbox.lock().oldest();

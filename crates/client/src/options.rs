@@ -9,7 +9,8 @@ pub struct Options {
     /// [`Error::Unknown`](crate::Error::Unknown).
     pub deadline: Duration,
     /// The least time between two sends. A request that finds the client quiet leaves at once;
-    /// those that follow closely share a batch.
+    /// those that follow closely share a batch. A replica that is busy with many members asks for
+    /// more, up to 30 ms, and gets it.
     pub linger: Duration,
     /// The most requests that are sent and unanswered at once.
     pub in_flight_max: usize,

@@ -94,7 +94,7 @@ pub(super) struct LoadArgs {
     #[arg(long, default_value_t = 0)]
     pub(super) feeds: u64,
     /// The least time between a member's sends, which counts towards its waits [default: the
-    /// client's own, or above 100,000/s one millisecond for each 64,000/s]
+    /// client's own]. A busy gateway asks for more
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     linger_ms: Option<Duration>,
     /// Give up on the missing answers once none has come for this long
@@ -217,17 +217,8 @@ impl LoadArgs {
         })
     }
 
-    /// 900 members who each sent every transfer alone would cost more in TLS records and system
-    /// calls than the ledger does. A bank with that much traffic would batch.
     pub(super) fn linger(&self) -> Duration {
-        let surges =
-            self.surge.iter().map(|one| one.rows as f64 * 1e6 / one.length_us.max(1) as f64);
-        let rate = self.rate + surges.fold(0.0, f64::max);
-        self.linger_ms.unwrap_or(if rate > 100_000.0 {
-            Duration::from_secs_f64((rate / 64e6).min(0.05))
-        } else {
-            kestrel_client::Options::default().linger
-        })
+        self.linger_ms.unwrap_or(kestrel_client::Options::default().linger)
     }
 }
 

@@ -8,6 +8,7 @@
 //! access    who is calling, and the one way to look at the state on their behalf
 //! quota     how much of the replica one member can tie up
 //! submit    batches in, answers out
+//! pace      how long members are asked to leave between their messages
 //! state     reads of the final state
 //! history   reads of the final history
 //! feed      the history as it grows
@@ -20,19 +21,24 @@ mod access;
 mod backup;
 mod feed;
 mod history;
+mod pace;
 mod pulse;
 mod quota;
 mod state;
 mod status;
 mod submit;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_replica::Retry;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::{access::KnownKeys, feed::LiveFeeds, pulse::Pulse, quota::Quotas};
+use self::{access::KnownKeys, feed::LiveFeeds, pace::Pace, pulse::Pulse, quota::Quotas};
 pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
 use crate::Gateway;
 
@@ -53,6 +59,7 @@ pub(crate) struct Service {
     gateway: Gateway,
     known_keys: KnownKeys,
     quotas: Quotas,
+    pace: Mutex<Pace>,
     pulse: Arc<Pulse>,
     live_feeds: LiveFeeds,
     strangers: Semaphore,
@@ -68,6 +75,7 @@ impl Service {
             gateway,
             known_keys: KnownKeys::default(),
             quotas: Quotas::default(),
+            pace: Mutex::new(Pace::new(Instant::now())),
             strangers: Semaphore::new(STRANGERS_MAX),
             history_threads: Arc::new(Semaphore::new(HISTORY_THREADS_MAX)),
         })

@@ -177,8 +177,10 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
             return;
         }
         if self.owed.batches == 0 {
-            self.restart_keep_alive();
+            self.keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
         }
+        let requests = batches.iter().map(|batch| batch.requests.len()).sum();
+        self.service.pace.lock().count(self.identity.member, requests);
         for pb::Batch { id, client, requests } in batches {
             let (done, count) = (self.done.clone(), requests.len());
             let finish = move |result| _ = done.send(Finished { id, requests: count, result });
@@ -215,11 +217,12 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
     }
 
     fn response(&mut self) -> pb::SubmitResponse {
-        self.restart_keep_alive();
-        pb::SubmitResponse { not_serving: !*self.serving.borrow_and_update(), ..Default::default() }
-    }
-
-    fn restart_keep_alive(&mut self) {
-        self.keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
+        let now = Instant::now();
+        self.keep_alive.as_mut().reset(now + KEEP_ALIVE);
+        pb::SubmitResponse {
+            not_serving: !*self.serving.borrow_and_update(),
+            pace_us: self.service.pace.lock().pause(now.into_std()).as_micros() as u32,
+            ..Default::default()
+        }
     }
 }
