@@ -21,6 +21,7 @@ use tonic::transport::Channel;
 use crate::{
     Delay, Error, Obstacle, Options, Trouble, Troubles,
     inbox::{Draft, Inbox},
+    linger::Linger,
     link::{Bearer, Heard, Link},
     outbox::Outbox,
     route::{Action, Route},
@@ -102,10 +103,7 @@ pub(crate) struct Driver {
     route: Route,
     outbox: Outbox,
     view: watch::Sender<View>,
-    /// No batch leaves before this, so that those which follow closely share a message.
-    linger_until: Instant,
-    /// The time between messages that the current replica last asked for.
-    pace: Duration,
+    linger: Linger,
 }
 
 impl Driver {
@@ -119,8 +117,7 @@ impl Driver {
             route: Route::new(now, endpoints.iter().map(Option::is_some), rand::random()),
             outbox: Outbox::new(shared.options),
             links: endpoints.iter().map(|_| None).collect(),
-            linger_until: now,
-            pace: Duration::ZERO,
+            linger: Linger::new(now, shared.options.linger),
             shared,
             endpoints,
             view,
@@ -200,8 +197,9 @@ impl Driver {
             self.route.ponged(now, id);
         }
         if self.route.current() == Some(id) {
-            self.pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
-            self.shared.pace_us_max.fetch_max(self.pace.as_micros() as u64, Ordering::Relaxed);
+            let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
+            self.shared.pace_us_max.fetch_max(pace.as_micros() as u64, Ordering::Relaxed);
+            self.linger.pace = pace;
         }
         for reply in response.replies {
             self.route.answered(now, id);
@@ -239,13 +237,14 @@ impl Driver {
         let mut wake_at = self.steer(now);
         self.outbox.resume(now);
         self.give_up(now);
-        if now >= self.linger_until && self.flush(now) {
-            self.linger_until = now + self.shared.options.linger.max(self.pace);
+        let sent = if now >= self.linger.until() { self.flush(now) } else { 0 };
+        if sent > 0 {
+            self.linger.sent(now, sent);
             wake_at = self.steer(now);
         }
         let oldest = self.shared.inbox.lock().oldest();
         let unsent = oldest.is_some() || self.outbox.has_waiting();
-        let lingering = (unsent && now <= self.linger_until).then_some(self.linger_until);
+        let lingering = Some(self.linger.until()).filter(|&until| unsent && now <= until);
         let expiry = oldest.map(|begun| begun + self.shared.options.deadline);
         [wake_at, self.outbox.wake_at(), lingering, expiry].into_iter().flatten().min()
     }
@@ -313,10 +312,10 @@ impl Driver {
         }
     }
 
-    /// Sends all that the window has room for. True if there was anything.
-    fn flush(&mut self, now: Instant) -> bool {
-        let Some(id) = self.route.current() else { return false };
-        let mut sent = false;
+    /// Sends all that the window has room for. Returns how many requests that was.
+    fn flush(&mut self, now: Instant) -> usize {
+        let Some(id) = self.route.current() else { return 0 };
+        let mut sent = 0;
         while self.links[id.index()].is_some() {
             let (mut batches, mut room) = (Vec::new(), MESSAGE_REQUESTS_MAX);
             loop {
@@ -330,7 +329,7 @@ impl Driver {
                 break;
             }
             self.send(now, id, batches);
-            sent = true;
+            sent += MESSAGE_REQUESTS_MAX - room;
         }
         sent
     }

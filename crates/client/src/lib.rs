@@ -34,6 +34,7 @@ mod driver;
 mod error;
 mod feed;
 mod inbox;
+mod linger;
 mod link;
 mod logbook;
 mod operator;

@@ -8,9 +8,9 @@ pub struct Options {
     /// How long a call may take, retries included, before it ends as
     /// [`Error::Unknown`](crate::Error::Unknown).
     pub deadline: Duration,
-    /// The least time between two sends. A request that finds the client quiet leaves at once;
-    /// those that follow closely share a batch. A replica that is busy with many members asks for
-    /// more, up to 30 ms, and gets it.
+    /// The least time between two sends while requests keep coming faster than this, so that they
+    /// share batches. Sparser requests leave at once. A replica that is busy with many members asks
+    /// for a longer time, up to 30 ms, and gets it.
     pub linger: Duration,
     /// The most requests that are sent and unanswered at once.
     pub in_flight_max: usize,

@@ -16,7 +16,7 @@ use hyper_util::{
 use kestrel_types::MemberId;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, runtime::Handle, task::JoinSet, time::timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
@@ -65,6 +65,8 @@ impl Connection {
 
 pub(crate) struct ClientPort {
     pub(crate) tls: TlsAcceptor,
+    /// Where handshakes run.
+    pub(crate) doorman: Handle,
     pub(crate) routes: Router,
     pub(crate) connections: Gauge,
 }
@@ -96,7 +98,10 @@ impl ClientPort {
     }
 
     async fn converse(&self, stream: TcpStream, connection: Connection) {
-        if let Ok(Ok(stream)) = timeout(HANDSHAKE_MAX, self.tls.accept(stream)).await {
+        // Dropping the set ends the handshake, and closes the socket.
+        let mut handshake = JoinSet::new();
+        handshake.spawn_on(self.tls.accept(stream), &self.doorman);
+        if let Ok(Some(Ok(Ok(stream)))) = timeout(HANDSHAKE_MAX, handshake.join_next()).await {
             let routes = TowerToHyperService::new(Extension(connection).layer(self.routes.clone()));
             _ = http().serve_connection(TokioIo::new(stream), routes).await;
         }

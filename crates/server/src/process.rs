@@ -73,22 +73,26 @@ pub fn run(config: &Config) -> Result<(), Failure> {
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
-    let clients = client_runtime()?;
-    let keep_links = board.peers.clone().run(for_peers, clients.handle().clone());
+    let clients = pool("clients", config.client_threads())?;
+    // Handshakes and the admin port are slow or open to anyone, so no transfer waits behind them.
+    let chores = pool("chores", (cores() / 2).clamp(1, 2))?;
+    let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     let stopped = clients.block_on(async {
         let api = crate::api::routes(gateway);
         let port = ClientPort {
             tls: tls.accept_client.clone(),
+            doorman: chores.handle().clone(),
             routes: api.clone(),
             connections: board.metrics.connections.clone(),
         };
         tokio::spawn(port.serve(for_clients, files_max));
-        tokio::spawn(admin.clone().keep_reporting());
-        tokio::spawn(admin.serve(for_admin, api));
+        chores.spawn(admin.clone().keep_reporting());
+        chores.spawn(admin.serve(for_admin, api));
         drain_on_signal(&board).await
     });
     clients.shutdown_background();
+    chores.shutdown_background();
     Ok(stopped?)
 }
 
@@ -96,14 +100,11 @@ fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-/// A few threads are enough, and each idle one that is woken to look for work costs a system call.
-fn client_runtime() -> io::Result<runtime::Runtime> {
-    runtime::Builder::new_multi_thread()
-        .thread_name("clients")
-        .worker_threads((cores() / 2).clamp(1, 3))
-        .max_blocking_threads(16)
-        .enable_all()
-        .build()
+/// Of this flavour even with one thread. The current-thread one makes a system call for every task
+/// that another thread wakes, and so one for each stream that a block answers.
+fn pool(name: &str, threads: usize) -> io::Result<runtime::Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).max_blocking_threads(16).enable_all().build()
 }
 
 fn boot(

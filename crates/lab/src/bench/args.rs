@@ -93,7 +93,7 @@ pub(super) struct LoadArgs {
     /// How many members, the busiest first, read their feeds meanwhile
     #[arg(long, default_value_t = 0)]
     pub(super) feeds: u64,
-    /// The least time between a member's sends, which counts towards its waits [default: the
+    /// The least time between a busy member's sends, which counts towards its waits [default: the
     /// client's own]. A busy gateway asks for more
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     linger_ms: Option<Duration>,

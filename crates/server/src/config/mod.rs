@@ -116,7 +116,7 @@ pub(crate) struct Storage {
     pub(crate) retention_days: Option<NonZeroU64>,
 }
 
-/// The part of [`Tuning`] that an operator may have reason to change.
+/// What an operator may have reason to tune.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Timers {
@@ -125,6 +125,7 @@ struct Timers {
     block_interval_us: Option<u32>,
     election_timeout_ms: Option<u32>,
     place_leader: Option<bool>,
+    client_threads: Option<NonZeroUsize>,
 }
 
 /// How a replica logs, to standard error.
@@ -244,6 +245,11 @@ impl Config {
     /// The cluster's id and public keys.
     pub fn keys(&self) -> ClusterKeys {
         ClusterKeys { cluster: self.cluster, keys: self.public_keys.clone() }
+    }
+
+    /// One is cheapest: it is often still awake when the next message comes.
+    pub(crate) fn client_threads(&self) -> usize {
+        self.tuning.client_threads.map_or(1, NonZeroUsize::get)
     }
 
     pub(crate) fn tuning(&self) -> Tuning {
