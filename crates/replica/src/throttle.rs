@@ -121,7 +121,9 @@ impl Throttle {
     fn adjust(&mut self, trip: Trip) {
         let Trip { wait, load_requests } = trip;
         let excess = wait.saturating_sub(self.floor);
-        self.base = self.base.min(excess);
+        // A base that is really a queue would stay for as long as the overload keeps it filled.
+        let doubted = if self.executor_lags { self.base / 8 } else { Duration::ZERO };
+        self.base = excess.min(self.base - doubted);
         let percent = (100 * self.aim().as_micros() / wait.as_micros().max(1)).min(200) as u64;
         let fitting = load_requests * percent / 100 + WINDOW_REQUESTS_STEP;
         if wait <= self.aim() {
@@ -142,8 +144,8 @@ impl Throttle {
         let closed = load_requests <= 2 * WINDOW_REQUESTS_MIN;
         // Light members alone can keep the load where it is, however far the window closes.
         let stuck = fitting < load_requests * 19 / 20 && wait.abs_diff(peak.wait) < wait / 20;
-        let futile =
-            closed || (eased && wait >= peak.wait * 9 / 10) || (stuck && !self.executor_lags);
+        let unanswered = closed || (eased && wait >= peak.wait * 9 / 10) || stuck;
+        let futile = unanswered && !self.executor_lags;
         *futile_rounds = if futile { *futile_rounds + 1 } else { 0 };
         if *futile_rounds >= ROUNDS_BEFORE_REBASE {
             (self.base, self.window_requests) =

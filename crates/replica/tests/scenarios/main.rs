@@ -321,3 +321,18 @@ fn a_replica_that_stays_slow_does_not_set_the_pace() {
         assert!(goodput >= goodput_min);
     }
 }
+
+#[test]
+fn a_long_flood_does_not_teach_the_gateways_that_its_queue_is_normal() {
+    const FLOODER: u64 = 99;
+    let mut stage = Stage::new(&Tuning::default());
+    // The cluster can take 80,000 a second, most of which the others need.
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 80);
+    stage.run(15_000 * MS, |stage| {
+        peak(stage);
+        stage.submit(4, FLOODER, 260);
+    });
+    let since = stage.now - 5000 * MS;
+    let light = |call: &stage::Call| call.made_at >= since && (10..FLOODER).contains(&call.member);
+    assert_within(worst_wait(&mut stage, light), 0..=250);
+}
