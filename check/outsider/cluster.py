@@ -8,10 +8,9 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import suppress
 from itertools import permutations
 from pathlib import Path
-from random import Random, SystemRandom
+from random import Random
 
 from . import proxy
 from .session import PROCESSES
@@ -20,20 +19,19 @@ REPLICAS = range(7)
 BALLAST_ACCOUNTS = 30_000
 
 
-def free_ports(how_many):
-    """Ports below the range that the kernel hands out, so that none is taken while its replica is down."""
-    ports = set()
-    while len(ports) < how_many:
-        with suppress(OSError), socket.socket() as probe:
-            probe.bind(("127.0.0.1", SystemRandom().randrange(10_000, 32_000)))
-            ports.add(probe.getsockname()[1])
-    return list(ports)
+def reserve_port() -> socket.socket:
+    """A bound socket that does not listen. A replica can share its port, and the kernel gives it to nobody else."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
 
 
 class Cluster:
     def __init__(self, binary: Path, out: Path, random: Random):
         self.binary, self.out, self.directory = binary, out, out / "cluster"
-        self.ports, self.running = free_ports(3 * len(REPLICAS)), {}
+        self.reservations = [reserve_port() for _ in range(3 * len(REPLICAS))]
+        self.ports, self.running = [reservation.getsockname()[1] for reservation in self.reservations], {}
         rows = "".join(f"{account},1,1000\n" for account in range(1, BALLAST_ACCOUNTS))
         (out / "genesis.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.directory, "--genesis", out / "genesis.csv"]
