@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, slice, sync::Arc};
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
     Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
-    Operation, Outcome, Place, ReplicaId, Seq, quorum,
+    Operation, Outcome, Place, ReplicaId, Seq, Term, quorum,
 };
 
 use crate::{
@@ -51,6 +51,8 @@ struct Candidate {
 struct Link {
     header: Header,
     hash: Digest,
+    /// The term of the certificate that made it final, which may be later than its own.
+    final_in: Term,
     accounts: Accounts,
 }
 
@@ -109,6 +111,11 @@ impl Chain {
 
     pub(crate) fn header(&self, height: Height) -> Option<&Header> {
         self.link(height).map(|link| &link.header)
+    }
+
+    /// The header at this height, if it was made final in a term before `term`.
+    pub(crate) fn final_before(&self, height: Height, term: Term) -> Option<&Header> {
+        self.link(height).filter(|link| link.final_in < term).map(|link| &link.header)
     }
 
     pub(crate) fn is_final(&self, claim: &Claim) -> bool {
@@ -172,7 +179,10 @@ impl Chain {
             "a majority signed {:?}, which does not follow the final block at {height}",
             claim.block
         );
-        ancestry.iter().rev().try_for_each(|executed| self.extend(executed, marks))
+        ancestry
+            .iter()
+            .rev()
+            .try_for_each(|executed| self.extend(executed, claim.block.term, marks))
     }
 
     /// A replica takes this header for final.
@@ -188,7 +198,7 @@ impl Chain {
         Ok(())
     }
 
-    fn extend(&mut self, executed: &Executed, marks: &mut Marks) -> Checked {
+    fn extend(&mut self, executed: &Executed, term: Term, marks: &mut Marks) -> Checked {
         let id = executed.block.id;
         let expected = self.reference.execute(slice::from_ref(&executed.block)).remove(0);
         self.reference.finalize(id.height);
@@ -197,7 +207,7 @@ impl Chain {
             OneOrder,
             "the final result of {id:?} is not that of executing the log in order"
         );
-        let link = Link::of(&self.reference);
+        let link = Link { final_in: term, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
         self.links.push(link);
@@ -261,7 +271,8 @@ impl Chain {
 impl Link {
     fn of(ledger: &Ledger) -> Self {
         let header = *ledger.final_header();
-        Self { header, hash: header.hash(), accounts: accounts(&ledger.final_state()) }
+        let accounts = accounts(&ledger.final_state());
+        Self { header, hash: header.hash(), final_in: header.term, accounts }
     }
 
     fn balances(&self) -> Vec<i64> {

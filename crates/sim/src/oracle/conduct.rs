@@ -236,14 +236,15 @@ impl World {
         Ok(())
     }
 
-    /// A term has one leader, in one life, and that leader holds all that was final before.
+    /// A term has one leader, in one life, and that leader holds all that was made final in
+    /// earlier terms. A ballot that comes late can elect it after a later leader has made more final.
     fn check_election(&mut self, leader: ReplicaId, term: Term) -> Checked {
         let first = self.machines.iter().all(|machine| !machine.word.terms_led.contains(&term));
         ensure!(first, OneOrder, "replica {leader} is not the first to lead term {term}");
         self.machines[leader.index()].word.terms_led.push(term);
         self.process(leader).led = Some(term);
         let end = self.status(leader).expect("it is running").ordered;
-        let lacking = self.chain.header(end.next()).filter(|header| header.term < term);
+        let lacking = self.chain.final_before(end.next(), term);
         ensure!(lacking.is_none(), Durable, "leader {leader} of term {term} lacks {lacking:?}");
         Ok(())
     }
