@@ -1,9 +1,9 @@
 //! The three acts of a run. Safety is checked all along; the last two demand progress as well.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_replica::{Standing, Status};
-use kestrel_store::{HistoryReader, SimDisk};
+use kestrel_store::{HistoryReader, SimDisk, history::Unavailable};
 use kestrel_types::{Height, ReplicaId, quorum};
 
 use crate::{
@@ -17,9 +17,15 @@ use crate::{
 };
 
 const REVIEW_INTERVAL: Duration = ms(100);
-/// How long a healed cluster may go without getting nearer to what is demanded of it. There is no
-/// deadline for the whole, since a scenario may move its history a few hundred bytes at a time.
+/// How long a healed cluster may go without getting nearer to what is demanded of it.
 const PATIENCE: Duration = ms(15_000);
+/// How long it may take over the whole, whatever happens to it meanwhile.
+const DEADLINE: Duration = ms(30_000);
+/// What it gets on top for each block that replicas lack, where history moves a block or two at a
+/// time.
+const TRICKLE: Duration = ms(300);
+/// So that a replica that keeps losing its place cannot put the deadline off for ever.
+const TRICKLED_BLOCKS_MAX: u64 = 4000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -36,6 +42,9 @@ pub(crate) enum Phase {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Demand {
+    since: Moment,
+    /// The most blocks that replicas have lacked since then.
+    blocks_to_move: u64,
     healed: Vec<ReplicaId>,
     /// Every errand up to this one must end.
     errands: ErrandId,
@@ -103,7 +112,9 @@ impl World {
         if !demand.is_met(self.debt(&demand), self)? {
             return Ok(Phase::Calm(demand));
         }
-        self.replicas().try_for_each(|replica| self.check_history(replica))?;
+        if !self.scenario.is_swamped() {
+            self.replicas().try_for_each(|replica| self.check_history(replica))?;
+        }
         Ok(Phase::Over)
     }
 
@@ -163,7 +174,8 @@ impl World {
         self.clients.gateways.clone_from(&healed);
         self.demand_service();
         let (errands, height) = (self.clients.last_errand(), self.chain.height());
-        Demand { healed, errands, height, best: ([u64::MAX; _], now), census: self.census() }
+        let (best, census) = (([u64::MAX; _], now), self.census());
+        Demand { since: now, blocks_to_move: 0, healed, errands, height, best, census }
     }
 
     fn census(&self) -> (u32, usize) {
@@ -188,24 +200,50 @@ impl World {
             unarchived += self.blocks_to_fill(&process.node.history);
             unready += u64::from(!status.serving || status.gateway_bytes > 0);
         }
+        if self.scenario.is_swamped() {
+            // It may keep anyone waiting. It must still be safe, and make blocks final.
+            return [0, short, 0, 0, 0, 0];
+        }
         [absent, short, errands, calls, unarchived, unready]
     }
 
-    /// The blocks that a history lacks, save those that retention has taken from all the others.
     fn blocks_to_fill(&self, history: &HistoryReader<SimDisk>) -> u64 {
-        let is_kept = |height| {
-            let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
-            processes.any(|process| process.node.history.stored([height]).all(|it| it.is_ok()))
-        };
-        let gaps = history.gaps().into_iter();
-        let owed = gaps.filter(|gap| !self.scenario.history_expires() || is_kept(gap.end().0));
+        let owed = history.gaps().into_iter().filter(|gap| !self.may_stay(history, gap));
         owed.map(|gap| gap.end().next().above(*gap.start())).sum()
+    }
+
+    /// A gap is filled from its top, so it may stay if retention has taken that from all the others;
+    /// unless it can be given up without giving up older blocks too.
+    pub(crate) fn may_stay(
+        &self,
+        history: &HistoryReader<SimDisk>,
+        gap: &RangeInclusive<Height>,
+    ) -> bool {
+        *gap.start() > history.extent().oldest && self.is_past_retention(*gap.end())
+    }
+
+    /// Whether some replica has let this block go, and none holds it.
+    fn is_past_retention(&self, height: Height) -> bool {
+        let processes = self.machines.iter().flat_map(|machine| &machine.process);
+        let found: Vec<_> = processes.flat_map(|it| it.node.history.stored([height.0])).collect();
+        self.scenario.history_expires()
+            && found.iter().all(Result::is_err)
+            && found.iter().any(|it| matches!(it, Err(Unavailable::Expired { .. })))
     }
 }
 
 impl Demand {
     fn is_met(&mut self, debt: Debt, world: &World) -> Checked<bool> {
         let now = world.now();
+        let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
+        let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
+        let [_, short, _, _, unarchived, _] = debt;
+        self.blocks_to_move = self.blocks_to_move.max(short + unarchived).min(TRICKLED_BLOCKS_MAX);
+        let trickled = if world.scenario.history_trickles() { self.blocks_to_move } else { 0 };
+        let allowed = DEADLINE + TRICKLE * trickled as u32;
+        let in_time = owed.is_empty() || now < self.since + allowed;
+        ensure!(in_time, NeverLost, "{allowed:?} after {healed:?} were healed, {owed:?} remain");
+
         if std::mem::replace(&mut self.census, world.census()) != self.census {
             self.height = self.height.max(world.chain.height().previous());
             self.best = ([u64::MAX; _], now);
@@ -214,8 +252,6 @@ impl Demand {
         if debt < self.best.0 {
             self.best = (debt, now);
         }
-        let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
-        let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
         let gaining = now < self.best.1 + PATIENCE;
         ensure!(
             gaining,

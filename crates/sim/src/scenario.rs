@@ -105,6 +105,22 @@ impl Scenario {
         self.options.history.retention != Retention::default()
     }
 
+    /// Whether history moves between replicas in messages of a block or a few.
+    pub(crate) fn history_trickles(&self) -> bool {
+        self.options.history.message_bytes_max <= 8192
+    }
+
+    /// Whether tiny blocks meet a window of a few. The clients' retries alone may then be
+    /// more than ever gets through.
+    pub(crate) fn is_swamped(&self) -> bool {
+        let Tuning { pipeline, block_bytes_max, window_blocks_max, window_bytes_max, .. } =
+            self.tuning;
+        match pipeline {
+            Pipeline::Serial => block_bytes_max <= 512,
+            _ => block_bytes_max <= 64 && (window_blocks_max <= 4 || window_bytes_max <= 1024),
+        }
+    }
+
     /// A machine as `kestrel init` or `kestrel restore` leaves it.
     pub(crate) fn new_machine(&self) -> Machine {
         let machine = Machine::default();
@@ -154,28 +170,20 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     let baseline = dice.pick(&[Pipeline::Ordered, Pipeline::Serial]);
     let pipeline = if dice.chance(0.08) { baseline } else { Pipeline::Speculative };
-    // Small blocks or a narrow window. With both, the clients would overload the cluster for good,
-    // and it would be right to refuse them.
-    let small_blocks = pipeline != Pipeline::Serial && dice.chance(0.5);
-    let narrow = match small_blocks {
-        true => Tuning { block_bytes_max: dice.pick(&[64, 512]), ..usual },
-        false => Tuning {
-            window_bytes_max: dice.pick(&[1024, usual.window_bytes_max]),
-            window_blocks_max: dice.pick(&[4, 64]),
-            ..usual
-        },
-    };
     Tuning {
         pipeline,
         parcel_interval: dice.pick(&[us(100), ms(1), ms(1), ms(10)]),
         block_interval: dice.pick(&[us(500), ms(2), ms(2), ms(20)]),
         place_leader: dice.chance(0.7),
+        block_bytes_max: dice.pick(&[64, 512, usual.block_bytes_max]),
+        window_bytes_max: dice.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),
+        window_blocks_max: dice.pick(&[4, 64, usual.window_blocks_max]),
         retained_blocks_max: dice.pick(&[1, 8, 32, usual.retained_blocks_max]),
         retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
         snapshot_gap_blocks: dice.pick(&[0, 0, 4, 16, 64, usual.snapshot_gap_blocks]),
         gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
         burst_requests: dice.pick(&[16, usual.burst_requests, usual.burst_requests]),
-        ..narrow
+        ..usual
     }
 }
 

@@ -75,6 +75,8 @@ impl World {
         let history = self.process(replica).node.history.clone();
         let expires = self.scenario.history_expires();
         let damaged = self.machines[replica.index()].taint.damaged;
+        let mut staying = history.gaps();
+        staying.retain(|gap| self.may_stay(&history, gap));
         for height in (self.chain.genesis().next().0..=history.newest().0).map(Height) {
             match history.finality(height) {
                 Ok(finality) => {
@@ -85,7 +87,8 @@ impl World {
                     ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
                 }
                 Err(Unavailable::Expired { .. }) if expires => {}
-                Err(Unavailable::Missing(_)) if expires || damaged => {}
+                Err(Unavailable::Missing(at))
+                    if damaged || staying.iter().any(|it| it.contains(&at)) => {}
                 Err(error) => {
                     return Promise::Durable.broken(format!("replica {replica}: {error}"));
                 }
