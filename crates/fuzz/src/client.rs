@@ -64,8 +64,16 @@ pub(crate) fn response(bytes: &[u8]) {
         let (client, request) = block.body.requests().nth(index as usize).expect("it is there");
         assert_eq!((receipt.client, receipt.seq), (client, request.seq));
         assert_eq!(Effect::Recorded(receipt.outcome), block.effects[index as usize]);
-        let transfers = request.operation.transfers();
-        assert!(receipt.operation.transfers().iter().all(|shown| transfers.contains(shown)));
+        assert_eq!(receipt.finality.header, block.header);
+        // Anyone can hide a leg of a link, and nothing else.
+        if let Operation::Linked(transfers) = &request.operation {
+            assert_eq!(receipt.legs.len(), transfers.len());
+            let legs = receipt.legs.iter().zip(transfers);
+            let shown = legs.filter(|(leg, _)| leg.shown().is_some()).map(|(_, it)| it.clone());
+            assert_eq!(receipt.operation, Operation::Linked(shown.collect()));
+        } else {
+            assert_eq!(receipt.operation, request.operation);
+        }
     }
     if let Ok(Ok(proof)) = pb::BalanceProof::decode(bytes).map(BalanceProof::try_from)
         && proof.verify(&Genuine).is_ok()

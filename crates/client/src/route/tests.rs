@@ -128,7 +128,7 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     assert!(!world.route.is_relied_on(NEAREST));
     world.run(20);
     assert_eq!(world.connected(), [0, 1, 2]);
-    world.run(180);
+    world.run(80);
     assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
     assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
 }
