@@ -56,6 +56,9 @@ Our first demand was wrong, and so were its first mends.
 | Ground is counted from the healing | a replica that diverged in the storm dies later, and starts from nothing | it is counted afresh, up to the height at which it starts again |
 | Clients retry at random | one could miss, for 15 s, the only gateway that reached the leader | they try each in turn |
 
+A second engineer found these mends looser than they had to be, and put back the 30 s deadline and the cramped scenarios:
+see [changed tests](changed-tests.md).
+
 ## How strong it is
 
 [Planted bugs](../experiments/planted/README.md) measure that. All seven of the obvious ones were caught at once, and also

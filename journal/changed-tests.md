@@ -1,0 +1,58 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is what gets fixed. A test that is itself wrong may be replaced by one as strict, and
+then someone who did not make the change checks it. These are a second engineer's verdicts. Several changes were made
+before their test was first committed; those are judged by the test as it stands and by its author's account.
+
+## The simulator
+
+To judge these, each old rule was put back alone and run on 2,000 seeds.
+
+| Change | Was the old test wrong? | As strict? | Now |
+|---|---|---|---|
+| 704e956: "15 s without progress" for the 30 s deadline | In part. 17 seeds missed the deadline, all while filling a history in messages of 8 KiB or less. | **No.** It dropped the deadline for serving members too. One errand every 15 s would have passed. | Both hold. Where history trickles, the deadline grows by 0.3 s for each block that replicas lack. |
+| 704e956: small blocks or a narrow window, never both | Its demand for progress was. Such a cluster carries fewer parcels than its clients' retries, and overload may stall. | **No.** The safety checks lost those scenarios as well. | All combinations are drawn again. The tiniest are excused from answering, but must be safe and make blocks final. The rest meet every demand. |
+| 704e956: gaps are excused under retention | Yes. 4 seeds kept a gap whose top every peer had dropped. Giving it up would destroy the older blocks below it. | **No.** With retention on, a block that *all* replicas had lost was excused, and so was a gap that should have been given up. | Only a gap whose top some replica has expired and none holds, and which has older blocks below it. |
+| 59e3112, b17e19c: progress is counted afresh after a death or a start | Yes. A replica that diverged in the storm dies after the healing, and starts from nothing. | **No.** A replica that kept dying would have kept the run going for ever. | The deadline is not counted afresh. |
+| 7d2ff49: clients try gateways in turn | Yes. Seen independently in one seed: one gateway of three reached the leader, and chance missed it for 15 s. No real client picks at random. | Yes. | Kept. |
+| 6742660, d21cde4, 7b6d644, 083712f, 497e37c | No failing check was relaxed. They add faults and checks. | Stricter. | Kept. |
+
+The restored draws and demands were run on 20,000 seeds, on the code before 7d2ff49 and 9113fa6. Nine failed:
+
+| Seeds | Why | What was done |
+|---|---|---|
+| 507, 1277, 6201 | The first allowance for trickling history was too small: 0.2 s a block, for no more blocks than there were at the healing. All three were advancing. | The allowance above. |
+| 6540, 7232, 13030 | The first rule for gaps was wrong. A peer held the *bottom* of a gap, which is of no use without its top. | The rule above. |
+| 7098 | "A leader holds all that was final before" was wrong. A late ballot elected a leader of term 10 after term 11 had made blocks of term 9 final. Raft promises only what was committed in earlier terms. | The check asks in which term a block became final. |
+| 4667 | **The system.** A leader whose links reordered sent the same hundreds of one-block appends again and again, and moved about 45 blocks a second. | 9113fa6 keeps appends that overtake their parents. That commit and 7d2ff49 change what every seed does, so this seed cannot confirm it. |
+| 15145 | **The system, slowly.** A roll call copies one block's worth of bytes each round trip, which was 1,024 round trips with 64-byte blocks. With the production sizes it is about 16. | Left. A seed like it will fail again. |
+
+On the code after those two commits, seeds 0 to 19,999 pass. The first three rows of this last table are the second
+engineer's own changes after failures, and need a third's check.
+
+## Harnesses
+
+| Change | Verdict |
+|---|---|
+| 8227060: a pause waits until the process has stopped | Right. The test assumes four stopped replicas, and a signal that has only been sent does not give it that. No limit or assertion moved, and copying a disk lost its second attempt. |
+| 4874db6: no pooled connection to the admin port | Right. The failure was that of a connection to a process that the harness had killed. A replica that fails a fresh connection still fails the test. |
+| 1889203: chaos ends a failed run sooner | As strict. The patience is shortened only once the run has already failed. |
+| 3f67866: `a_client_that_never_reads_stops_being_read` | Right, and stricter. The test's own HTTP/2 client hung up, and failed sends were counted as read. A failed send now fails the test. |
+| 1691afe: the outside check keeps a cancelled stream | Right, and stricter. The call had been sent, so it belongs in the record as unknown, and any other cancellation now fails the run. |
+| 1691afe: a receipt's parties are judged by height | Right. It admits only views that some height between the request and the call's end explains. |
+| 0a32451: `GetStatus` may call a member's key unknown | Right: the contract says that this call looks at the local state alone. Either answer refuses the member, and the operator is not excused. |
+| 0a32451: a link of 17 is `INVALID` | The documents were wrong, and were corrected. The excuse covers only a batch with such a link, which counts as having recorded nothing. |
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| dcfd5ee, b92352b: `it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare` | **Not as strict; restored.** The test was not wrong: the client had changed. b92352b put back the check for a single spare, but left the wait at 200 ms. It is 100 ms again, and passes. |
+| 07c5c03: the fuzz target `response` | **Not as strict as it could be; tightened.** A receipt need not equal the recorded one, since anyone can hide a leg. But it compared only transfers, as a set, so a false hold id, lifetime or operator's command would have passed. Now the operation must be equal, save for hidden legs, in order. |
+| 52965cd: `a_source_keeps_a_superseded_snapshot_while_it_is_being_read` drops later offers | Right. A fetcher may move on to a newer snapshot, and then shows nothing about the old. The test fails if the source ignores its lease. |
+| 9b8b89b: the archive rig's clock | Right. A monotonic clock went back, which no real one does. No assertion moved. |
+| 5d076af: retention keeps block 78, not 79 | Right. A gap is filled from its top, and only block 78 shows that nothing earlier is young enough. The assertion is still exact. |
+| 9113fa6: the same tests in seconds | The rig's block times and the ages were scaled alike. Nothing else moved. |
+| 26f0983: 39 snapshots, not 40 | Right. Ten minutes are 40 periods, and the genesis is the first one's snapshot. Still exact. |
+| 64b66f1: the balance proof test opens an account | Stricter. It had left the tree's growth to chance. |
+| 56e1a30, 990a454: expected heights and counts | They follow deliberate changes to refounding and to the schedule, and are still exact. |
