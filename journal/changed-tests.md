@@ -40,6 +40,7 @@ engineer's own changes after failures, and need a third's check.
 | 3f67866: `a_client_that_never_reads_stops_being_read` | Right, and stricter. The test's own HTTP/2 client hung up, and failed sends were counted as read. A failed send now fails the test. |
 | 1691afe: the outside check keeps a cancelled stream | Right, and stricter. The call had been sent, so it belongs in the record as unknown, and any other cancellation now fails the run. |
 | 1691afe: a receipt's parties are judged by height | Right. It admits only views that some height between the request and the call's end explains. |
+| bbc3c5f: the outside check reserves its ports | Right. It only keeps another process from taking the port of a replica that is down. |
 | 0a32451: `GetStatus` may call a member's key unknown | Right: the contract says that this call looks at the local state alone. Either answer refuses the member, and the operator is not excused. |
 | 0a32451: a link of 17 is `INVALID` | The documents were wrong, and were corrected. The excuse covers only a batch with such a link, which counts as having recorded nothing. |
 
