@@ -37,12 +37,16 @@ const THREAD_BYTES_MIN: usize = 20 << 10;
 /// It must also get this much of each block, since every block is handed on in pieces.
 const THREAD_BYTES_A_BLOCK_MIN: usize = 6 << 10;
 
+/// Unless this much waits, as in a replay. Threads then stay awake, each at its own stage.
+const BACKLOG_BYTES: usize = 256 << 10;
+
 /// The fewest requests whose leaves are worth handing to another thread.
 const GRAIN: usize = 2048;
 
 pub(crate) fn threads_worth_waking(blocks: &[Block]) -> usize {
     let bytes: usize = blocks.iter().map(|block| block.bytes.len()).sum();
-    (bytes / THREAD_BYTES_MIN).min(bytes / blocks.len().max(1) / THREAD_BYTES_A_BLOCK_MIN)
+    let block_bytes = if bytes < BACKLOG_BYTES { bytes / blocks.len().max(1) } else { bytes };
+    (bytes / THREAD_BYTES_MIN).min(block_bytes / THREAD_BYTES_A_BLOCK_MIN)
 }
 
 /// What is known of one block so far.
