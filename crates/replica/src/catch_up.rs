@@ -13,7 +13,8 @@ use crate::{
     speculate::Chain,
 };
 
-/// A follower that lacks a certified block and gets none for this long has been left behind.
+/// A follower that lacks a certified block and gets none for this long has been left behind,
+/// not counting the two round trips in which a leader finds out where its log ends.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// A peer that does not answer a pull in this time is passed over.
 const PULL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,7 +53,8 @@ impl Replica {
             return;
         };
         let behind = certified.height.above(self.chain.end().height);
-        let stuck = now - self.abreast_at.max(self.chain.grown_at) >= STUCK_AFTER;
+        let patience = STUCK_AFTER + 2 * self.longest_round_trip();
+        let stuck = now - self.abreast_at.max(self.chain.grown_at) >= patience;
         let supplied = self.peers.live(now).any(|(_, pulse)| pulse.final_height > final_height);
         if supplied && (stuck || behind > self.tuning.retained_blocks_max) {
             self.stop_order();

@@ -252,7 +252,7 @@ impl Replica {
         own || self.peers.last_pulse(id).is_some_and(|pulse| pulse.sluggish)
     }
 
-    fn longest_round_trip(&self) -> Duration {
+    pub(crate) fn longest_round_trip(&self) -> Duration {
         let live = self.peers.live(self.now()).map(|(id, _)| self.peers.round_trip(id));
         let unmeasured = self.tuning.election_timeout;
         live.map(|round_trip| round_trip.unwrap_or(unmeasured)).max().unwrap_or(unmeasured)

@@ -14,7 +14,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kestrel_types::{Block, BlockId, Height, Promise, Record, ReplicaId, Term};
-use raft::{INVALID_ID, ProgressState, RawNode, StateRole, eraftpb::Entry};
+use raft::{
+    INVALID_ID, ProgressState, RawNode, StateRole,
+    eraftpb::{self, Entry},
+};
 
 use self::{
     early::Early,
@@ -168,7 +171,8 @@ impl Order {
             id: raft_id(id),
             applied: log.base().height.0,
             pre_vote: true,
-            max_size_per_msg: tuning.block_bytes_max as u64,
+            // On a link that has been idle, a follower must see blocks arrive before it gives up.
+            max_size_per_msg: tuning.block_bytes_max as u64 / 16,
             max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
             // Speculation learns of finality from votes, and has no use for the commit index.
             skip_bcast_commit: tuning.pipeline == Pipeline::Speculative,
@@ -322,6 +326,16 @@ impl Order {
         BlockId { term: Term(log.last_term()), height: Height(log.last_index()) }
     }
 
+    /// raft-rs repeats a probe at every heartbeat until it is answered, so several times in each
+    /// round trip. Full ones would jam the link with copies. It needs one block to see any progress.
+    fn trim_probe(&self, mut message: eraftpb::Message) -> eraftpb::Message {
+        let progress = self.node.raft.prs().get(message.to);
+        if progress.is_some_and(|progress| progress.state == ProgressState::Probe) {
+            message.entries.truncate(1);
+        }
+        message
+    }
+
     fn take_output(&mut self) -> Option<Output> {
         if !self.node.has_ready() {
             return None;
@@ -336,7 +350,8 @@ impl Order {
         self.node.advance_append_async(ready);
         self.node.advance_apply();
 
-        let mut messages: Vec<_> = messages.into_iter().filter_map(wire::from_raft).collect();
+        let messages = messages.into_iter().map(|message| self.trim_probe(message));
+        let mut messages: Vec<_> = messages.filter_map(wire::from_raft).collect();
         // raft-rs walks its followers in the order of a hash table; a seeded run must repeat.
         messages.sort_by_key(|(to, _)| *to);
         Some(Output { number, blocks, messages, after_sync })
