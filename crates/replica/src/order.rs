@@ -256,7 +256,7 @@ impl Order {
     }
 
     /// Forgets what `follower` was believed to hold, and asks it afresh.
-    fn probe(&mut self, follower: ReplicaId) {
+    pub(crate) fn probe(&mut self, follower: ReplicaId) {
         self.probe_at(follower, Height(self.node.raft.raft_log.last_index()));
     }
 

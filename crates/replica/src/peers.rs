@@ -128,6 +128,11 @@ impl Replica {
             peer.round_trips.truncate(SAMPLES_MAX - 1);
             peer.round_trips.push_front(now.saturating_sub(echo));
         }
+        // It has pulled much that the leader would otherwise send again, from where it left off.
+        let was_away = |(last, _): &(Pulse, _)| last.standing != Standing::Active;
+        if pulse.standing == Standing::Active && peer.heard.as_ref().is_some_and(was_away) {
+            self.order.iter_mut().for_each(|order| order.probe(from));
+        }
         peer.heard = Some((pulse, now));
     }
 }
