@@ -1,0 +1,56 @@
+# The independent check
+
+The simulator and the chaos run were written by those who wrote the system, and share its types, its client and their
+reading of the rules. [`check/`](../check/PROMISES.md) was written from the documents alone, in another language, and sees
+only what a member or an operator can.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How to find the order | Search for a linearization, as Porcupine does; or take the log as a claim and verify it | The log. A search is exponential in the hundreds of calls that an outage leaves open. Every answer names a height, so checking is one replay. Only the order is believed: each entry must have been sent, each outcome is worked out again, and real time bounds every height. |
+| The client | The Python client, or bare calls | Bare calls. A client that retries and picks a healthy replica hides the answers that matter most: those of a replica that is cut off or has just come back. |
+| The accounts | Many and rich, or few and poor | 48 poor ones, so that a swap of two requests changes an outcome. |
+| The faults | Drawn at random, or scripted episodes | Episodes in a seeded order, one of which is random. A script knows when the cluster must stall and when it must settle, and stays within three lost disks. |
+| Errors | Ignore them, or judge them | Judge them. `not_found` from a wiped replica would be as wrong as a false balance. This rule found the one bug. |
+
+Only the chosen options were built.
+
+## What it found
+
+Seeds 1 to 7 at `check/run --seconds 90 --seed S`, on a machine shared with other work, each decided 619,000 to 736,000
+requests in 116,000 to 145,000 calls, and every promise held. Before that it found three things:
+
+- The owner of an account could not fetch the receipt of its opening, freezing, overdraft or closing, as the contract says
+  it can. Seeds 2 and 4 failed on one call each. The system was mended, and the check now asks for such receipts often.
+- The rules said that a link of over 16 transfers is refused and uses up its number. In fact its whole batch is invalid.
+  The text was mended.
+- Likewise for a name of over 64 bytes, found by hand.
+
+It saw no lost, repeated, stale or speculative answer, and got in nowhere.
+
+Three things are allowed by the documents but may surprise. A refused request can name an account that does not exist yet,
+and whoever opens it later can fetch that receipt. A replica that is cut off goes on serving token reads to a key whose
+revocation it has not seen, though nothing from after the revocation. `GetStatus` on an empty replica rejects a good key
+that is newer than the genesis.
+
+## That it can fail
+
+48 doctored records each trip the rule that forbids them, and a test demands a doctor for every rule.
+
+Once, by hand, the faults were also taken past the documented limits: of the only four replicas that knew some blocks, three
+got back an old disk *with its old witness*, as when a virtual machine's memory is restored, and the fourth was wiped.
+Seventeen rules objected, among them 1,299 acknowledged answers that were not in the log, and 73 stale reads.
+
+The first try of that lost nothing. The proxy had only held the streams back, and delivered the forgotten blocks when it was
+healed, so the `amnesia` episode was weaker than it looked. It now breaks the links.
+
+## Where the check itself was wrong
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 88 requests in the log that no client had sent. | gRPC's Python library cancels a stream that fails under its writer, and the task died without recording its call. | The call is recorded, as happens up to twice a run. A task that vanishes fails the run. |
+| Two receipts showed less than expected. | The model took an account's later owner for a party from the start. | Ownership at a height that the read can have had. |
+| `unauthenticated` for a good key, from `GetStatus` on a wiped replica. | The contract says so, for this call alone. | Allowed for this call, and never for the operator. |
+| `/v1/operator/balances` gave a stranger 400, not 401. | The probe left out a required parameter. | It sends it, and so reaches the check of the key. |
+| Seed 5's cluster never started. | Another program took a port between the probe and the start. | Ports stay reserved for the whole run. |
