@@ -2,9 +2,9 @@
 //!
 //! The pipeline is first in, first out, so whatever queues inside it delays every member. The
 //! gateway therefore lets in only the window that the `throttle` allows, and keeps the excess here,
-//! in a queue for each member. A *light* member, one with under half as much in flight as the
-//! heaviest member of the cluster, is not held back at all. Under overload the heaviest are cut
-//! down first, then the next, until the load fits.
+//! in a queue for each member. A *light* member, one with under three quarters as much in
+//! flight as the heaviest member of the cluster, is not held back at all. Under overload the
+//! heaviest are cut down first, then the next, until the load fits.
 //!
 //! In an outage nothing leaves the pipeline, and hundreds of light members would fill it with
 //! megabytes that must all be sent again to each new leader. So they too are bounded, together.

@@ -18,12 +18,18 @@ const WINDOW_REQUESTS_STEP: u64 = 32;
 const LIGHT_REQUESTS_MIN: u64 = 4;
 /// After this many rounds in which holding back has not helped, the delay is no queue of ours.
 const ROUNDS_BEFORE_REBASE: u32 = 4;
+/// The queue that one member's flood starts with is gone within this many rounds.
+const ROUNDS_BEFORE_RATIONING: u32 = 20;
 
 pub(crate) struct Throttle {
     allowance: Duration,
     burst_requests: u64,
     window_requests: u64,
     heaviest_requests: u64,
+    /// Binds only when the light members together are more than the cluster can take.
+    light_requests_max: u64,
+    /// Rounds in a row that took over twice the aim.
+    swamped_rounds: u32,
     /// What the network and the leader's beat cost this gateway's parcels.
     floor: Duration,
     /// Delay above the floor that remains when nothing queues, as with slow disks.
@@ -66,6 +72,8 @@ impl Throttle {
             burst_requests: tuning.burst_requests,
             window_requests: tuning.burst_requests,
             heaviest_requests: 0,
+            light_requests_max: u64::MAX,
+            swamped_rounds: 0,
             floor: Duration::ZERO,
             base: Duration::ZERO,
             executor_lags: false,
@@ -76,7 +84,8 @@ impl Throttle {
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        let light_requests = LIGHT_REQUESTS_MIN.max(self.heaviest_requests / 2);
+        let light_requests = (self.heaviest_requests * 3 / 4).min(self.light_requests_max);
+        let light_requests = light_requests.max(LIGHT_REQUESTS_MIN);
         let extra_requests = self.window_requests.max(self.burst_requests);
         Limits { window_requests: self.window_requests, light_requests, extra_requests }
     }
@@ -107,6 +116,7 @@ impl Throttle {
             self.trips.clear();
             self.round_ends = now + median.wait.min(self.aim()) / 2;
             self.adjust(median);
+            self.adjust_light(median.wait);
         }
     }
 
@@ -116,6 +126,19 @@ impl Throttle {
 
     fn is_clear(&self, trip: Trip) -> bool {
         trip.wait < self.floor + self.base + self.allowance / 3
+    }
+
+    /// Lowers the bar for light members if holding back the heavy ones has long been in vain. The
+    /// heaviest member is no measure then: it has a whole batch in flight, however small its share.
+    fn adjust_light(&mut self, wait: Duration) {
+        let swamped = wait > 2 * self.aim();
+        self.swamped_rounds = if swamped { self.swamped_rounds.saturating_add(1) } else { 0 };
+        let bar = self.light_requests_max;
+        if self.swamped_rounds > ROUNDS_BEFORE_RATIONING {
+            self.light_requests_max = self.limits().light_requests * 3 / 4;
+        } else if wait <= self.aim() {
+            self.light_requests_max = bar.saturating_add(bar / 8 + 1);
+        }
     }
 
     fn adjust(&mut self, trip: Trip) {
