@@ -44,3 +44,46 @@ load within a quarter of the peak, so that it held its heaviest member back for 
 throttle keeps asking for less now counts too, unless blocks are seen to queue before execution. Opening the window on each
 quick parcel, and not once a round, brought the burst down to 583 ms. **Known limit:** a constant delay of 50 to 58 ms falls
 between the rules, and can hold back the heaviest member of a gateway.
+
+## Long overloads
+
+The first scenarios ran for ten seconds, with a flooder and next to nobody else. Runs of 20 to 40 s with 900 members by Zipf's
+law found two faults. The cluster executes 50,000 a second; the figures are in virtual time, over the last 5 s.
+
+| | Others send 40,000/s, one floods: others' p99 | All send 200,000/s: wait inside the pipeline |
+|---|---|---|
+| As it was | 2,300 ms and rising | |
+| No rebase while the executor lags, and the base decays meanwhile | 384 | 824 ms |
+| Light is under 3/4 of the heaviest, not 1/2 | 219 | 1,635 |
+| After 20 rounds at over twice the aim, the bar for light falls | 652 | **125** |
+
+*The base was a ratchet.* A gateway that held back in vain, because the queue was another gateway's, learnt that queue as
+its base and reopened. That lengthened the queue for the rest, who did the same. A base falls only with the wait, and the
+throttle itself keeps the wait above it.
+
+*Hundreds of light members are heavy.* The heaviest member always has a whole batch in flight, so a bar that is relative to
+it never fell far enough.
+
+The last row is a trade. With the others at 20,000 or 30,000 a second their p99 is 185 and 214 ms. At 40,000, four fifths of
+all there is, the flooder's fair share is under twice the largest bank's rate, and the opening of the flood can leave the
+largest banks queueing at their gateways beside it. Lowering the bar sooner (10 rounds at 50 ms over the aim) spread that to
+the case of 30,000, with 474 ms.
+
+## Waiting for a replica that is behind
+
+In a saturated cluster, a replica as fast as the rest keeps its gap for ever: 3 s behind, it was 3.6 s behind after 26 s.
+
+- *Let gateways count the straggler's lag as queue.* A lag of seconds closes every window, however slow the straggler is.
+- *Let the leader order only as much as the straggler has gained.* Its progress comes in runs of MiB, and not at all while
+  it fetches a snapshot, so everybody would stall with it.
+- *Let the leader cut at a fixed pace.* **Chosen**, and the only one built. It measures the straggler for 3 s, cuts at three
+  quarters of that pace, and leaves fairness to the throttles, which see an ordinary queue.
+
+| The straggler's execution takes | Goodput, of 50,000/s | |
+|---|---|---|
+| as long as the others' | 43,000 over 22 s, then 50,000 | abreast 15 s after the brake went on |
+| 30% longer | 45,600 over two minutes | helped once, then left for nine times as long |
+| twice as long | 50,000 | never helped |
+
+We first braked only for a replica whose standing was "catching up". That was a wrong guess: the log is pulled long before
+it is executed, so the straggler was back in Raft, and seconds behind, with the brake off. It now goes by the gap alone.

@@ -84,3 +84,11 @@ Each was first made a failing test.
 | The same member could keep the archive from appending for 1,024 block decodes at a time, and reads wait for appends. | A slice of searching was 32 turns of 32 steps. | It ends with the turn that brings it to 64 steps. |
 | One member, or a stolen key even after its revocation, could hold every connection of a replica. | A connection that had shown a good key counted against no bound but the port's. | A member has 1,024, and one more closes its oldest. |
 | A Python batch over 512 KiB was retried until its deadline, ended as `Unknown`, and had every replica marked unreachable for the client's other threads. | gRPC refuses it with no Kestrel problem attached, which the client took for a dead replica. | It is `Invalid` at once. |
+
+## Found by running the targets for overload and failure
+
+| Symptom | Cause | Fix | Found by |
+|---|---|---|---|
+| Under a long flood the other members' p99 crept from 1.1 s to over 2 s. | Each gateway in turn learnt the others' queue as a delay that is no queue, and nothing lowered it again. | No such learning while blocks queue for execution, and what was learnt decays meanwhile. | The brake's scenario, which was the first to overload for over 10 s |
+| With 900 members all overloading, a second of queue stayed inside the pipeline. | Nearly all counted as light beside a heaviest member with one whole batch in flight. | The bar falls while waits stay above twice the aim. | The same, with members by Zipf's law |
+| The lead wandered through badly placed sites. | One slow moment marked a leader as sluggish for 15 s. | It must last a second. | A rolling restart on a busy machine |

@@ -41,3 +41,13 @@ under jitter it grows with the jitter. A fixed margin cannot do both.
 **A slow leader** is one whose lag (the oldest block not executed, the oldest write not synced, or the lateness of its own
 timer) is over 30 ms and four times the median replica's. Comparing with the median matters: under overload everybody
 lags, and moving the leader would only add stalls. It stays out for 15 s, since it may be slow only while it leads.
+
+The 15 s used to begin with the first sign of slowness, which also satisfied the 600 ms of patience. So one fsync of 300 ms
+cost the best site the lead for 15 s, and on a busy machine a rolling restart went through the leaders 3, 2, 5, 4, 1, 2, 1, 3.
+Now the leader must stay slow for a second, and only the handover starts the 15 s.
+
+**When everybody lags**, a silent leader is more likely starved than dead. The election timeout grows by three times the lesser
+of a replica's own lag and the median one: about a millisecond on a quiet cluster, and 270 ms at most.
+
+**A member whose own site is dead** goes to the nearest replica. With 1, 2 and 3 down its floor is then 227 ms, where the
+replica with the least total wait would give 180. That needs gateways to tell clients their floors, and is not built.
