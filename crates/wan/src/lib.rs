@@ -8,6 +8,7 @@
 
 mod delays;
 mod pipe;
+mod precision;
 mod proxy;
 mod relay;
 

@@ -1,8 +1,8 @@
-//! One direction of one connection: bytes are stamped as they are read, and written when due.
+//! One direction of one connection: bytes are stamped as they arrive, and written when due.
 
 use std::{
     collections::VecDeque,
-    io::{ErrorKind, IoSlice, Read, Write},
+    io::{ErrorKind, IoSlice, Write},
     net::Shutdown,
     num::NonZeroU64,
     sync::{
@@ -13,6 +13,8 @@ use std::{
 };
 
 use mio::net::TcpStream;
+
+use crate::precision;
 
 /// Plays the part of TCP's window: 200 MB/s over the longest reference link.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
@@ -120,19 +122,19 @@ impl Pipe {
         self.chunks.front().filter(|_| open).map(|chunk| chunk.due)
     }
 
-    fn read(&mut self, mut source: &TcpStream, scratch: &mut [u8]) {
-        let length = match source.read(scratch).map_err(|error| error.kind()) {
-            Ok(length) => length,
+    fn read(&mut self, source: &TcpStream, scratch: &mut [u8]) {
+        let (length, arrived) = match precision::read(source, scratch).map_err(|error| error.kind())
+        {
+            Ok(read) => read,
             Err(ErrorKind::Interrupted) => return,
             Err(ErrorKind::WouldBlock) => return self.readable = false,
-            Err(_) => 0,
+            Err(_) => (0, Instant::now()),
         };
         self.readable = self.closing || length == scratch.len();
         self.source_ended = length == 0;
 
         let Path { delay, jitter, uplink, .. } = &*self.path;
-        let now = Instant::now();
-        let sent = uplink.as_ref().map_or(now, |uplink| uplink.send(now, length));
+        let sent = uplink.as_ref().map_or(arrived, |uplink| uplink.send(arrived, length));
         let extra = if jitter.is_zero() { Duration::ZERO } else { jitter.mul_f64(rand::random()) };
         let due = sent.max(self.opens_at) + *delay + extra;
         self.in_flight_bytes += length + CHUNK_OVERHEAD_BYTES;

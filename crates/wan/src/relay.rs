@@ -20,7 +20,10 @@ use mio::{
 use rustix::event::{PollFd, PollFlags, Timespec};
 use slab::Slab;
 
-use crate::pipe::{Path, Pipe};
+use crate::{
+    pipe::{Path, Pipe},
+    precision,
+};
 
 /// Tokens below this are `2 * connection + side`; those from it on are entrances.
 const FIRST_ENTRANCE: usize = usize::MAX / 2;
@@ -89,6 +92,7 @@ impl Relay {
     }
 
     pub(crate) fn run(mut self) {
+        precision::sharpen_timers();
         let mut events = Events::with_capacity(256);
         loop {
             self.wait(&mut events);
@@ -155,6 +159,7 @@ impl Relay {
         let slot = self.connections.vacant_entry();
         for (side, socket) in sockets.iter_mut().enumerate() {
             socket.set_nodelay(true)?;
+            precision::stamp_arrivals(socket);
             let interest = Interest::READABLE | Interest::WRITABLE;
             self.poll.registry().register(socket, Token(2 * slot.key() + side), interest)?;
         }
