@@ -237,14 +237,19 @@ impl Driver {
         let mut wake_at = self.steer(now);
         self.outbox.resume(now);
         self.give_up(now);
-        let sent = if now >= self.linger.until() { self.flush(now) } else { 0 };
-        if sent > 0 {
-            self.linger.sent(now, sent);
-            wake_at = self.steer(now);
+        if now >= self.linger.until() {
+            self.shared.inbox.lock().watched = false;
+            if let sent @ 1.. = self.flush(now) {
+                self.linger.sent(now, sent);
+                wake_at = self.steer(now);
+            }
         }
-        let oldest = self.shared.inbox.lock().oldest();
+        let (until, mut inbox) = (self.linger.until(), self.shared.inbox.lock());
+        // In a longer linger, a request's deadline might pass unseen.
+        inbox.watched = now < until && until <= now + PACE_MAX;
+        let oldest = inbox.oldest();
         let unsent = oldest.is_some() || self.outbox.has_waiting();
-        let lingering = Some(self.linger.until()).filter(|&until| unsent && now <= until);
+        let lingering = (inbox.watched || unsent && now <= until).then_some(until);
         let expiry = oldest.map(|begun| begun + self.shared.options.deadline);
         [wake_at, self.outbox.wake_at(), lingering, expiry].into_iter().flatten().min()
     }

@@ -44,6 +44,10 @@ impl Draft {
 pub(crate) struct Inbox {
     drafts: VecDeque<Draft>,
     requests: usize,
+    /// The driver lingers, and will look when it has done, so it need not be told of a request.
+    pub(crate) watched: bool,
+    /// The size of the last draft to leave, as a guess at the next one's.
+    usual_requests: usize,
 }
 
 impl Inbox {
@@ -64,13 +68,20 @@ impl Inbox {
                 draft.requests.push(request);
                 draft.tags.push(tag);
             }
-            _ => self.drafts.push_back(Draft {
-                sink: sink.clone(),
-                client,
-                begun: now,
-                requests: vec![request],
-                tags: vec![tag],
-            }),
+            _ => {
+                // Only for the first, or many clients' drafts could each take a full one's room.
+                let room = if self.drafts.is_empty() { self.usual_requests * 5 / 4 } else { 0 } + 1;
+                let (mut requests, mut tags) = (Vec::with_capacity(room), Vec::with_capacity(room));
+                requests.push(request);
+                tags.push(tag);
+                self.drafts.push_back(Draft {
+                    sink: sink.clone(),
+                    client,
+                    begun: now,
+                    requests,
+                    tags,
+                });
+            }
         }
     }
 
@@ -83,6 +94,7 @@ impl Inbox {
     pub(crate) fn pop_if(&mut self, wanted: impl FnOnce(&Draft) -> bool) -> Option<Draft> {
         let draft = self.drafts.pop_front_if(|draft| wanted(draft))?;
         self.requests -= draft.tags.len();
+        self.usual_requests = draft.tags.len();
         Some(draft)
     }
 }

@@ -91,9 +91,10 @@ impl Client {
             return Err(Error::QueueFull);
         }
         inbox.push(Instant::now(), sink, number, (request, tag));
-        drop(inbox);
         // While anything is queued, the driver already knows when it will look again.
-        if queued == 0 {
+        let is_news = queued == 0 && !inbox.watched;
+        drop(inbox);
+        if is_news {
             self.nudge();
         }
         Ok(())

@@ -29,7 +29,10 @@ use super::{
 use crate::cluster::{PATIENCE, raise_open_files_limit, site_of};
 
 /// A pacer sleeps at least this long, so rows are late by about this much and never early.
-const TICK: Duration = Duration::from_micros(100);
+const TICK_MIN: Duration = Duration::from_micros(100);
+/// Above 100,000/s a tick lasts for 100 rows, up to this. Being late counts as waiting.
+const TICK_MAX: Duration = Duration::from_millis(1);
+const TICK_ROWS: u32 = 100;
 /// The rate that one pacer thread keeps up with ease.
 const LANE_ROWS_PER_SECOND: u64 = 300_000;
 const CONNECTING_MAX: u64 = 300;
@@ -166,10 +169,12 @@ impl Load {
             (member, client.submitter(move |completions| tally.complete(completions)))
         };
         let submitters = Arc::new(self.clients.iter().map(submitter).collect());
+        let ticks = (self.traffic.rows() / TICK_ROWS).max(1);
+        let tick = (Duration::from_micros(self.tally.end_us()) / ticks).clamp(TICK_MIN, TICK_MAX);
         for lane in std::mem::take(&mut self.lanes) {
             let (traffic, tally, submitters) =
                 (self.traffic.clone(), self.tally.clone(), Arc::clone(&submitters));
-            let pacer = move || pace(&lane, &*traffic, &submitters, &tally, start);
+            let pacer = move || pace(&lane, &*traffic, &submitters, &tally, start, tick);
             self.pacers.push(thread::Builder::new().name("pacer".into()).spawn(pacer)?);
         }
         Ok(())
@@ -243,6 +248,7 @@ fn pace(
     submitters: &HashMap<MemberId, Submitter>,
     tally: &Tally,
     start: Instant,
+    tick: Duration,
 ) {
     /// The clock is read at least this often, so that a pacer that falls behind knows it.
     const RUN_ROWS_MAX: usize = 256;
@@ -254,7 +260,7 @@ fn pace(
     {
         let (now_us, end_us) = (tally.now_us(), tally.end_us());
         if due_us > now_us {
-            thread::sleep(Duration::from_micros(due_us - now_us).clamp(TICK, SLEEP_MAX));
+            thread::sleep(Duration::from_micros(due_us - now_us).clamp(tick, SLEEP_MAX));
             continue;
         }
         tally.late_us_max.fetch_max(now_us - due_us, Relaxed);
@@ -272,7 +278,7 @@ fn pace(
         }
         tally.offered.fetch_add(offered, Relaxed);
         if offered < RUN_ROWS_MAX as u64 {
-            thread::sleep(TICK);
+            thread::sleep(tick);
         }
     }
 }
