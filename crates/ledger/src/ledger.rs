@@ -11,7 +11,7 @@ use crate::{
     execute::{Prepared, execute},
     lanes::{Lanes, Pool},
     rules::{Openings, Rules},
-    stages::{Stages, threads_worth_waking},
+    stages::{Stages, threads_worth_waking, threads_worth_waking_to_redo},
     state::State,
 };
 
@@ -64,9 +64,43 @@ impl Ledger {
         self.execute_by(blocks, |rules, block, _| execute(rules, block))
     }
 
+    /// Executes blocks that are known to be final, and makes them so. `states` is the `state` of
+    /// each header but the last.
+    ///
+    /// Those are taken on trust, which saves most of the hashing. All else is computed, so if the
+    /// last header is the certified one, then so is each that it chains to, and so is the state.
+    /// If it is not, the ledger must be thrown away.
+    ///
+    /// # Panics
+    ///
+    /// If there are speculative blocks, if `blocks` do not follow the final one, or if they are not
+    /// one more than `states`.
+    pub fn redo(&mut self, blocks: &[Block], states: &[Digest]) -> Vec<Arc<Executed>> {
+        assert_eq!(self.headers.len(), 1, "no block is speculative");
+        assert_eq!(blocks.len(), states.len() + 1, "only the last state is computed");
+        let threads = threads_worth_waking_to_redo(blocks);
+        let executed = self.run(blocks, states, threads, |rules, block, _| execute(rules, block));
+        self.headers[0] = executed[states.len()].header;
+        self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
+        self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
+        executed
+    }
+
     pub(crate) fn execute_by(
         &mut self,
         blocks: &[Block],
+        executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
+    ) -> Vec<Arc<Executed>> {
+        let executed = self.run(blocks, &[], threads_worth_waking(blocks), executor);
+        self.headers.extend(executed.iter().map(|executed| executed.header));
+        executed
+    }
+
+    fn run(
+        &mut self,
+        blocks: &[Block],
+        trusted: &[Digest],
+        threads: usize,
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
     ) -> Vec<Arc<Executed>> {
         let parent = *self.tip();
@@ -74,10 +108,8 @@ impl Ledger {
         assert!(blocks.iter().map(|block| block.id.height).eq(heights), "blocks follow the tip");
 
         let Self { state, forest, openings, pool, .. } = self;
-        let stages = Stages { state, forest, openings };
-        let threads = threads_worth_waking(blocks);
+        let stages = Stages { state, forest, openings, trusted };
         let executed = pool.run(threads, |lanes| stages.run(parent, blocks, &executor, lanes));
-        self.headers.extend(executed.iter().map(|executed| executed.header));
         executed.into_iter().map(Arc::new).collect()
     }
 

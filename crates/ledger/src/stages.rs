@@ -49,6 +49,11 @@ pub(crate) fn threads_worth_waking(blocks: &[Block]) -> usize {
     (bytes / THREAD_BYTES_MIN).min(block_bytes / THREAD_BYTES_A_BLOCK_MIN)
 }
 
+/// Blocks that are redone are hashed as one, so it does not matter how small each is.
+pub(crate) fn threads_worth_waking_to_redo(blocks: &[Block]) -> usize {
+    blocks.iter().map(|block| block.bytes.len()).sum::<usize>() / THREAD_BYTES_MIN
+}
+
 /// What is known of one block so far.
 #[derive(Default)]
 struct Progress {
@@ -68,6 +73,9 @@ pub(crate) struct Stages<'a> {
     pub(crate) state: &'a RwLock<State>,
     pub(crate) forest: &'a mut Forest,
     pub(crate) openings: &'a mut Openings,
+    /// The state's digest after each of the first few blocks, taken on trust. To the tables and
+    /// trees, those blocks and the next are one.
+    pub(crate) trusted: &'a [Digest],
 }
 
 impl Stages<'_> {
@@ -79,9 +87,10 @@ impl Stages<'_> {
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
         lanes: Lanes,
     ) -> Vec<Executed> {
-        let Self { state, forest, openings } = self;
+        let Self { state, forest, openings, trusted } = self;
+        let state = &mut *state.write();
         let (limits, mut time) = (forest.charter.limits, parent.time);
-        let directory = state.read().accounts.slots().directory().clone();
+        let directory = state.accounts.slots().directory().clone();
         let progress: Vec<_> = blocks.iter().map(|_| Progress::default()).collect();
         let planter = Planter::new(forest);
 
@@ -96,14 +105,18 @@ impl Stages<'_> {
             for (nth, progress) in progress.iter().enumerate() {
                 let prepared = prepare(nth);
                 time = time.max(prepared.body.time);
-                let mut rules = Rules { state: &mut state.write(), limits, now: time, openings };
+                let mut rules = Rules { state, limits, now: time, openings };
                 rules.expire_holds();
                 let effects = executor(&mut rules, prepared, lanes);
-                let committed = rules.state.tables_mut().map(|table| table.commit());
                 let applied = Applied { time, effects, openings: rules.openings.take() };
                 let (effects, planter) =
                     (&progress.applied.get_or_init(|| applied).effects, &planter);
-                tasks.spawn(move || planter.plant(nth, committed.map(|changes| changes()), lanes));
+                if let Some(nth) = nth.checked_sub(trusted.len()) {
+                    let committed = state.tables_mut().map(|table| table.commit());
+                    tasks.spawn(move || {
+                        planter.plant(nth, committed.map(|changes| changes()), lanes)
+                    });
+                }
                 tasks.spawn(move || {
                     progress
                         .requests_root
@@ -111,7 +124,7 @@ impl Stages<'_> {
                 });
             }
         });
-        seal(parent, blocks, progress, planter.into_digests())
+        seal(parent, blocks, progress, [trusted, &planter.into_digests()].concat())
     }
 }
 

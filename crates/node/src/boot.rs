@@ -8,26 +8,18 @@
 //!   every sound snapshot shows that the disk has lost something;
 //! - the history may lack anything that the log still holds.
 
-use std::sync::Arc;
-
 use kestrel_ledger::Ledger;
-use kestrel_replica::{Clock, Config, Divergence, Recovered, Replica};
+use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, History, HistoryReader, Life, Log, LogContents, Logged, Nonce, Owner,
-    snapshot::SnapshotFile,
+    Disk, History, HistoryReader, Life, Log, LogContents, Nonce, Owner, snapshot::SnapshotFile,
 };
-use kestrel_types::{
-    Block, Claim, Executed, FinalBlock, Finality, Height, Promise, Provenance, Record,
-};
+use kestrel_types::{Finality, Height, Promise, Provenance, Record};
 
 use crate::{
-    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, SnapshotWork, SnapshotWorker,
-    quarantine,
+    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, SnapshotWorker, quarantine,
+    replay::replay,
     snapshots::{Shelf, restore},
 };
-
-/// How much of the log is executed at once.
-const REPLAY_BYTES: usize = 1 << 20;
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
 /// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
@@ -147,49 +139,4 @@ fn load<D: Disk>(
 fn lacks_any<D: Disk>(history: &HistoryReader<D>, after: Height, through: Height) -> bool {
     history.newest() < through
         || history.gaps().iter().any(|gap| *gap.start() <= through && *gap.end() > after)
-}
-
-/// Executes the log's blocks, checks them against all that it says of them, and finalises those
-/// that it certifies. Returns the others, and the last snapshot that fell due on the way.
-fn replay<D: Disk>(
-    disk: &D,
-    blocks: Vec<Logged>,
-    execution: &mut ExecutionWorker,
-    history: &mut History<D>,
-) -> Result<(Vec<Block>, Option<SnapshotWork>), Fatal> {
-    let (mut rest, mut uncertified, mut save) = (blocks.into_iter().peekable(), Vec::new(), None);
-    while rest.peek().is_some() {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        while let Some(logged) = rest.next_if(|_| bytes < REPLAY_BYTES) {
-            bytes += size_of::<Executed>() + logged.block.bytes.len();
-            batch.push(logged);
-        }
-        let blocks: Vec<_> = batch.iter().map(|logged| logged.block.clone()).collect();
-        for (logged, executed) in batch.into_iter().zip(execution.ledger().execute(&blocks)) {
-            let block = check(disk, logged, executed)?;
-            let is_certified = block.certificate.is_some();
-            uncertified.push(block);
-            if is_certified {
-                save = execution.finalize(&uncertified).or(save);
-                uncertified.drain(..).try_for_each(|block| history.append(&block))?;
-            }
-        }
-    }
-    let height = execution.final_state().header().height;
-    execution.ledger().rollback(height);
-    Ok((uncertified.iter().map(|block| block.executed.block.clone()).collect(), save))
-}
-
-/// A header that the replica once computed may have been signed, so it must never compute another.
-fn check(disk: &impl Disk, logged: Logged, executed: Arc<Executed>) -> Result<FinalBlock, Fatal> {
-    let ours = executed.header;
-    match logged {
-        Logged { certificate: Some(theirs), .. } if theirs.claim != Claim::of(&ours) => {
-            Err(quarantine::diverged(disk, Divergence { ours, theirs }))
-        }
-        Logged { header: Some(header), .. } if header != ours => {
-            Err(quarantine::inconsistent(disk, &header, &ours))
-        }
-        Logged { certificate, .. } => Ok(FinalBlock { executed, certificate }),
-    }
 }

@@ -77,17 +77,27 @@ impl ExecutionWorker {
         for (index, block) in blocks.iter().enumerate() {
             let (parent, header) = (*self.ledger.final_header(), &block.executed.header);
             self.ledger.finalize(header.height);
-            let accounts = self.final_state().account_count() as u64;
-            if self.schedule.is_due(accounts, [&self.last_snapshot, &parent, header]) {
+            if self.is_snapshot_due(&parent, header) {
                 self.last_snapshot = *header;
                 let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
                 save = Some(SnapshotWork::Save(Box::new(snapshot)));
             }
         }
+        self.note_final(blocks);
+        save
+    }
+
+    /// Whether `header` gets a snapshot, in a ledger with as many accounts as are final now.
+    pub(crate) fn is_snapshot_due(&self, parent: &Header, header: &Header) -> bool {
+        let accounts = self.final_state().account_count() as u64;
+        self.schedule.is_due(accounts, [&self.last_snapshot, parent, header])
+    }
+
+    /// Keeps the proof of the last of these blocks, which the ledger has made final.
+    pub(crate) fn note_final(&mut self, blocks: &[FinalBlock]) {
         if let Some(last) = blocks.len().checked_sub(1) {
             self.finality = Some(prove_first(&blocks[last..]));
         }
-        save
     }
 
     /// Executes `first` and the blocks that are queued right behind it.

@@ -17,6 +17,7 @@ mod execution;
 mod fatal;
 mod log;
 mod quarantine;
+mod replay;
 mod snapshots;
 
 use std::time::Duration;

@@ -177,3 +177,21 @@ fn another_clusters_genesis_is_refused() {
     host.options.cluster = ClusterId::default();
     assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
 }
+
+#[test]
+fn a_wrong_state_anywhere_in_a_certified_run_is_caught() {
+    for (first_wrong, is_certified) in (1..=6).flat_map(|at| [(at, false), (at, true)]) {
+        // A chain that is sound in all but its states, with a certificate for the end alone.
+        let (host, mut parent) = (Host::new(0), header(0));
+        let mut rig = host.trusted();
+        for height in 1..=6 {
+            let state = if height < first_wrong { header(height).state } else { Digest([9; 32]) };
+            parent = Header { parent: parent.hash(), state, ..header(height) };
+            rig.write([Record::Block(block(2, height)), Record::Header(parent)]).unwrap();
+        }
+        let certified = if is_certified { parent } else { header(6) };
+        rig.write([Record::Certificate(certify(&certified))]).unwrap();
+        let error = host.try_boot().err();
+        assert!(matches!(error, Some(Fatal::Diverged(_) | Fatal::Quarantined(_))), "{first_wrong}");
+    }
+}
