@@ -6,13 +6,14 @@
 //! executed twice, and a hot account is the cheapest of all.
 
 use kestrel_types::{
-    AccountId, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
+    AccountId, Batch, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
 };
 
 use crate::{
     lanes::Lanes,
     rules::{Guess, Rules, Verdict},
-    storage::{self, Directory},
+    state::State,
+    storage::{self, Directory, Slot},
 };
 
 /// The fewest lookups that are worth handing to another thread.
@@ -20,6 +21,9 @@ const GRAIN: usize = 4096;
 
 /// How many transfers ahead to fetch accounts.
 const LOOKAHEAD: usize = 8;
+
+/// How many of a block's first batches and transfers to fetch everything for at once.
+const WARM_UP: usize = 256;
 
 /// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {
@@ -47,12 +51,28 @@ impl Prepared {
 /// Applies a block, and returns the effect of each request.
 pub(crate) fn execute(rules: &mut Rules<'_>, prepared: &Prepared) -> Vec<Effect> {
     let Prepared { body, guesses } = prepared;
-    guesses.iter().take(LOOKAHEAD).for_each(|guess| prefetch(rules, guess));
+    warm_up(rules, prepared);
     admit(rules, body, guesses, |rules, sender, operation, guesses, _| {
         let upcoming = guesses.iter().skip(LOOKAHEAD).take(operation.transfers().len());
         upcoming.for_each(|guess| prefetch(rules, guess));
         rules.apply(sender, operation, guesses)
     })
+}
+
+/// Between blocks the caches go cold, and a small block ends before it has warmed them. Here its
+/// trips to memory do not depend on each other, so the processor makes many at once.
+fn warm_up(rules: &Rules<'_>, Prepared { body, guesses }: &Prepared) {
+    let State { accounts, keys, positions, ranges, .. } = &*rules.state;
+    let batches = &body.batches[..body.batches.len().min(WARM_UP)];
+    let guesses = &guesses[..guesses.len().min(WARM_UP)];
+    guesses.iter().for_each(|guess| prefetch(rules, guess));
+    let key = |batch: &Batch| keys.slots().get(&(batch.client.member, batch.key));
+    batches.iter().filter_map(key).for_each(|slot| keys.prefetch(*slot));
+    let range = |batch: &Batch| rules.highest_range(batch.client);
+    batches.iter().filter_map(range).for_each(|slot| ranges.prefetch(slot));
+    let account = |slot: &Slot| accounts.rows().get(*slot as usize);
+    let parties = guesses.as_flattened().iter().filter_map(account);
+    parties.for_each(|account| positions.prefetch(account.position));
 }
 
 /// Checks each request's key and uses up its number. Those that pass go to `decide`, with the
