@@ -28,11 +28,6 @@ use super::{
 };
 use crate::cluster::{PATIENCE, raise_open_files_limit, site_of};
 
-/// A pacer sleeps at least this long, so rows are late by about this much and never early.
-const TICK_MIN: Duration = Duration::from_micros(100);
-/// Above 100,000/s a tick lasts for 100 rows, up to this. Being late counts as waiting.
-const TICK_MAX: Duration = Duration::from_millis(1);
-const TICK_ROWS: u32 = 100;
 /// The rate that one pacer thread keeps up with ease.
 const LANE_ROWS_PER_SECOND: u64 = 300_000;
 const CONNECTING_MAX: u64 = 300;
@@ -169,8 +164,7 @@ impl Load {
             (member, client.submitter(move |completions| tally.complete(completions)))
         };
         let submitters = Arc::new(self.clients.iter().map(submitter).collect());
-        let ticks = (self.traffic.rows() / TICK_ROWS).max(1);
-        let tick = (Duration::from_micros(self.tally.end_us()) / ticks).clamp(TICK_MIN, TICK_MAX);
+        let tick = tick(rate(&*self.traffic, self.tally.end_us()));
         for lane in std::mem::take(&mut self.lanes) {
             let (traffic, tally, submitters) =
                 (self.traffic.clone(), self.tally.clone(), Arc::clone(&submitters));
@@ -222,6 +216,17 @@ fn connecting_at_once(members: u64, venue: &Venue) -> Result<usize> {
     Ok(((limit - needed) / (2 * (1 + per_link * links))).clamp(1, CONNECTING_MAX) as usize)
 }
 
+/// Rows a second, on average.
+fn rate(traffic: &dyn Traffic, length_us: u64) -> u64 {
+    u64::from(traffic.rows()) * 1_000_000 / length_us.max(1)
+}
+
+/// A pacer sleeps at least this long, so rows are late by about this much and never early. It is
+/// 100 µs up to 100,000/s, and 1 ms from 1,000,000/s, where wake-ups are dearer than lateness.
+fn tick(rate: u64) -> Duration {
+    Duration::from_micros((rate / 1000).clamp(100, 1000))
+}
+
 /// A member that bursts has a lane to itself, so that queueing its rows makes no other late.
 fn lanes(
     traffic: &dyn Traffic,
@@ -229,8 +234,7 @@ fn lanes(
     heavy: Option<MemberId>,
     is_ours: impl Fn(MemberId) -> bool,
 ) -> Vec<Vec<RowId>> {
-    let rate = u64::from(traffic.rows()) * 1_000_000 / length_us.max(1);
-    let shared = (rate / LANE_ROWS_PER_SECOND + 1).min(8);
+    let shared = (rate(traffic, length_us) / LANE_ROWS_PER_SECOND + 1).min(8);
     let mut lanes = vec![Vec::new(); shared as usize + 1];
     for id in 0..traffic.rows() {
         let (_, member) = traffic.heading(id);
