@@ -45,6 +45,11 @@ impl Ledger {
         Self { headers: [header].into(), state, forest, openings, pool }
     }
 
+    /// Runs differently from now on.
+    pub fn set_options(&mut self, options: Options) {
+        self.pool = Pool::new(options.threads);
+    }
+
     /// The header of the newest block, which may be speculative.
     pub fn tip(&self) -> &Header {
         &self.headers[self.headers.len() - 1]

@@ -57,6 +57,7 @@ pub fn boot<D: Disk>(
     history.skip_to(start);
     let mut execution = ExecutionWorker::new(ledger, finality, &options);
     let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
+    execution.ledger().set_options(options.ledger);
     // The next snapshot will remove the older one, which that replay may have needed.
     history.sync()?;
     let final_header = *execution.final_state().header();
@@ -109,7 +110,7 @@ fn load<D: Disk>(
 ) -> Result<(Ledger, Option<Finality>), Fatal> {
     let restore = |file: &SnapshotFile<D>| {
         let finality = file.summary().anchor.finality().cloned();
-        Ok::<_, Fatal>(restore(file, options.ledger)?.map(|ledger| (ledger, finality)))
+        Ok::<_, Fatal>(restore(file, options.ledger_at_boot)?.map(|ledger| (ledger, finality)))
     };
     let newest = shelf.files().next_back().and_then(|file| file.summary().anchor.finality());
     if let Some(Finality { header, certificate, .. }) = newest

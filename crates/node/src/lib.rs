@@ -111,6 +111,8 @@ pub struct Options {
     pub boot_id: String,
     /// The ledger's threads.
     pub ledger: kestrel_ledger::Options,
+    /// Its threads while the node boots, when nothing else has a use for the cores.
+    pub ledger_at_boot: kestrel_ledger::Options,
     /// Makes each request take this much longer to execute, to see how overload is borne.
     pub slowdown: Duration,
     /// The log's segments.

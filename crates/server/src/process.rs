@@ -124,7 +124,7 @@ fn boot(
         tuning: config.tuning(),
     };
     let options = node_options(config);
-    let ledger_options = options.ledger;
+    let ledger_options = options.ledger_at_boot;
     let genesis = || {
         let (Some(home), Some(name)) = (config.genesis.parent(), config.genesis.file_name()) else {
             return Err(Fatal::Unusable("`genesis` must name a file".into()));
@@ -138,6 +138,7 @@ fn boot(
 fn node_options(config: &Config) -> Options {
     let (execution, storage) = (&config.execution, &config.storage);
     let threads = execution.threads.map_or((cores() / 2).clamp(1, 8), NonZero::get);
+    let threads_at_boot = execution.threads.map_or(cores().clamp(1, 16), NonZero::get);
     let retention = Retention {
         bytes_max: storage.retention_mib.map(|mib| mib.get().saturating_mul(1 << 20)),
         age_max: storage
@@ -149,6 +150,7 @@ fn node_options(config: &Config) -> Options {
         cluster: config.cluster,
         boot_id: host::boot_id(),
         ledger: kestrel_ledger::Options { threads },
+        ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },
         slowdown: Duration::from_nanos(execution.slowdown_ns),
         schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
         history: HistoryOptions { retention, ..HistoryOptions::default() },
