@@ -14,6 +14,8 @@ from .traffic import Cast
 from .wire import Key, Wire
 
 PROCESSES = multiprocessing.get_context("spawn")
+# One at a time, the headers of a two-minute run take ten minutes to fetch from a distant replica.
+HEADERS_AT_ONCE = 16
 
 
 class Unanswered(Exception):
@@ -54,7 +56,11 @@ async def collect(profile, recorder, operator, first):
         while height <= last:
             request = pb.ReadLogRequest(from_height=height, to_height=last)
             height = (await insist(wire, "ReadLog", replica, operator, request)).next_height
-        for height in [*range(first + replica, last, len(replicas)), last]:
+        heights = [*range(first + replica, last, len(replicas)), last]
+        await asyncio.gather(*(headers(replica, heights[nth::HEADERS_AT_ONCE]) for nth in range(HEADERS_AT_ONCE)))
+
+    async def headers(replica, heights):
+        for height in heights:
             await insist(wire, "GetHeader", replica, operator, pb.GetHeaderRequest(height=height))
 
     await asyncio.gather(*map(balances, replicas))
