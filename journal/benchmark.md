@@ -14,13 +14,12 @@ offered at 1,000,000/s took 2.9 cores and 1.4 GB, and the whole run with its che
 the client library's own tasks. At 60,000/s against seven replicas it took 1.0 to 2.1 cores, because most batches
 there hold a single transfer.
 
-**Pacers are plain threads** that sleep 100 µs at a time, since Tokio's timer would make each row up to a millisecond
+**Pacers are plain threads** that sleep 100 µs at a time (longer above 100,000/s), since Tokio's timer would make each row up to a millisecond
 late. Lateness is charged to the wait, never excused, and its maximum is reported. A member that bursts has a thread
 to itself; otherwise queueing its 200,000 rows would show up as the others' wait.
 
-**Above 100,000/s the members linger**, one millisecond for each 64,000/s, between sends. With 900 members drawn by
-Zipf's law, most would otherwise send each transfer in a TLS record of its own. The linger is part of the wait and is
-in the report; `--linger-ms` overrides it. The figure is the client's advice, and was not tuned.
+**The members batch as any client would.** At first the benchmark lengthened their linger from its own rate, which a real
+member cannot know. Now the gateway asks for it ([edge.md](edge.md)). The pause is part of the wait, and is in the report.
 
 **The log is checked after the load, not during it**, because reading it is work for the replicas. Only when retention
 would drop its start is it followed as it grows.

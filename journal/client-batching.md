@@ -12,8 +12,7 @@ request**, TLS and system calls included (one run, on a shared machine).
 
 **The limit.** That figure is for full batches. Most of 900 members send too seldom to fill one, and then the cost is that of
 a message. A client cannot see this from its own rate: a member at 150/s looks the same whether the cluster takes 60,000/s or
-a million. So the benchmark lengthens `linger` as its total rate rises. The default of 0.5 ms was chosen by reasoning, not by
-comparing runs.
+a million. So the gateway tells it. That, and why a sparse sender no longer lingers at all, is in [edge.md](edge.md).
 
 **Overload.** A retry time holds back all of a client's sends. Were it then to send the whole window again, the same part would
 be refused again, so an overload also cuts the window to what the gateway did take, and answers grow it back by a quarter each

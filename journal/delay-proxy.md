@@ -27,6 +27,11 @@ sockets, whenever the next due time was under 100 or 200 µs away. At 50,000 wri
 1.48 cores against 1.46 to 1.60, and a p50 of 212 to 259 µs against 152 to 205. Two threads cost less (0.67 to 1.32)
 but leave less room for a leader that sends hundreds of MB/s. Neither was worth a second way of waiting.
 
+**Its own wake-up is not part of the delay.** On Linux a chunk is timed from the kernel's stamp of its arrival, not from
+when the proxy got round to reading it, and the threads ask for no timer slack. At 15,000 writes/s of 150 B, in alternating
+runs on a shared machine, lateness fell from 170 and 180 µs to 106 and 87 at the median, and from 275 and 237 to 145 and 142
+at p90. The least was 11 µs: still never early. The price is CPU, 1.08 and 0.97 cores against 0.83 and 0.88.
+
 **A cut holds bytes, and drops none.** Dropping bytes from a TCP stream would corrupt it, and closing the connection
 would tell both ends at once what a real partition never tells them. So a cut link goes silent, its 16 MiB fill, the
 sender blocks, and on healing everything arrives in a rush, stale messages first. Real TCP would add its

@@ -52,7 +52,7 @@ costs together.
 ## What else is kept apart
 
 - Members are served by a runtime of their own, so no vote queues behind a request.
-- TLS handshakes on the peer port run there too. Anyone can ask for one.
+- TLS handshakes, on either port, and the admin port have another. Anyone can ask for one.
 - Snapshots and history have their own connection to each peer, and give way after every 128 KiB.
 
 An idle follower still costs 2.8% of a core and the leader 4.1%, nearly all of it the pulse that each replica sends to
