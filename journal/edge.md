@@ -59,7 +59,7 @@ the benchmark reports `pace_ms_max`.
 | And no wake-up for a request that must wait anyway, drafts made at their usual size, and a pacer's tick of 0.67 ms | 0.24, 0.21 | 0.37, 0.37 | 0.12, 0.11 | 38, 36 |
 
 **It is open loop.** A gateway with cores to spare still asks for 30 ms at that demand. And after a stall, the backlog looks
-like demand for 50 ms: on an overloaded machine we saw up to 4 ms asked for at 60,000/s.
+like demand for 50 ms: on an overloaded machine we saw up to 5 ms asked for at 60,000/s.
 
 **A mistake.** The pacer's tick was meant to grow with the rate, and for a few commits it shrank instead. At 8,500/s it bunched
 rows into milliseconds, and the gateway's CPU looked a quarter lower than it is. The count of wake-ups gave it away. The tick is
