@@ -112,9 +112,7 @@ impl World {
         if !demand.is_met(self.debt(&demand), self)? {
             return Ok(Phase::Calm(demand));
         }
-        if !self.scenario.is_swamped() {
-            self.replicas().try_for_each(|replica| self.check_history(replica))?;
-        }
+        self.replicas().try_for_each(|replica| self.check_history(replica))?;
         Ok(Phase::Over)
     }
 

@@ -51,7 +51,7 @@ struct Candidate {
 struct Link {
     header: Header,
     hash: Digest,
-    /// The term of the certificate that made it final, which may be later than its own.
+    /// The earliest term of any certificate that makes it final, which may be later than its own.
     final_in: Term,
     accounts: Accounts,
 }
@@ -179,10 +179,11 @@ impl Chain {
             "a majority signed {:?}, which does not follow the final block at {height}",
             claim.block
         );
-        ancestry
-            .iter()
-            .rev()
-            .try_for_each(|executed| self.extend(executed, claim.block.term, marks))
+        // A late vote can complete a certificate of an earlier term than the first one's.
+        let (term, known) = (claim.block.term, height.above(self.genesis()) as usize);
+        let later = self.links[..=known].iter_mut().rev().take_while(|link| link.final_in > term);
+        later.for_each(|link| link.final_in = term);
+        ancestry.iter().rev().try_for_each(|executed| self.extend(executed, term, marks))
     }
 
     /// A replica takes this header for final.

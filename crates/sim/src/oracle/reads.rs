@@ -70,13 +70,13 @@ impl World {
     }
 
     /// Checks the whole history of a replica. It may lack blocks only where retention or damage
-    /// excuses it.
+    /// excuses it, or where the cluster is swamped and was not made to fill its gaps.
     pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
         let history = self.process(replica).node.history.clone();
         let expires = self.scenario.history_expires();
         let damaged = self.machines[replica.index()].taint.damaged;
         let mut staying = history.gaps();
-        staying.retain(|gap| self.may_stay(&history, gap));
+        staying.retain(|gap| self.scenario.is_swamped() || self.may_stay(&history, gap));
         for height in (self.chain.genesis().next().0..=history.newest().0).map(Height) {
             match history.finality(height) {
                 Ok(finality) => {
