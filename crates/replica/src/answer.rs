@@ -33,14 +33,6 @@ pub(crate) struct Reads {
     /// giving up on it would starve reads whenever writes queue for longer than a read waits.
     moved_at: Duration,
     archived: Height,
-    /// The final blocks that the archive has yet to take, with their sizes.
-    unarchived: VecDeque<(Height, usize)>,
-    unarchived_bytes: usize,
-}
-
-pub(crate) struct Backlog {
-    pub(crate) blocks: u64,
-    pub(crate) bytes: usize,
 }
 
 impl Replica {
@@ -48,9 +40,6 @@ impl Replica {
     pub(crate) fn answer(&mut self, block: &FinalBlock) {
         let (executed, now) = (&block.executed, self.now());
         let height = executed.header.height;
-        self.reads.unarchived.push_back((height, executed.block.bytes.len()));
-        self.reads.unarchived_bytes += executed.block.bytes.len();
-
         for (ticket, first) in &executed.body.tickets {
             self.cutter.forget(ticket);
             if !self.forwarder.issued(ticket) {
@@ -96,11 +85,9 @@ impl Replica {
     }
 
     pub(crate) fn on_archived(&mut self, height: Height) {
+        self.unarchived.release_through(height);
         let reads = &mut self.reads;
         reads.archived = reads.archived.max(height);
-        while let Some((_, bytes)) = reads.unarchived.pop_front_if(|(at, _)| *at <= height) {
-            reads.unarchived_bytes -= bytes;
-        }
         while let Some(read) = reads.for_height.first_entry()
             && read.key().0 <= reads.archived
         {
@@ -141,15 +128,8 @@ fn answer_batch(batch: Submission, first: Place, effects: &[Effect]) -> Command 
 
 impl Reads {
     pub(crate) fn new(archived: Height) -> Self {
-        let (for_barrier, for_height, unarchived) = Default::default();
-        Self {
-            for_barrier,
-            for_height,
-            moved_at: Duration::ZERO,
-            archived,
-            unarchived,
-            unarchived_bytes: 0,
-        }
+        let (for_barrier, for_height) = Default::default();
+        Self { for_barrier, for_height, moved_at: Duration::ZERO, archived }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -158,10 +138,6 @@ impl Reads {
 
     pub(crate) fn archived(&self) -> Height {
         self.archived
-    }
-
-    pub(crate) fn unarchived(&self) -> Backlog {
-        Backlog { blocks: self.unarchived.len() as u64, bytes: self.unarchived_bytes }
     }
 
     fn pass_barrier(&mut self, number: u64, height: Height, now: Duration) {

@@ -80,6 +80,7 @@ impl Replica {
         // In this order: a read that the archive lets through must find the state as far along.
         self.out.push(Command::Execute(ExecutionJob::Finalize(blocks.clone())));
         self.out.push(Command::Archive(ArchiveJob::Append(blocks.clone())));
+        blocks.iter().for_each(|block| self.unarchived.add(block));
         blocks.iter().for_each(|block| self.answer(block));
     }
 }

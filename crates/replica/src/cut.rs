@@ -26,7 +26,7 @@ pub(crate) struct Cutter {
     /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
     taken: BTreeSet<Ticket>,
     cut_at: Duration,
-    beat: Heard,
+    setter: Heard,
     entropy: [u8; 32],
     blocks_cut: u64,
 }
@@ -50,7 +50,7 @@ impl Replica {
             self.cutter.enter(term);
             self.cutter.take(parcel, 2 * self.tuning.gateway_bytes_max);
             if self.beat.setter == Some(from) {
-                self.cutter.beat = Heard::Now;
+                self.cutter.setter = Heard::Now;
             }
         }
     }
@@ -75,7 +75,7 @@ impl Replica {
             return None;
         }
         let (cutter, interval) = (&self.cutter, self.beat.block_interval);
-        let wait = match cutter.beat {
+        let wait = match cutter.setter {
             _ if cutter.queue_bytes >= self.tuning.block_bytes_max => Duration::ZERO,
             Heard::Now => interval / 2,
             Heard::InLastBlock => interval * 3 / 2,
@@ -120,7 +120,7 @@ impl Cutter {
             queue_bytes: 0,
             taken: BTreeSet::new(),
             cut_at: Duration::ZERO,
-            beat: Heard::NotLately,
+            setter: Heard::NotLately,
             entropy,
             blocks_cut: 0,
         }
@@ -154,7 +154,7 @@ impl Cutter {
         }
         self.queue_bytes -= bytes;
         self.cut_at = now;
-        self.beat = if self.beat == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
+        self.setter = if self.setter == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         self.blocks_cut += 1;
         let salt = blake3::keyed_hash(&self.entropy, &self.blocks_cut.to_le_bytes());
         Block::pack(time, salt.as_bytes(), &parcels)

@@ -14,11 +14,13 @@
 //! | `answer` | gateway | the client hears the outcome |
 //!
 //! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `throttle`
-//! (how much to admit), `beat` (how often to batch), `elect` and `placement` (who leads),
-//! `catch_up`, `brake` and `rejoin` (coming back). `replica` holds the parts and calls them in turn.
+//! (how much to admit), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
+//! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back). `replica` holds the
+//! parts and calls them in turn.
 
 mod admit;
 mod answer;
+mod backlog;
 mod beat;
 mod brake;
 mod catch_up;

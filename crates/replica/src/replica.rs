@@ -7,9 +7,9 @@ use kestrel_types::{Height, Promise, Provenance, ReplicaId};
 use crate::{
     ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Patience,
     Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
-    beat::Beat, brake::Brake, catch_up::CatchUp, certify::Certifier, cut::Cutter, elect::Elector,
-    forward::Forwarder, order::Order, peers::Peers, persist::Writer, rejoin::Rejoin,
-    speculate::Chain, throttle::Throttle,
+    backlog::Unarchived, beat::Beat, brake::Brake, catch_up::CatchUp, certify::Certifier,
+    cut::Cutter, elect::Elector, forward::Forwarder, order::Order, peers::Peers, persist::Writer,
+    rejoin::Rejoin, speculate::Chain, throttle::Throttle,
 };
 
 /// The time between the [`Tick`]s that workers get.
@@ -36,6 +36,7 @@ pub struct Replica {
 
     pub(crate) peers: Peers,
     pub(crate) writer: Writer,
+    pub(crate) unarchived: Unarchived,
     pub(crate) throttle: Throttle,
     pub(crate) beat: Beat,
     pub(crate) brake: Brake,
@@ -75,6 +76,7 @@ impl Replica {
             peers: Peers::new(me, verifier.replicas(), &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
+            unarchived: Unarchived::default(),
             throttle: Throttle::new(&tuning),
             beat: Beat::new(&tuning, now, final_header.requests_total),
             brake: Brake::default(),

@@ -81,19 +81,6 @@ impl Replica {
         chain.execute_wait.add(now - slot.arrived_at);
         chain.executed = id.height;
     }
-
-    /// Whether this replica's own workers are so far behind that it should take no more blocks.
-    /// They catch up without anybody's help, so waiting for them cannot deadlock.
-    pub(crate) fn is_backlogged(&self) -> bool {
-        let (bytes_max, blocks_max) = (self.tuning.window_bytes_max, self.tuning.window_blocks_max);
-        let unexecuted = self.chain.dispatched.above(self.chain.executed);
-        let unarchived = self.reads.unarchived();
-        unexecuted > 2 * blocks_max
-            || (unexecuted > 0 && self.chain.bytes > 2 * bytes_max)
-            || self.writer.unsynced_bytes() > 2 * bytes_max
-            || unarchived.blocks > 4 * blocks_max
-            || unarchived.bytes > 2 * bytes_max
-    }
 }
 
 impl Chain {
@@ -126,6 +113,11 @@ impl Chain {
 
     pub(crate) fn executed(&self) -> Height {
         self.executed
+    }
+
+    /// The blocks that execution has been given and has not reported.
+    pub(crate) fn unexecuted_blocks(&self) -> u64 {
+        self.dispatched.above(self.executed)
     }
 
     pub(crate) fn durable(&self) -> Height {
