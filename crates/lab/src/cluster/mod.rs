@@ -18,11 +18,11 @@ mod network;
 mod ports;
 mod process;
 mod sandbox;
+mod spec;
 mod status;
 
 use std::{
     fs, io,
-    net::SocketAddr,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
     time::Duration,
@@ -31,7 +31,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Options, Profile};
 use kestrel_types::{MemberId, MemberKey, ReplicaId};
-use kestrel_wan::{Conditions, Delays, Site};
+use kestrel_wan::Site;
 use parking_lot::Mutex;
 
 pub use self::{
@@ -39,69 +39,14 @@ pub use self::{
     network::Network,
     ports::{Addresses, Ports},
     process::kestrel_binary,
+    spec::{Genesis, Spec, WriteCsv},
     status::{Counters, ReplicaView, Status, eventually},
 };
 pub(crate) use self::{network::delays, process::raise_open_files_limit};
-use self::{process::Process, sandbox::Sandbox, status::Admin};
-use crate::model::Opening;
+use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
 
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
-
-/// What kind of cluster to make.
-pub struct Spec {
-    /// 1, 3, 5 or 7.
-    pub replicas: usize,
-    /// The network between the sites.
-    pub network: Conditions,
-    /// The accounts that it starts with.
-    pub genesis: Genesis,
-    /// Members 1 to this get keys, as do all who own an account.
-    pub members: u64,
-    /// `KEY=VALUE` overrides of every replica's configuration.
-    pub settings: Vec<String>,
-    /// Confines all replicas together to this many cores.
-    pub cores: Option<usize>,
-    /// Where the cluster's directory is made.
-    pub parent_dir: PathBuf,
-}
-
-/// What a cluster starts from: accounts in CSV (`account,member,balance`), or a backup.
-pub enum Genesis {
-    /// A file that exists.
-    File(PathBuf),
-    /// What writes the file's lines, header included.
-    Written(WriteCsv),
-    /// What `kestrel backup` wrote, and the [`dir`](Cluster::dir) of the cluster that it is of.
-    Backup(PathBuf, PathBuf),
-}
-
-/// Writes a CSV file.
-pub type WriteCsv = Box<dyn FnOnce(&mut dyn io::Write) -> io::Result<()> + Send>;
-
-impl Spec {
-    /// A cluster with no delays and these `(account, member, balance)`s, light enough that many
-    /// can run side by side.
-    pub fn with_accounts(replicas: usize, accounts: &[(u64, u64, i64)]) -> Self {
-        let openings: Vec<_> = accounts.iter().map(|&line| Opening::from(line)).collect();
-        Self {
-            replicas,
-            network: Delays::none(replicas).into(),
-            genesis: Genesis::Written(Box::new(|file| Opening::write_all(openings, file))),
-            members: 1,
-            settings: vec!["execution.threads=2".into()],
-            cores: None,
-            parent_dir: std::env::temp_dir(),
-        }
-    }
-
-    /// Adds a `KEY=VALUE` override for every replica.
-    #[must_use]
-    pub fn set(mut self, setting: &str) -> Self {
-        self.settings.push(setting.into());
-        self
-    }
-}
 
 /// Replicas, their network and their files. However the program ends, they all go away.
 pub struct Cluster {
@@ -407,34 +352,6 @@ pub fn read_key(dir: &Path, member: MemberId) -> Result<MemberKey> {
 
 fn ids(count: usize) -> impl ExactSizeIterator<Item = ReplicaId> + Clone {
     (0..count as u8).map(ReplicaId)
-}
-
-fn run_init(dir: &Path, genesis: Genesis, members: u64, addresses: &[Addresses]) -> Result<()> {
-    let written = dir.with_file_name("genesis.csv");
-    let (mut command, mut old_keys) = (Command::new(kestrel_binary()?), None);
-    let init = ["init", "--members", &members.to_string(), "--genesis"];
-    match genesis {
-        Genesis::File(path) => command.args(init).arg(path),
-        Genesis::Written(write) => {
-            let mut file = io::BufWriter::new(fs::File::create(&written)?);
-            write(&mut file)?;
-            file.into_inner()?;
-            command.args(init).arg(&written)
-        }
-        Genesis::Backup(backup, old) => {
-            old_keys = Some(old.join("keys"));
-            command.arg("restore").arg(backup).arg("--profile").arg(old.join("cluster.toml"))
-        }
-    };
-    let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
-    let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
-    command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);
-    let output = command.arg("--dir").arg(dir).output()?;
-    ensure!(output.status.success(), "kestrel: {}", String::from_utf8_lossy(&output.stderr));
-    old_keys.map_or(Ok(()), |keys| copy_dir(&keys, &dir.join("keys")))?;
-    // Left in place, gigabytes of it could be written back in the middle of a measurement.
-    let _ = fs::remove_file(written);
-    Ok(())
 }
 
 fn remove_dir(dir: &Path) -> Result<()> {
