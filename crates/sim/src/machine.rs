@@ -60,7 +60,7 @@ impl Machine {
         self.ever_trusted && self.loss.is_none() && !self.is_tainted()
     }
 
-    /// Whether it uses up one of the disks that the design allows to go back.
+    /// Whether it uses up one of the disks that the guarantees allow to go back.
     pub(crate) fn counts_as_lost(&self) -> bool {
         self.lost_lately || self.is_tainted()
     }

@@ -109,13 +109,6 @@ refusals! {
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
 }
 
-impl Refusal {
-    /// The refusal that has this [`code`](Self::code).
-    pub fn from_code(code: &str) -> Option<Self> {
-        Self::ALL.iter().copied().find(|refusal| refusal.code() == code)
-    }
-}
-
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
