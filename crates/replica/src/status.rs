@@ -67,7 +67,7 @@ pub struct Status {
     /// What is ordered but not final.
     pub window_bytes: usize,
     /// How many requests its gateway lets into the pipeline before it holds heavy members back.
-    pub member_share_requests: u64,
+    pub gateway_window_requests: u64,
     /// The replicas that its roll call would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
     /// The other replicas.
@@ -122,7 +122,7 @@ impl Replica {
             final_wait: self.chain.final_wait.get(),
             gateway_bytes: self.admission.bytes(),
             window_bytes: self.chain.bytes(),
-            member_share_requests: self.throttle.limits().window_requests,
+            gateway_window_requests: self.throttle.limits().window_requests,
             waiting_for: if standing == Standing::Suspect { self.absent() } else { Vec::new() },
             peers: self.peers.others().map(peer).collect(),
         }

@@ -100,8 +100,9 @@ impl Gauges {
             ("snapshots", board.snapshots.len() as f64),
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
-        let share = status.member_share_requests as f64;
-        page.gauge("member_share_requests", "What one member may have in flight here.", share)
+        let window = status.gateway_window_requests as f64;
+        let help = "What the gateway lets into the pipeline before it holds heavy members back.";
+        page.gauge("gateway_window_requests", help, window)
     }
 
     fn peers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {

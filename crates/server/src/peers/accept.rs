@@ -17,7 +17,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::{
     HANDSHAKE_MAX, Peers,
-    wire::{self, BEAT, Broken, Frames, Greeting, Lane},
+    wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
 use crate::{
     lobby::{Guest, Lobby},
@@ -115,7 +115,7 @@ impl Peers {
                 }
             });
             wire::write(&mut writer, &frame).await?;
-            sleep(BEAT).await;
+            sleep(KEEP_ALIVE).await;
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio_rustls::client::TlsStream;
 use super::{
     HANDSHAKE_MAX, Peers,
     outbox::Outbox,
-    wire::{self, BEAT, Broken, Frames, Greeting, Lane},
+    wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
 use crate::{tcp, tls::peer_name};
 
@@ -113,10 +113,10 @@ async fn write_messages(
     mut writer: impl AsyncWrite + Unpin,
 ) -> Result<Infallible, Broken> {
     loop {
-        let frames = timeout(BEAT, outbox.take()).await.unwrap_or_else(|_| {
-            let mut beat = Vec::new();
-            wire::put_frame(&mut beat, |_| {});
-            beat
+        let frames = timeout(KEEP_ALIVE, outbox.take()).await.unwrap_or_else(|_| {
+            let mut empty = Vec::new();
+            wire::put_frame(&mut empty, |_| {});
+            empty
         });
         wire::write(&mut writer, &frames).await?;
     }

@@ -24,7 +24,7 @@ const VERSION: u32 = 1;
 const LENGTH_BYTES: usize = 4;
 
 /// Each end sends something at least this often.
-pub(super) const BEAT: Duration = Duration::from_millis(500);
+pub(super) const KEEP_ALIVE: Duration = Duration::from_millis(500);
 /// A link that is silent for this long is dead, whatever TCP believes.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// All links share a thread, so none moves more than this before it lets the others run.

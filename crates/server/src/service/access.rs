@@ -143,7 +143,7 @@ impl Service {
 
     /// Whether this replica holds a block at `height`, final or not.
     fn is_near(&self, height: Height) -> bool {
-        self.pulse.archived() >= height || self.gateway.status().borrow().ordered >= height
+        self.lookout.archived() >= height || self.gateway.status().borrow().ordered >= height
     }
 
     /// Waits until the final state and the history reach `height`.
@@ -151,7 +151,7 @@ impl Service {
     /// The archive reports a height only after the execution worker was told to make it final, so
     /// any look at the state that is queued afterwards finds it there too.
     pub(super) async fn reach(&self, height: Height) -> Result<(), Problem> {
-        if self.pulse.is_serving() && self.pulse.archived() >= height {
+        if self.lookout.is_serving() && self.lookout.archived() >= height {
             return Ok(());
         }
         self.gateway.read(Freshness::AtLeast(height)).await.map(drop).map_err(turned_away)

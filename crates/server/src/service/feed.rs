@@ -21,7 +21,7 @@ use super::{
     Service,
     access::{View, bad_key},
     history::{cursor, place, unavailable},
-    pulse::Admission,
+    lookout::Pass,
     retryable, turned_away,
 };
 
@@ -40,7 +40,7 @@ pub(crate) struct Feed {
     /// A reader that gave no cursor is told at once where it stands.
     owes_cursor: bool,
     cleared: watch::Receiver<Height>,
-    admission: Admission,
+    pass: Pass,
 }
 
 impl Service {
@@ -49,7 +49,7 @@ impl Service {
         key: &MemberKey,
         request: pb::FeedRequest,
     ) -> Result<Feed, Problem> {
-        let admission = self.admit_stream(key).await?;
+        let pass = self.issue_pass(key).await?;
         let from = request.cursor.map(place);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
@@ -58,8 +58,8 @@ impl Service {
             member,
             next: from.unwrap_or(Place { height: now.next(), index: 0 }),
             owes_cursor: from.is_none(),
-            cleared: self.pulse.cleared(),
-            admission,
+            cleared: self.lookout.cleared(),
+            pass,
         })
     }
 
@@ -83,13 +83,13 @@ impl Feed {
             let cleared = timeout_at(deadline, self.cleared.wait_for(|it| *it >= next)).await;
             let cleared = cleared.ok().and_then(|cleared| cleared.ok().map(|height| *height));
             // A tick marks the revoked before it clears a height, so this must come second.
-            if *self.admission.revoked.borrow() {
+            if *self.pass.revoked.borrow() {
                 return Err(bad_key());
             }
             let Some(cleared) = cleared else { break };
             entries = self.read(cleared).await?;
         }
-        if entries.is_empty() && !self.service.pulse.is_serving() {
+        if entries.is_empty() && !self.service.lookout.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }

@@ -13,7 +13,7 @@
 //! history   reads of the final history
 //! feed      the history as it grows
 //! backup    snapshots and blocks as they are stored, for the operator
-//! pulse     one coarse tick for all long-lived streams, which also ends those of revoked keys
+//! lookout   one coarse tick for all long-lived streams, which also ends those of revoked keys
 //! status    the replica's view of itself
 //! ```
 
@@ -21,8 +21,8 @@ mod access;
 mod backup;
 mod feed;
 mod history;
+mod lookout;
 mod pace;
-mod pulse;
 mod quota;
 mod state;
 mod status;
@@ -38,7 +38,7 @@ use kestrel_replica::Retry;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::{access::KnownKeys, feed::LiveFeeds, pace::Pace, pulse::Pulse, quota::Quotas};
+use self::{access::KnownKeys, feed::LiveFeeds, lookout::Lookout, pace::Pace, quota::Quotas};
 pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
 use crate::Gateway;
 
@@ -60,7 +60,7 @@ pub(crate) struct Service {
     known_keys: KnownKeys,
     quotas: Quotas,
     pace: Mutex<Pace>,
-    pulse: Arc<Pulse>,
+    lookout: Arc<Lookout>,
     live_feeds: LiveFeeds,
     strangers: Semaphore,
     history_threads: Arc<Semaphore>,
@@ -70,7 +70,7 @@ impl Service {
     /// Must be called on the runtime that is to serve the calls.
     pub(crate) fn start(gateway: Gateway) -> Arc<Self> {
         Arc::new(Self {
-            pulse: Pulse::start(&gateway),
+            lookout: Lookout::start(&gateway),
             live_feeds: LiveFeeds::start(gateway.history().clone()),
             gateway,
             known_keys: KnownKeys::default(),

@@ -12,7 +12,7 @@ use super::Service;
 impl Service {
     /// Whether the replica is active and in touch with a majority.
     pub(crate) fn serving(&self) -> watch::Receiver<bool> {
-        self.pulse.serving()
+        self.lookout.serving()
     }
 
     pub(crate) fn ping(&self) -> pb::PingResponse {
@@ -56,7 +56,7 @@ impl Service {
             final_wait_us: micros(status.final_wait),
             gateway_bytes: status.gateway_bytes as u64,
             window_bytes: status.window_bytes as u64,
-            member_share_requests: status.member_share_requests,
+            gateway_window_requests: status.gateway_window_requests,
             waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
             peers: status.peers.iter().map(peer).collect(),
         })

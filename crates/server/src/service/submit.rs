@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, pulse::Admission, retryable, turned_away};
+use super::{Service, access::bad_key, lookout::Pass, retryable, turned_away};
 use crate::gateway::Submitted;
 
 /// How long a batch outside a stream waits for a majority.
@@ -92,9 +92,9 @@ impl Service {
         key: &MemberKey,
         inbound: I,
     ) -> Result<Session<I>, Problem> {
-        let admission = self.admit_stream(key).await?;
+        let pass = self.issue_pass(key).await?;
         let (done, finished) = mpsc::unbounded_channel();
-        let mut serving = self.pulse.serving();
+        let mut serving = self.lookout.serving();
         if !*serving.borrow_and_update() {
             serving.mark_changed();
         }
@@ -107,7 +107,7 @@ impl Service {
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
             serving,
-            admission,
+            pass,
             service: self.clone(),
         })
     }
@@ -127,7 +127,7 @@ pub(crate) struct Session<I> {
     /// Runs from the last response, or from when something became owed.
     keep_alive: Pin<Box<Sleep>>,
     serving: watch::Receiver<bool>,
-    admission: Admission,
+    pass: Pass,
 }
 
 /// What was taken in and has not been handed to the transport as a reply.
@@ -157,7 +157,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
             tokio::select! {
                 biased;
                 Some(first) = self.finished.recv() => return Some(Ok(self.replies(first))),
-                _ = self.admission.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
+                _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
                 Ok(()) = self.serving.changed() => break false,
                 () = &mut self.keep_alive, if batches > 0 => break false,
                 message = self.inbound.next(), if open && has_room => match message {

@@ -1,6 +1,6 @@
 //! One coarse tick for all long-lived streams.
 //!
-//! Blocks become final 500 times a second, and the replica renews its status about as often. If
+//! Blocks become final 500 times a second, and the replica renews its status every 5 ms. If
 //! every stream woke for each, waking would be most of the replica's work. Instead two tasks watch
 //! on behalf of all: one passes on whether the replica is serving, when that changes; the other,
 //! a few times a second while the log grows, checks every stream's key in one look at the state.
@@ -18,7 +18,7 @@ use crate::Gateway;
 /// The least time between ticks: how late a feed's page or a stream's revocation can be.
 const TICK: Duration = Duration::from_millis(100);
 
-pub(super) struct Pulse {
+pub(super) struct Lookout {
     serving: watch::Receiver<bool>,
     archived: watch::Receiver<Height>,
     /// The height up to which every stream that is not marked as revoked may see the history.
@@ -28,34 +28,34 @@ pub(super) struct Pulse {
 }
 
 /// A stream's right to stay open.
-pub(super) struct Admission {
+pub(super) struct Pass {
     /// Turns true once its key is revoked.
     pub(super) revoked: watch::Receiver<bool>,
     _quota: OwnedSemaphorePermit,
 }
 
 impl Service {
-    pub(super) async fn admit_stream(&self, key: &MemberKey) -> Result<Admission, Problem> {
+    pub(super) async fn issue_pass(&self, key: &MemberKey) -> Result<Pass, Problem> {
         let quota = self.reserve(key, Use::Stream).await?;
-        let revoked = self.pulse.keys.lock().entry(key.identity).or_default().subscribe();
+        let revoked = self.lookout.keys.lock().entry(key.identity).or_default().subscribe();
         // Only now, because a tick may be under way without this key.
         self.authenticate(key).await?;
-        Ok(Admission { revoked, _quota: quota })
+        Ok(Pass { revoked, _quota: quota })
     }
 }
 
-impl Pulse {
+impl Lookout {
     pub(super) fn start(gateway: &Gateway) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
-        let pulse = Arc::new(Self {
+        let lookout = Arc::new(Self {
             serving: serving.subscribe(),
             archived: gateway.archived(),
             cleared: cleared.subscribe(),
             keys: Mutex::default(),
         });
         tokio::spawn(follow_status(gateway.clone(), serving));
-        tokio::spawn(pulse.clone().tick(gateway.clone(), cleared));
-        pulse
+        tokio::spawn(lookout.clone().tick(gateway.clone(), cleared));
+        lookout
     }
 
     pub(super) fn serving(&self) -> watch::Receiver<bool> {
@@ -78,9 +78,9 @@ impl Pulse {
         let mut archived = gateway.archived();
         loop {
             let height = *archived.borrow_and_update();
-            let pulse = self.clone();
+            let lookout = self.clone();
             let checked = gateway.inspect(move |state, _| {
-                pulse.keys.lock().retain(|identity, revoked| {
+                lookout.keys.lock().retain(|identity, revoked| {
                     if !state.is_in_force(*identity) {
                         revoked.send_replace(true);
                     }
