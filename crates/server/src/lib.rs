@@ -20,6 +20,7 @@ mod gateway;
 mod grpc;
 mod host;
 mod http;
+mod inbox;
 mod lobby;
 mod mailbox;
 mod metrics;

@@ -8,7 +8,6 @@
 
 use std::{mem, sync::Arc, time::Instant};
 
-use kestrel_replica::{Event, Patience};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -77,15 +76,6 @@ impl<T, N> Mailbox<T, N> {
 
     pub(crate) fn len(&self) -> usize {
         self.slot.lock().letters.len()
-    }
-}
-
-/// The replica's own mailbox. An event from outside holds its charge until it has been handled.
-pub(crate) type Inbox = Mailbox<(Event, Option<Charge>), Patience>;
-
-impl Inbox {
-    pub(crate) fn tell(&self, event: Event, charge: Option<Charge>) {
-        self.post_unless((event, charge), |patience, (event, _)| patience.covers(event));
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
     admin::Admin,
     clients::ClientPort,
     failure, host,
-    mailbox::Inbox,
+    inbox::Inbox,
     peers::Peers,
     service::SnapshotFiles,
     switchboard::{Epoch, Switchboard},

@@ -12,12 +12,7 @@ use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{
-    gateway::Calls,
-    mailbox::{Inbox, Mailbox},
-    metrics::Metrics,
-    peers::Peers,
-};
+use crate::{gateway::Calls, inbox::Inbox, mailbox::Mailbox, metrics::Metrics, peers::Peers};
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]

@@ -29,11 +29,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
 
 use self::{outbox::Outbox, wire::Lane};
-use crate::{
-    Report,
-    mailbox::{Budget, Inbox},
-    tls::Tls,
-};
+use crate::{Report, inbox::Inbox, mailbox::Budget, tls::Tls};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(2);
