@@ -4,14 +4,17 @@
 //! and fail with [`Invalid`]: nothing unchecked gets past this crate, in either direction.
 
 mod answer;
+mod cursor;
 pub mod json;
 mod operation;
 mod problem;
 mod proof;
 mod receipt;
+mod statement;
 
-pub use operation::requests;
+pub use operation::{currency, requests};
 pub use problem::{Invalid, Problem, ProblemCode};
+pub use statement::StatementCsv;
 
 /// The generated messages, clients and servers.
 #[allow(missing_docs, unreachable_pub, clippy::all, reason = "generated code")]

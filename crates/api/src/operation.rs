@@ -29,7 +29,8 @@ fn text(text: String) -> Result<Box<str>, Invalid> {
     Ok(text.into())
 }
 
-pub(crate) fn currency(code: &str) -> Result<Currency, Invalid> {
+/// Checks a currency's code.
+pub fn currency(code: &str) -> Result<Currency, Invalid> {
     code.parse().map_err(|_| Invalid("a currency is three capital letters, such as EUR"))
 }
 

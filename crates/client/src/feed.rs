@@ -9,11 +9,7 @@ use kestrel_types::{
 use serde::Serialize;
 use tonic::{Response, Status, Streaming};
 
-use crate::{
-    Client, Error,
-    call::ledger,
-    statement::{cursor, place},
-};
+use crate::{Client, Error, call::ledger};
 
 /// A replica sends a page at least once a second, so one that is silent this long is left.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -99,7 +95,7 @@ impl Feed {
         };
         let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
         let entries: Vec<_> = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
-        self.cursor = place(next);
+        self.cursor = next.into();
         if let Some(last) = entries.last() {
             self.client.observe(last.place.height.0);
         }
@@ -109,7 +105,7 @@ impl Feed {
     /// Opens the feed at the cursor, on the first replica that gives a page.
     async fn open(&mut self) -> Result<pb::FeedPage, Error> {
         self.pages = None;
-        let request = pb::FeedRequest { cursor: Some(cursor(self.cursor)), member: None };
+        let request = pb::FeedRequest { cursor: Some(self.cursor.into()), member: None };
         let opened = self.client.call(request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
             Ok(Response::new((read(&mut pages).await?, pages)))

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use kestrel_api::{Invalid, pb};
+use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
     MemberId, Operation, Request, Seq, Timestamp,
@@ -83,10 +83,6 @@ pub struct Recorded {
 
 pub(crate) fn as_text<S: Serializer>(currency: &Currency, to: S) -> Result<S::Ok, S::Error> {
     to.collect_str(currency)
-}
-
-pub(crate) fn currency(code: &str) -> Result<Currency, Invalid> {
-    code.parse().map_err(|_| Invalid("a currency is three capital letters"))
 }
 
 impl Client {

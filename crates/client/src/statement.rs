@@ -1,14 +1,10 @@
 //! An account's entries, page by page.
 
-use kestrel_api::pb;
+use kestrel_api::{currency, pb};
 use kestrel_types::{AccountId, Balance, Currency, Height, Place, Timestamp};
 use serde::Serialize;
 
-use crate::{
-    Client, Error, Freshness, Read,
-    call::ledger,
-    read::{as_text, currency},
-};
+use crate::{Client, Error, Freshness, Read, call::ledger, read::as_text};
 
 /// Which entries a statement covers. The default is all that are retained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,12 +60,19 @@ pub struct Entry {
     pub reference: Option<String>,
 }
 
-pub(crate) fn cursor(place: Place) -> pb::Cursor {
-    pb::Cursor { height: place.height.0, index: place.index }
-}
-
-pub(crate) fn place(cursor: pb::Cursor) -> Place {
-    Place { height: Height(cursor.height), index: cursor.index }
+impl From<&Entry> for pb::StatementEntry {
+    fn from(entry: &Entry) -> Self {
+        Self {
+            height: entry.place.height.0,
+            index: entry.place.index,
+            leg: entry.leg,
+            time_us: entry.time.0,
+            counterparty: entry.counterparty.map(|account| account.0),
+            change: entry.change.0,
+            balance: entry.balance.0,
+            reference: entry.reference.clone().unwrap_or_default(),
+        }
+    }
 }
 
 impl Client {
@@ -86,7 +89,7 @@ impl Client {
             to_height: period.to_height.map(|height| height.0),
             from_time_us: period.from_time.map(|time| time.0),
             to_time_us: period.to_time.map(|time| time.0),
-            cursor: period.cursor.map(cursor),
+            cursor: period.cursor.map(Into::into),
             limit: period.limit.unwrap_or_default(),
             token: self.token_for(freshness),
         };
@@ -106,7 +109,7 @@ impl Client {
             opening_balance: Balance(page.opening_balance),
             entries: page.entries.into_iter().map(entry).collect(),
             closing_balance: Balance(page.closing_balance),
-            next: page.next.map(place),
+            next: page.next.map(Place::from),
         };
         Ok(Read { value, height: self.observe(page.height) })
     }

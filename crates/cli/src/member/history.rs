@@ -3,6 +3,7 @@
 use std::{io, process::ExitCode};
 
 use anyhow::{Context, Result};
+use kestrel_api::StatementCsv;
 use kestrel_client::{Decision, Entry, FeedEntry, Freshness, Period, Statement};
 use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 use serde_json::{Value, json};
@@ -62,21 +63,6 @@ pub(crate) struct StatementArgs {
     connection: Connection,
 }
 
-const COLUMNS: [&str; 7] =
-    ["place", "leg", "time", "counterparty", "change", "balance", "reference"];
-
-fn row(entry: &Entry) -> [String; COLUMNS.len()] {
-    [
-        place_text(entry.place),
-        entry.leg.to_string(),
-        time(entry.time),
-        entry.counterparty.map_or("issued".into(), |account| account.to_string()),
-        entry.change.to_string(),
-        entry.balance.to_string(),
-        entry.reference.clone().unwrap_or_default(),
-    ]
-}
-
 pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(MemberId::OPERATOR, json)?;
     let mut period = Period {
@@ -97,27 +83,33 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
     }
     // A busy account would otherwise never reach its last page.
     period.to_height.get_or_insert(page.height);
-    let mut csv = csv::Writer::from_writer(io::stdout());
-    csv.write_record(COLUMNS)?;
+    let (currency, opening) = (page.currency.to_string(), page.opening_balance);
+    let mut csv = StatementCsv::open(io::stdout(), currency, opening.0)?;
     loop {
-        for mut row in page.entries.iter().map(row) {
-            // The payer chose the reference, and a spreadsheet would run it as a formula.
-            let [.., reference] = &mut row;
-            if reference.starts_with(['=', '+', '-', '@', '\t', '\r']) {
-                reference.insert(0, '\'');
-            }
-            csv.write_record(row)?;
-        }
+        page.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
         if page.next.is_none() {
-            csv.flush()?;
+            csv.close(page.closing_balance.0)?;
             return Ok(ExitCode::SUCCESS);
         }
         page = read(Period { cursor: page.next, ..period }).await?;
     }
 }
 
+const COLUMNS: [&str; 6] = ["place", "time", "counterparty", "change", "balance", "reference"];
+
+fn row(entry: &Entry) -> [String; COLUMNS.len()] {
+    [
+        place_text(entry.place),
+        time(entry.time),
+        entry.counterparty.map_or("issued".into(), |account| account.to_string()),
+        entry.change.to_string(),
+        entry.balance.to_string(),
+        entry.reference.clone().unwrap_or_default(),
+    ]
+}
+
 fn table(page: &Statement) -> String {
-    let line = |[place, _, time, other, change, balance, reference]: [String; COLUMNS.len()]| {
+    let line = |[place, time, other, change, balance, reference]: [String; COLUMNS.len()]| {
         let reference = reference.escape_debug();
         let line =
             format!("{place:<14} {time:<24} {other:>12} {change:>14} {balance:>15}  {reference}");
@@ -147,8 +139,7 @@ pub(crate) struct FeedArgs {
 /// Without `--follow`, shows one page.
 pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
-    let (newest, _) = session.wait("the feed", session.client.header(None)).await?;
-    let now = Place { height: newest.height.next(), index: 0 };
+    let now = session.wait("the feed", session.client.feed_from_now()).await?.cursor();
     let start = if args.follow { now } else { Place::default() };
     let mut feed = session.client.feed(args.cursor.unwrap_or(start));
     loop {

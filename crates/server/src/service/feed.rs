@@ -20,7 +20,7 @@ use tokio::{
 use super::{
     Service,
     access::{View, bad_key},
-    history::{cursor, place, unavailable},
+    history::unavailable,
     lookout::Pass,
     retryable, turned_away,
 };
@@ -50,7 +50,7 @@ impl Service {
         request: pb::FeedRequest,
     ) -> Result<Feed, Problem> {
         let pass = self.issue_pass(key).await?;
-        let from = request.cursor.map(place);
+        let from = request.cursor.map(Place::from);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
         Ok(Feed {
@@ -93,7 +93,7 @@ impl Feed {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        Ok(pb::FeedPage { entries, next: Some(cursor(self.next)) })
+        Ok(pb::FeedPage { entries, next: Some(self.next.into()) })
     }
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {

@@ -34,14 +34,6 @@ pub(super) fn unavailable(why: Unavailable) -> Problem {
     }
 }
 
-pub(super) fn place(cursor: pb::Cursor) -> Place {
-    Place { height: Height(cursor.height), index: cursor.index }
-}
-
-pub(super) fn cursor(place: Place) -> pb::Cursor {
-    pb::Cursor { height: place.height.0, index: place.index }
-}
-
 impl Service {
     /// Runs `read` where it may wait for the disk.
     pub(super) async fn read_history<T: Send + 'static>(
@@ -165,7 +157,7 @@ impl Service {
             opening_balance: page.opening.0,
             entries: page.entries.into_iter().map(|one| statement_entry(account.id, one)).collect(),
             closing_balance: page.closing.0,
-            next: page.next.map(cursor),
+            next: page.next.map(Into::into),
             height: height.0,
         })
     }
@@ -205,7 +197,7 @@ fn period(
 ) -> Result<(Place, Height), Unavailable> {
     let at = |time: Option<u64>| time.map(|time| history.height_at(Timestamp(time))).transpose();
     let first = request.from_height.map(Height).max(at(request.from_time_us)?);
-    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(place));
+    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(Place::from));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     Ok((
         from.unwrap_or(Place { height: history.extent().oldest, index: 0 }),
