@@ -28,7 +28,16 @@ The restored draws and demands were run on 20,000 seeds, on the code before 7d2f
 | 15145 | **The system, slowly.** A roll call copies one block's worth of bytes each round trip, which was 1,024 round trips with 64-byte blocks. With the production sizes it is about 16. | Left. A seed like it will fail again. |
 
 On the code after those two commits, seeds 0 to 19,999 pass. The first three rows of this last table are the second
-engineer's own changes after failures, and need a third's check.
+engineer's own changes after failures, so a third checked them:
+
+| Change | Was the old test wrong? | As strict? | Now |
+|---|---|---|---|
+| 777d04d: a leader must hold what was made final in *earlier terms* | Yes. It went by the term in which a block was cut. Raft promises nothing about a block that a later term committed. | **Nearly.** It dated a block by the first certificate to be completed. A late vote can complete one of an earlier term, which binds more leaders. | The earliest term of any certificate counts. |
+| aede8fd: a gap may stay only if its top is past retention | Yes. A gap is filled downwards, so a peer that holds only its bottom cannot help. | Stricter than what it replaced. A block that all have lost, and none has expired, fails the run. | Kept. |
+| aede8fd: 0.3 s for each block that trickles | Yes, as to a flat 30 s: the time to move a history a block at a time grows with its length. | Stricter than the rule before it, which had no deadline. **Looser than the first**, and 0.3 was fitted to three seeds, not derived. It applies only to messages of 8 KiB or less, to at most 4,000 blocks, and 15 s without progress still fails. | Kept. |
+| aede8fd: swamped scenarios need only make blocks final | Yes, as to answering: overload may stall. | **No.** It also skipped the last check of their histories, which is about safety. | Their histories are checked. Only a gap that is still open is excused. |
+
+With both mends, seeds 0 to 9,999 passed at the first try.
 
 ## Harnesses
 
@@ -41,6 +50,9 @@ engineer's own changes after failures, and need a third's check.
 | 1691afe: the outside check keeps a cancelled stream | Right, and stricter. The call had been sent, so it belongs in the record as unknown, and any other cancellation now fails the run. |
 | 1691afe: a receipt's parties are judged by height | Right. It admits only views that some height between the request and the call's end explains. |
 | bbc3c5f: the outside check reserves its ports | Right. It only keeps another process from taking the port of a replica that is down. |
+| 03b79f3: `amnesia` always breaks its links | Right, and stricter. No run had failed: a link that is only held delivers the forgotten blocks when it heals, so half of these episodes could lose nothing. Other episodes still hold links. The commit also asks for more receipts. |
+| `?cursor=0` in the outside check's probe of `/v1/operator/balances` | Right. Without that required parameter the request was turned away as malformed before its key was looked at. The statuses that pass are the same, and 400 is not among them. |
+| 31bb8d0: the outside check fetches 16 headers at a time | As strict. The same heights are asked of the same replicas, after the faults have ended. |
 | 0a32451: `GetStatus` may call a member's key unknown | Right: the contract says that this call looks at the local state alone. Either answer refuses the member, and the operator is not excused. |
 | 0a32451: a link of 17 is `INVALID` | The documents were wrong, and were corrected. The excuse covers only a batch with such a link, which counts as having recorded nothing. |
 

@@ -48,7 +48,7 @@ links. Then all is healed, and every replica must come back whole.
 
 Our first demand was wrong, and so were its first mends.
 
-| Demand | Why it failed a cluster that was right | Now |
+| Demand | Why it failed a cluster that was right | The first mend |
 |---|---|---|
 | Everything within 30 s | some scenarios move history 256 bytes at a time | never 15 s without gaining ground |
 | Every read is served | 64-byte blocks in a window of four carry 16 parcels a second: overload for good | a scenario shrinks blocks or the window, not both |

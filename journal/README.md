@@ -1,0 +1,68 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, what was chosen, and the guesses that were wrong.
+A page is true of the day it was written, often on a busy machine; [performance](../docs/performance.md) has the current figures.
+Losers that were built are in [`experiments/`](../experiments). "The design" and "the trials" are the plan and the throwaway
+prototypes that came before the first commit.
+
+## The protocol
+
+| | Chosen |
+|---|---|
+| [A leader or none](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
+| [The core and its workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
+| [Elections](elections.md) | Our own timers, ranked by where the leader is best placed. Parcels travel with the vote. |
+| [Backpressure](backpressure.md) | Queues stand at the gateways, whose windows follow the delay above the network's floor. The leader brakes for a straggler. |
+| [Proving an old block](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
+
+## Execution
+
+| | Chosen |
+|---|---|
+| [The executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. |
+| [The state digest](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. |
+
+## Storage
+
+| | Chosen |
+|---|---|
+| [The log](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
+| [Snapshots](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. |
+| [The history](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. |
+
+## The server
+
+| | Chosen |
+|---|---|
+| [Threads](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. |
+| [Links](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
+| [The public API](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. |
+| [Feeds and reads](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
+| [From member to gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
+
+## The client
+
+| | Chosen |
+|---|---|
+| [Batching](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
+| [Failover](client-failover.md) | Keep-alives while an answer is owed, and a spare stream that is already open. |
+| [Sequence numbers](client-numbers.md) | The application's own database row, or else a logbook of payments' names. |
+
+## Measuring
+
+| | Chosen |
+|---|---|
+| [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |
+| [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
+| [The baseline](baseline.md) | The first commit that did the whole job, against which later work is measured. |
+
+## Finding bugs
+
+| | Chosen |
+|---|---|
+| [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
+| [Chaos](chaos.md) | Faults on real processes, checked by replaying the final log and not by searching for an order. |
+| [Fuzzing](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
+| [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
+| [Changed tests](changed-tests.md) | Each test that was changed after it failed, judged by someone who did not change it. |
+| [Bugs](bugs.md) | Every one that was found: symptom, cause, fix, and what found it. |
