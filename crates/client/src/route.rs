@@ -16,12 +16,12 @@ use kestrel_types::{REPLICAS_MAX, ReplicaId};
 
 use crate::Trouble;
 
-/// The least silence, beyond the round trip, that makes a replica suspect. It sends a keep-alive
+/// The least silence, beyond the round trip, for which a replica is left. It sends a keep-alive
 /// every 50 ms while it owes an answer.
 const PATIENCE_MIN: Duration = Duration::from_millis(170);
 /// The most, however unevenly it has been heard lately.
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
-/// A suspect gets this much more, counted from when the client noticed. If it was the client's own
+/// A silent one gets this much more, from when the client noticed. If it was the client's own
 /// process that stalled, the keep-alives are in its socket and are read meanwhile.
 const SECOND_LOOK: Duration = Duration::from_millis(20);
 /// How fast a long gap between messages is forgotten.
@@ -145,7 +145,7 @@ impl Replica {
         (self.probation_until, self.round_trip())
     }
 
-    fn suspect_at(&self) -> Instant {
+    fn silent_at(&self) -> Instant {
         let patience = (2 * self.gap_peak).clamp(PATIENCE_MIN, PATIENCE_MAX);
         self.quiet_since + self.round_trip() + patience
     }
@@ -187,7 +187,7 @@ impl Replica {
             self.answered_at = now;
             self.probation_until = Some(now + PASSED_OVER_FOR);
         }
-        let mut look_at = self.suspect_at();
+        let mut look_at = self.silent_at();
         if look_at <= now {
             look_at = *self.second_look_at.get_or_insert(now + SECOND_LOOK);
         }

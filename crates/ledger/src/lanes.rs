@@ -46,7 +46,7 @@ impl Lanes {
         items.div_ceil(pieces_max.min(items / grain).max(1)).max(1)
     }
 
-    /// Does `work` on each piece. All helpers are called at once and take pieces from one queue:
+    /// Does `work` on each piece. All threads are called at once and take pieces from one queue:
     /// a sleeping thread is slow to come, and halving the work would wake them one after another.
     pub fn each<T: Send>(
         self,

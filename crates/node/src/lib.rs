@@ -86,7 +86,7 @@ pub trait Worker: Send {
     ) -> Result<Option<Duration>, Fatal>;
 }
 
-/// What [`boot`] puts together.
+/// What [`boot()`] puts together.
 pub struct Node<D: Disk> {
     /// The protocol.
     pub replica: Replica,

@@ -87,6 +87,15 @@ impl Replica {
         self.forwarder.extend(std::iter::from_fn(|| self.admission.next_in_turn(limits)));
     }
 
+    /// Tells the throttle the network's floor and the cluster's heaviest member. Runs at every pulse.
+    pub(crate) fn review_admission(&mut self) {
+        let theirs = self.peers.live(self.now()).map(|(_, pulse)| pulse.heaviest_requests);
+        let heaviest = theirs.fold(self.admission.heaviest_requests(), u64::max);
+        let floor = self.leader().and_then(|leader| self.map().wait_at(self.id(), leader));
+        let floor = floor.map(|floor| floor + self.beat.block_interval);
+        self.throttle.survey(floor, heaviest, self.chain.execute_wait.get());
+    }
+
     pub(crate) fn open_to_members(&self) -> Result<(), Retry> {
         match self.standing() {
             Standing::Active => Ok(()),

@@ -195,8 +195,7 @@ pub enum ArchiveJob {
     SkipTo(Header),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),
-    /// Send a [`Message::FinalBlocks`](crate::Message::FinalBlocks) of what follows this height
-    /// along the route.
+    /// Send a [`Message::FinalBlocks`] of what follows this height along the route.
     Serve(Route, Height),
     /// A message from a peer's archive worker. Replies go along the route.
     Message(Route, Bytes),

@@ -104,12 +104,6 @@ impl Replica {
             let route = Route { from: self.peers.me, to: Endpoint { replica: id, incarnation } };
             self.out.push(Command::Send(route.carry(message)));
         }
-
-        let theirs = self.peers.live(now).map(|(_, pulse)| pulse.heaviest_requests);
-        let heaviest = theirs.fold(pulse.heaviest_requests, u64::max);
-        let floor = self.leader().and_then(|leader| self.map().wait_at(self.id(), leader));
-        let floor = floor.map(|floor| floor + self.beat.block_interval);
-        self.throttle.survey(floor, heaviest, self.chain.execute_wait.get());
     }
 
     pub(crate) fn on_pulse(&mut self, from: ReplicaId, mut pulse: Pulse) {

@@ -191,6 +191,7 @@ impl Replica {
         self.review_beat();
         self.review_progress();
         self.review_brake();
+        self.review_admission();
         self.resend_overdue();
         self.expire_reads();
         self.pulse();

@@ -37,7 +37,7 @@ pub enum Genesis {
     File(PathBuf),
     /// What writes the file's lines, header included.
     Written(WriteCsv),
-    /// What `kestrel backup` wrote, and the [`dir`](Cluster::dir) of the cluster that it is of.
+    /// What `kestrel backup` wrote, and the [`dir`](super::Cluster::dir) of its cluster.
     Backup(PathBuf, PathBuf),
 }
 
