@@ -28,7 +28,9 @@ and **607 for a pause**, which is over the target; see [performance](../docs/per
 
 **Not flapping.** A client whose own process stalled would wake to find every replica silent, so it looks a second time 20 ms
 after it first notices. Its patience grows to twice the longest recent gap, up to a second. A replica that let it down waits
-out a second of probation. A round trip is the least of five pings, and a nearer replica must be a fifth nearer.
+out a second of probation. A round trip is the least of five pings, and a nearer replica must be 1.5 ms nearer.
+It was a fifth at first. With replicas 1, 2 and 3 down, members at site 2 then stayed with a replica 68 ms away beside one at 66,
+which put their floor at 240 ms and not 226, and the p99 at 246. With 1, 3 and 5 down it allowed a floor of 251, not 207.
 
 **A wrong guess: that handshakes are free.** The first version dialled every replica as soon as it lost its spare. At
 60,000/s, 129 clients sit at site 3, but the benchmark counted 209 to 275 failovers. The others were clients of healthy

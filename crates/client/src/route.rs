@@ -46,6 +46,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
 /// A spare that is not usable this long after it was dialled is no longer counted on.
 const WARMING_MAX: Duration = Duration::from_secs(1);
+/// The client moves to a replica that is this much nearer. The leader is placed on the assumption
+/// that members use the nearest one, so a wide margin would cost them more than its own width.
+const NEARER_BY: Duration = Duration::from_micros(1500);
 /// The nearest replica and a spare.
 const KEPT: usize = 2;
 
@@ -440,8 +443,7 @@ impl Route {
         if let Some(id) = self.current {
             let replica = self.replica(id);
             let (probation, round_trip) = replica.rank();
-            let margin = round_trip / 5 + Duration::from_millis(2);
-            let to_beat = (probation, round_trip.saturating_sub(margin));
+            let to_beat = (probation, round_trip.saturating_sub(NEARER_BY));
             if !replica.is_usable() {
                 replica.let_down = true;
             } else if best.is_none_or(|(rank, _)| rank >= to_beat) {
