@@ -46,6 +46,9 @@ The 15 s used to begin with the first sign of slowness, which also satisfied the
 cost the best site the lead for 15 s, and on a busy machine a rolling restart went through the leaders 3, 2, 5, 4, 1, 2, 1, 3.
 Now the leader must stay slow for a second, and only the handover starts the 15 s.
 
+That left 3, 2, 5, 1, 2, 3, 4, 3: each absence of a second made another site the best, and the lead followed. A leader now
+waits 5 s before it moves on account of a replica that said it was stopping.
+
 **When everybody lags**, a silent leader is more likely starved than dead. The election timeout grows by three times the lesser
 of a replica's own lag and the median one: about a millisecond on a quiet cluster, and 270 ms at most.
 

@@ -11,13 +11,16 @@ use std::time::Duration;
 use kestrel_types::{Height, ReplicaId, Term, quorum};
 
 use crate::{
-    Message, Notice, RaftKind, RaftMessage, Replica, order::Order, placement::Map, status::Average,
+    Message, Notice, RaftKind, RaftMessage, Replica, Standing, order::Order, placement::Map,
+    status::Average,
 };
 
 /// A move must gain this much, besides what the measurements leave uncertain.
 const GAIN_MIN: Duration = Duration::from_micros(800);
 /// The reason for a move must hold this long.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// Or this long, if it may be only that a replica is being restarted.
+const RESTART_PATIENCE: Duration = Duration::from_secs(5);
 /// A replica is sluggish when its lag is above this, and several times the median replica's.
 const SLUGGISH_LAG: Duration = Duration::from_millis(30);
 /// It counts as such for this much longer, which bridges the gaps between a slow replica's pulses.
@@ -191,7 +194,11 @@ impl Replica {
         let since = *self.elector.misplaced_since.get_or_insert(now);
         let ready = self.order.as_ref().is_some_and(|order| order.keeps_up(to));
         let sluggish = self.elector.is_sluggish(now);
-        let patience = if sluggish { SLUGGISH_PATIENCE } else { PATIENCE };
+        let patience = match sluggish {
+            true => SLUGGISH_PATIENCE,
+            false if self.expects_a_return() => RESTART_PATIENCE,
+            false => PATIENCE,
+        };
         if ready && (self.draining || now - since >= patience) {
             if sluggish {
                 self.elector.sluggish_until = now + SLUGGISH_FOR;
@@ -202,6 +209,12 @@ impl Replica {
             self.elector.handover_until = Some(now + 2 * self.tuning.election_timeout);
             self.notice(Notice::HandingOver { to });
         }
+    }
+
+    /// Whether the last word from some peer is that it was told to stop.
+    fn expects_a_return(&self) -> bool {
+        let mut pulses = self.peers.others().filter_map(|id| self.peers.last_pulse(id));
+        pulses.any(|pulse| pulse.standing == Standing::Draining)
     }
 
     /// Whether this leader should let another try. A majority that answers its heartbeats, and so

@@ -128,6 +128,18 @@ fn a_hiccup_of_its_disk_does_not_cost_the_leader_its_place() {
 }
 
 #[test]
+fn the_lead_moves_for_a_stopped_follower_only_once_it_stays_away() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.tell(1, Event::Drain);
+    stage.run(200 * MS, |_| {});
+    stage.sites[1].cut_off = true;
+    stage.run(3000 * MS, |_| {});
+    assert_eq!(stage.leader(0), Some(3));
+    stage.run(3000 * MS, |_| {});
+    assert_eq!(stage.leader(0), Some(2));
+}
+
+#[test]
 fn slow_disks_everywhere_cause_no_election() {
     let mut stage = Stage::new(&Tuning::default());
     let term = stage.status(0).term;
