@@ -66,6 +66,12 @@ What the simulator, chaos, the fuzzers and the tests found.
 |---|---|---|---|
 | Forty connections without a key took a replica to 605 MB, and 4,096 were allowed. | Connections and message sizes were bounded, but not the calls that a connection leaves half sent. | Every call is counted until its response has left; strangers share 4,096 seats and push out each other (`server/src/api.rs`). | Adding up the bounds, then `strangers_who_stall_their_calls_push_out_only_each_other` |
 
+## Found by the simulator once its deadline was restored
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With 64-byte blocks, a cluster was not back within 30 s of a blackout (one seed in 20,000). | A roll call copied the best log at one block's worth a round trip. | A quarter of the window a round trip. |
+
 ## Found by the independent check
 
 | Symptom | Cause | Fix |

@@ -208,9 +208,10 @@ impl Replica {
     /// Sends the blocks that are not final here. The caller pulls those that are.
     fn send_tail(&mut self, to: ReplicaId, call: u64, after: Height) {
         let Some(parent) = self.chain.id_at(after.max(self.chain.final_height())) else { return };
-        let mut bytes = 0;
+        // The tail is about a window at most, and the cluster stands still until it is copied.
+        let (mut bytes, bytes_max) = (0, self.tuning.window_bytes_max / 4);
         let fits = |block: &&Block| {
-            let fits = bytes < self.tuning.block_bytes_max;
+            let fits = bytes <= bytes_max;
             bytes += block.bytes.len();
             fits
         };
