@@ -11,7 +11,7 @@ use crate::{
     execute::{Prepared, execute},
     lanes::{Lanes, Pool},
     rules::{Openings, Rules},
-    stages::{Stages, threads_worth_waking, threads_worth_waking_to_redo},
+    stages::{Stages, threads_worth_waking},
     state::State,
 };
 
@@ -83,8 +83,7 @@ impl Ledger {
     pub fn redo(&mut self, blocks: &[Block], states: &[Digest]) -> Vec<Arc<Executed>> {
         assert_eq!(self.headers.len(), 1, "no block is speculative");
         assert_eq!(blocks.len(), states.len() + 1, "only the last state is computed");
-        let threads = threads_worth_waking_to_redo(blocks);
-        let executed = self.run(blocks, states, threads, |rules, block, _| execute(rules, block));
+        let executed = self.run(blocks, states, |rules, block, _| execute(rules, block));
         self.headers[0] = executed[states.len()].header;
         self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
         self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
@@ -96,7 +95,7 @@ impl Ledger {
         blocks: &[Block],
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
     ) -> Vec<Arc<Executed>> {
-        let executed = self.run(blocks, &[], threads_worth_waking(blocks), executor);
+        let executed = self.run(blocks, &[], executor);
         self.headers.extend(executed.iter().map(|executed| executed.header));
         executed
     }
@@ -105,7 +104,6 @@ impl Ledger {
         &mut self,
         blocks: &[Block],
         trusted: &[Digest],
-        threads: usize,
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
     ) -> Vec<Arc<Executed>> {
         let parent = *self.tip();
@@ -114,6 +112,7 @@ impl Ledger {
 
         let Self { state, forest, openings, pool, .. } = self;
         let stages = Stages { state, forest, openings, trusted };
+        let threads = threads_worth_waking(blocks);
         let executed = pool.run(threads, |lanes| stages.run(parent, blocks, &executor, lanes));
         executed.into_iter().map(Arc::new).collect()
     }

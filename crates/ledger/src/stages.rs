@@ -49,11 +49,6 @@ pub(crate) fn threads_worth_waking(blocks: &[Block]) -> usize {
     (bytes / THREAD_BYTES_MIN).min(block_bytes / THREAD_BYTES_A_BLOCK_MIN)
 }
 
-/// Blocks that are redone are hashed as one, so it does not matter how small each is.
-pub(crate) fn threads_worth_waking_to_redo(blocks: &[Block]) -> usize {
-    blocks.iter().map(|block| block.bytes.len()).sum::<usize>() / THREAD_BYTES_MIN
-}
-
 /// What is known of one block so far.
 #[derive(Default)]
 struct Progress {
