@@ -119,3 +119,33 @@ about 0.3 at 5,000 and 0.5 at 50,000.
 **When threads are woken.** Sharing a lone block of 2,000 among three threads gained 3 to 20% and cost 27 to 100% more CPU.
 So a thread is woken for each 20 KiB of blocks that wait, and none for blocks under 12 KiB. At 60,000 transfers a second
 execution stays on one thread; the others join in when blocks grow or a backlog forms, and sleep otherwise.
+
+## Cold blocks of 120
+
+In a cluster at 60,000/s a block of 120 takes 0.6 to 0.7 ms, three times what the table says: the thread sleeps between blocks and
+comes back to cold caches. A profile there gave 28% to hashing, 18% to climbing the trees (half of that in prefetches), 10% to the rules and
+8% to finding accounts. Huge pages were not missing: 469 of 496 MB were on them.
+
+We tried each idea below in one process, by turns from block to block, with a sleep and 4 MB of other memory between blocks. Medians of three runs on a busy machine:
+
+| | µs a block |
+|---|---|
+| As it was | 264, 267, 272 |
+| **Fetch the first 256 transfers' accounts, keys, ranges and positions at once** (`warm_up`; kept) | 260, 257, 265 |
+| Pad an odd number of hashes to one pass of SIMD | 266, 265, 271 |
+| Climb in rounds of 16, not 32 | 264, 270, 274 |
+| Prefetch one of a family's two cache lines | 280, 283, 288 |
+| Prefetch all index entries before the first lookup | 265, 267, 272 |
+
+So we gained **3%**, and no more. A separate trial showed why prefetching earlier cannot help much: a random 128-byte family costs about 30 ns
+however it is asked for, even with no prefetch at all, and the core stalls until the misses have room. Three families to a page cost 20 ns each, so a
+tiled tree would save some 10 µs. One codegen unit gave another 2%. What is left is spread thinly; the largest piece that needs no new format is the
+allocation of a vector for each decoded batch, which with the trees' own allocations takes about a tenth.
+
+## Fewer threads for a lone block: no gain
+
+At 500,000/s page faults were 0.4% of a replica once it had warmed up, so freed memory is not being faulted in again; clearing pages shows only while the
+process grows. But over a quarter of the ledger's threads' time was the kernel switching and waking them. In `kestrel-lab exec` a lone block of 16,000 was no slower on 3 threads than
+on 8 (478 and 359 ns a transfer, against 440 and 676) and took less CPU (760 and 600, against 887 and 1,062). So we tried at most three
+threads a block. In a cluster on a busy machine the ledger then took 0.78 and 0.75 cores against 0.95 and 0.83 at 750,000/s, and 0.95 against 1.00 at
+1,000,000/s. Threads that had not changed fell by as much, and the waits were worse in two pairs of three, so we dropped it.

@@ -42,7 +42,7 @@ Replay is spread thinly over hashing (the largest part), decoding and the rules.
 had no idle cores for them, so that is worth trying again; the change was two lines and was dropped. Halving the distance
 costs 1% of a core. At 100M accounts, boot with 9,000 blocks took 23 s, nearly all of it the snapshot. The longest log at
 that size is eight times as long, so by arithmetic the worst restart takes about 40 s and **misses** the 30 s target on a
-machine as busy as this one.
+machine as busy as this one. Replay has since become three to five times as fast: see [replay.md](replay.md).
 
 At 1M/s that distance comes round every second, so only the first milestone in each 15 s of block time is taken. Block
 time can stand still, so at most 15 milestones are skipped in a row.
