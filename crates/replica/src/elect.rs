@@ -53,6 +53,8 @@ pub(crate) struct Elector {
     pub(crate) led_at: Option<Duration>,
     /// Since when this leader has known a better one.
     misplaced_since: Option<Duration>,
+    /// A peer counts as restarting until then: it is a voter only a round trip after it is back.
+    restart_until: Duration,
     /// The leader cuts no block until then, so that its successor's log is as long as any.
     handover_until: Option<Duration>,
     pub(crate) placed: bool,
@@ -185,6 +187,9 @@ impl Replica {
         self.order();
 
         self.elector.handover_until.take_if(|until| *until <= now);
+        if self.expects_a_return() {
+            self.elector.restart_until = now + PATIENCE;
+        }
         let better = self.better_leader(&map);
         self.elector.placed = better.is_none() && map.is_complete();
         let Some(to) = better.filter(|_| !self.elector.is_handing_over()) else {
@@ -196,7 +201,7 @@ impl Replica {
         let sluggish = self.elector.is_sluggish(now);
         let patience = match sluggish {
             true => SLUGGISH_PATIENCE,
-            false if self.expects_a_return() => RESTART_PATIENCE,
+            false if now < self.elector.restart_until => RESTART_PATIENCE,
             false => PATIENCE,
         };
         if ready && (self.draining || now - since >= patience) {
@@ -284,6 +289,7 @@ impl Elector {
             leader_heard_at: None,
             led_at: None,
             misplaced_since: None,
+            restart_until: Duration::ZERO,
             handover_until: None,
             placed: false,
             lag: Average::default(),
