@@ -1,0 +1,122 @@
+# On separate machines
+
+Everything else is measured on one machine, through a delay proxy. That proxy has no congestion window, and the
+simulator's links have no bandwidth. Real TCP showed [five bugs](bugs.md#found-on-separate-machines) that both had
+hidden. None lost an answer, but one kept a bare majority from ever electing a leader.
+
+## The machines
+
+Seven VMs for the replicas and seven 4-core VMs for the load, one of each at every site, with round trips of twice
+`wan7.csv`. AMD EPYC, 4 GiB a core, an 8 GiB data disk with an fsync under a millisecond. Three things colour every figure:
+
+- **Traffic goes through tunnels that use the VMs' own cores**: about 1.2 cores at peak, beside the replica's.
+- **The hosts are shared.** An 8-core VM lost from none to 3.6 cores to *steal*, changing by the minute, and the slowest
+  took twice the CPU of the fastest for the same blocks.
+- **Packets are up to 60,000 bytes** unless stated, so TCP's window opens sooner than on an ordinary network.
+
+```sh
+kestrel-lab bench --write-genesis accounts.csv
+kestrel init --dir clearing --genesis accounts.csv --hosts k0,k1,k2,k3,k4,k5,k6
+kestrel start --config clearing/replica-N/replica.toml --set storage.retention_mib=4000     # on machine N
+kestrel-lab bench --cluster clearing --site N --seed 1 --start-at T --seconds 30 --timeline waits.csv    # at site N
+```
+
+Each load machine replays the whole final log, holds its own answers against it, and compares every balance and the
+header of its site's replica. Unless stated, every transfer of every run was answered, none wrongly, and the seven digests
+agreed. Leave `T` half a minute ahead, or two minutes for an hour's run or 100 million accounts. Cores and memory are
+the replica's own, from `/proc` once a second.
+
+## The wait at peak
+
+60,000/s and 3 million accounts, on 8-core VMs. The floor is 115 ms.
+
+| Commit | | Worst site's p99, ms | Its median | Cores, leader | Others | MiB |
+|---|---|---|---|---|---|---|
+| `18a0ca4` | 30 s, BBR (the machines' default) | 180 | 115 | 1.35 | 1.0 to 1.3 | 496 |
+| `18a0ca4` | 20 s, CUBIC by sysctl | 141 | 126 | 1.32 | 1.1 to 1.3 | 497 |
+| `afe7ee5` | 30 s, CUBIC by the replica; site 2 led | 152 | 133 | 1.26 | 1.0 to 1.4 | 727 |
+
+**The target of 125 ms is missed here.** No core is near full. The median is already 7 to 10 ms over the floor, and
+the tail comes and goes with steal: a transfer wakes a dozen threads and tunnels in turn, each of which the host may
+delay. The same noise widens the margin that a leader needs to move, so it sometimes stayed at site 2 for minutes.
+
+
+## Faults under load
+
+One run of 150 s at peak goes through them all. A power loss drops what was not synced, and the machine comes back without its
+witness. Each cell is the longest time that a site heard nothing, to 0.1 s, and then the longest wait.
+
+| | `afe7ee5` | `ddb5226`: signals apart, light members bounded | `00b5743`: small probes |
+|---|---|---|---|
+| The leader loses power | 0.4, 0.6 s | 0.9, 1.4 s | 0.5 (one site 0.9), 1.2 s |
+| Replicas 1, 2 and 3 lose power | 2.9, 3.4 s | 3.8, 4.9 s | 0.7, 1.3 s |
+| All seven do, and start after about 4 s | 7.3, 12.6 s | 6.6, 12.7 s | 6.2, 8.5 s |
+| 1, 2 and 3 are cut off for 15 s | **16.0, 25.0 s** | 1.3, 2.6 s | 1.4, 1.6 s |
+| Acknowledged and lost | 0 | 0 | 0 |
+
+The middle column is a fix that made two rows worse: heartbeats no longer waited behind the probes that they set off, so
+they set off more. (One load machine missed that run's start, leaving 52,000/s.) Losing 1, 2 and 3 is the hardest case: the
+two best successors go too, and the four that remain are up to 160 ms apart. Site 5 wins, and hands over to site 0 a
+second later.
+
+- **The leader's machine destroyed, and replaced by an empty one** (`afe7ee5`): the longest stall was 488 ms and the
+  longest wait 628 ms. The new replica had a snapshot and was voting about 5 s after its start.
+- **With packets of 1,500 bytes** (`31bb8d0`): the leader's loss cost 0.6 s (longest wait 0.9), the partition 1.15 s
+  (1.7). That run reported 249 wrong, the same on every machine; those it listed were accounts that the independent check
+  had opened on that cluster, which the benchmark does not expect. It counts as a timing only.
+- **A restart at peak** (`31bb8d0`) served again after 1.3, 1.9, 1.9 and 2.0 s; with no witness and a cold cache, 3.1 and 3.2 s.
+
+**The [independent check](independent-check.md)**, at 8,000/s for 130 s through the same four faults (`00b5743`), ended:
+"Every promise held." It covered 208,786 calls and 1,297,993 acknowledgements.
+
+## The highest rate
+
+8-core VMs, `31bb8d0`, one run each, in the order in which they ran. The load starts at its full rate on idle connections.
+
+| Offered | Links | Worst site's p99, ms | Carried | Leader sends, Mbit/s | Cores, most | MiB, most | What set the p99 |
+|---|---|---|---|---|---|---|---|
+| 600,000 | | 10,299 | 505,000 | 469 | 1.7 | 1,697 | a VM with 3.6 cores stolen; the brake went on |
+| 500,000 | | **201** | all | | | | |
+| 600,000 | | **185** | all | 512 | 2.0 | 796 | |
+| 800,000 | | 429 (others 210) | all | 669 | 1.9 | 824 | one gateway's throttle |
+| 1,000,000 | | 4,222 (others 626) | all | | 2.2 | 869 | the first 6 s, on cold links |
+| 1,400,000 | | 12,527 | 1,370,000 | 1,144 | 2.2 | 1,030 | execution on the slowest VM |
+| 800,000 | 1 Gbit/s | 11,311 | 773,000 | 652 | 1.9 | 988 | two VMs with over 2 cores stolen; the brake |
+| 1,000,000 | 1 Gbit/s | 13,142 | 991,000 | | 2.0 | 1,611 | the same |
+| 1,400,000 | 1 Gbit/s | over 8,000 | **1,220,000** | 949 | 2.7 | 1,164 | the leader's link |
+| 300,000 | 1 Gbit/s | 789 | all | 284 | 1.7 | 648 | just after a restart; 2 to 3 cores stolen on four VMs |
+| 450,000 | 1 Gbit/s | **202** | all | 398 | 2.0 | 662 | |
+| 600,000 | 1 Gbit/s | 13,979 | all, late | | 1.9 | 784 | site 6's throttle, at 5,000 to 9,000 in flight |
+
+At a million a second `perf` shows the machines 60 to 70% idle, and no function above 2%. The busiest thread is the one
+that applies transfers, at 0.5 to 0.7 of a core. What binds is the **slowest VM's bad seconds**, and two of our own rules
+pass them on. The throttle takes the host's delays for a queue, and holds back a gateway whose machine is half idle. The
+brake slows everybody for one replica that has fallen behind, and with an open loop that means waits of seconds. One
+execution thread instead of four did not help (p99 3,079 ms at 800,000/s).
+
+**The leader sends 104 bytes a transfer**: six copies of 17. At peak, votes and headers bring it to 175, or 83 Mbit/s. So
+1 Gbit/s binds at 1.2 million a second, as the capped run confirms. That is above the target, and we did not build the
+alternative in which gateways spread the batches. The benchmark's transfers carry no reference; each 8 bytes more in a
+transfer would add 48, and the first 8 would bring the limit to 820,000.
+
+## 100 million accounts
+
+10,000 members and 60,000 client ids at 60,000/s, on 8-core VMs. `init` took 61 s and wrote a genesis of 1.9 GB.
+
+| Commit | | Worst site's p99, ms | Cores, leader | Others | MiB, most |
+|---|---|---|---|---|---|
+| `afe7ee5` | 120 s, between snapshots | 138 | 1.6 | 1.3 to 1.4 | 10,697 |
+| `afe7ee5` | 300 s, three snapshots | 191 (other sites 160) | 1.7 | 1.2 to 1.7 | 10,992 |
+
+Between snapshots the wait is that of 3 million. Over a run with them it was not within 10%. Memory is **107 bytes an
+account** at rest and 115 at most. Two snapshots take 3.8 GB of disk.
+
+| A restart serves again after | |
+|---|---|
+| `afe7ee5`, idle, 54,000 blocks to replay | 50 s: 27 to load, with 42% of all samples clearing fresh pages, and 22 to replay |
+| `ddb5226`, idle, 19,000 blocks, three machines | 13.0, 16.6, 18.6 s |
+| `134d558`, which shares the replay among threads; the same | 7.5, 8.7, 10.1 s |
+| `00b5743`, at 53,000/s | 12.0 s; with no witness and a cold cache, 10.7 s |
+
+While that replica was down, its 1,430 members moved, mostly to site 6. For 3 to 4 s they and that site's own members
+waited up to 1.9 s. We did not find out why.
