@@ -28,6 +28,7 @@ prototypes that came before the first commit.
 |---|---|
 | [The log](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
 | [Snapshots](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. |
+| [Replay at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
 | [The history](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. |
 
 ## The server
@@ -54,6 +55,7 @@ prototypes that came before the first commit.
 |---|---|
 | [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
+| [Separate machines](separate-machines.md) | The same load and faults over real TCP, which showed five bugs that the proxy and the simulator had hidden. |
 | [The baseline](baseline.md) | The first commit that did the whole job, against which later work is measured. |
 
 ## Finding bugs

@@ -25,7 +25,7 @@ The restored draws and demands were run on 20,000 seeds, on the code before 7d2f
 | 6540, 7232, 13030 | The first rule for gaps was wrong. A peer held the *bottom* of a gap, which is of no use without its top. | The rule above. |
 | 7098 | "A leader holds all that was final before" was wrong. A late ballot elected a leader of term 10 after term 11 had made blocks of term 9 final. Raft promises only what was committed in earlier terms. | The check asks in which term a block became final. |
 | 4667 | **The system.** A leader whose links reordered sent the same hundreds of one-block appends again and again, and moved about 45 blocks a second. | 9113fa6 keeps appends that overtake their parents. That commit and 7d2ff49 change what every seed does, so this seed cannot confirm it. |
-| 15145 | **The system, slowly.** A roll call copies one block's worth of bytes each round trip, which was 1,024 round trips with 64-byte blocks. With the production sizes it is about 16. | Left. A seed like it will fail again. |
+| 15145 | **The system, slowly.** A roll call copies one block's worth of bytes each round trip, which was 1,024 round trips with 64-byte blocks. With the production sizes it is about 16. | a50aa4c copies a quarter of the window each round trip. |
 
 On the code after those two commits, seeds 0 to 19,999 pass. The first three rows of this last table are the second
 engineer's own changes after failures, so a third checked them:
