@@ -5,7 +5,7 @@ voting, and then the time it takes to get transfers to the new leader and throug
 550 ms, and the bare trial of raft-rs took 510 ms without executing anything.
 
 Figures are the longest time that any site goes without an answer, in virtual time on the reference network
-(`cargo test --release -p kestrel-replica --test scenarios -- --nocapture`), with each measure taken out in turn. Real
+(`cargo test -p kestrel-replica --test scenarios -- --nocapture`), with each measure taken out in turn. Real
 processes are in [performance](../docs/performance.md).
 
 | | Leader cut off | Planned handover |
