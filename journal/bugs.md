@@ -59,6 +59,7 @@ What the simulator, chaos, the fuzzers and the tests found.
 | After a power loss, a final block was missing from the middle of the history (a test that crashes at every disk operation). | Booting compared the snapshot with where the history *ended*. Unsynced writes can be lost in any order, so the history can end high and still have a hole. | Booting starts from the older snapshot if the history has any gap that the log can fill. |
 | One append from a peer panicked a follower inside raft-rs (libFuzzer, `replica`). No correct leader sends it. | raft-rs gives every height beyond the log term 0, so a parent of term 0 matched anywhere, and the commit index passed the log's end. | Such an append is dropped. |
 | A certificate at the greatest height overflowed (seeded mutations, `replica`). It needs a majority's signatures. | Adding one to a height from the network. | Nothing is added. |
+| A pulse that claims 2^64 requests in flight overflowed the throttle (seeded mutations, `replica`). No correct peer sends it. | Multiplying a number from the network. | It is divided first. |
 
 ## Found in the public API
 

@@ -84,7 +84,7 @@ impl Throttle {
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        let light_requests = (self.heaviest_requests * 3 / 4).min(self.light_requests_max);
+        let light_requests = (self.heaviest_requests / 4 * 3).min(self.light_requests_max);
         let light_requests = light_requests.max(LIGHT_REQUESTS_MIN);
         let extra_requests = self.window_requests.max(self.burst_requests);
         Limits { window_requests: self.window_requests, light_requests, extra_requests }
