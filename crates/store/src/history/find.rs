@@ -48,17 +48,11 @@ impl Search {
         match visit.look_up(self.next, Key::Request(self.client, self.seq), Height(0)) {
             Ok((summary, heights)) => {
                 for height in heights.into_iter().rev().filter(|height| *height <= self.next) {
-                    match visit.decoded(height) {
-                        Ok(decoded) => {
-                            let Some(found) = decoded.attempt(self.client, self.seq) else {
-                                continue;
-                            };
-                            return Some(Ok(Some(Attempt {
-                                place: found.place,
-                                time: decoded.block.executed.header.time,
-                                outcome: found.outcome,
-                                operation: found.request.operation.clone(),
-                            })));
+                    match visit.attempts(height) {
+                        Ok(attempts) => {
+                            if let Some(found) = attempts.get(self.client, self.seq) {
+                                return Some(Ok(Some(found.clone())));
+                            }
                         }
                         Err(error) => self.doubt = Some(error),
                     }

@@ -58,7 +58,7 @@ pub struct HistoryOptions {
     pub segment_bytes_max: u32,
     /// Nor once it has this many, or 16,384.
     pub segment_blocks_max: u32,
-    /// Roughly how much memory readers may keep decoded blocks in.
+    /// Roughly how much memory readers may keep decoded blocks in, and as much for retries.
     pub cache_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
     pub page_scan_requests_max: usize,

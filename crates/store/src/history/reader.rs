@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{
     Extent, HistoryOptions, StoredBlock, Unavailable,
-    cache::{Cache, Decoded},
+    cache::{Attempts, Cache, Decoded},
     catalog::Catalog,
     index::{IndexFile, Key},
     segment::{self, Serial, Summary, is_damage},
@@ -21,13 +21,14 @@ pub(super) struct Shared<D> {
     pub(super) catalog: RwLock<Catalog>,
     /// Segments in which a reader met something unsound, for the writer to repair.
     pub(super) damaged: Mutex<BTreeSet<Serial>>,
-    cache: RwLock<Cache>,
+    cache: RwLock<Cache<Decoded>>,
+    attempts: RwLock<Cache<Attempts>>,
 }
 
 impl<D> Shared<D> {
     pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
-        let (catalog, damaged, cache) = Default::default();
-        Self { disk, options, catalog, damaged, cache }
+        let (catalog, damaged, cache, attempts) = Default::default();
+        Self { disk, options, catalog, damaged, cache, attempts }
     }
 }
 
@@ -185,12 +186,26 @@ impl<D: Disk> Visit<'_, D> {
         if let Some(decoded) = self.shared.cache.read().get(height) {
             return Ok(decoded);
         }
-        let block = self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?;
-        let decoded = Arc::new(Decoded::new(block));
+        let decoded = Arc::new(self.decode(height)?);
         let evicted =
-            self.shared.cache.write().insert(&decoded, self.shared.options.cache_bytes_max);
+            self.shared.cache.write().insert(height, &decoded, self.shared.options.cache_bytes_max);
         drop(evicted);
         Ok(decoded)
+    }
+
+    pub(super) fn attempts(&mut self, height: Height) -> Result<Arc<Attempts>, Unavailable> {
+        if let Some(attempts) = self.shared.attempts.read().get(height) {
+            return Ok(attempts);
+        }
+        let attempts = Arc::new(Attempts::of(&self.decode(height)?));
+        let bytes_max = self.shared.options.cache_bytes_max;
+        let evicted = self.shared.attempts.write().insert(height, &attempts, bytes_max);
+        drop(evicted);
+        Ok(attempts)
+    }
+
+    fn decode(&mut self, height: Height) -> Result<Decoded, Unavailable> {
+        self.stored(height)?.decode().map(Decoded::new).ok_or(Unavailable::Missing(height))
     }
 
     fn stored(&mut self, height: Height) -> Result<StoredBlock, Unavailable> {
