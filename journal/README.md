@@ -57,6 +57,7 @@ prototypes that came before the first commit.
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Separate machines](separate-machines.md) | The same load and faults over real TCP, which showed five bugs that the proxy and the simulator had hidden. |
 | [The baseline](baseline.md) | The first commit that did the whole job, against which later work is measured. |
+| [Speed](speed.md) | One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation. |
 
 ## Finding bugs
 
