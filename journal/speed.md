@@ -9,7 +9,7 @@ median and by CPU. The repeated comparison is in [performance](../docs/performan
 
 ## At peak, the cost is waking up
 
-We expected hashing and signatures at the top of the profile. They were 8% and 5%. Going to sleep and waking another thread was
+We expected hashing and signatures at the top of the profile. They were about 5% each. Going to sleep and waking another thread was
 27%, and each wake-up on a transfer's way also adds to its wait.
 
 | Step | Median at site 6, ms | A follower's cores |
