@@ -72,6 +72,7 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Symptom | Cause | Fix |
 |---|---|---|
 | With 64-byte blocks, a cluster was not back within 30 s of a blackout (one seed in 20,000). | A roll call copied the best log at one block's worth a round trip. | A quarter of the window a round trip. |
+| A follower went from snapshot to Raft and back for ever (one seed in 100,000, with a leader that retains 2 KiB). | It went back to Raft straight from the snapshot if that was under 256 blocks old, but the leader retains by bytes too. At a million a second, 256 blocks are more than it retains in production. | After a snapshot it pulls what became final meanwhile, and "near" is at most half a second of blocks. |
 
 ## Found by the independent check
 

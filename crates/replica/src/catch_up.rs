@@ -16,6 +16,8 @@ use crate::{
 /// A follower that lacks a certified block and gets none for this long has been left behind,
 /// not counting the two round trips in which a leader finds out where its log ends.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+/// Raft can take over a follower that lacks no more than this time's worth of blocks.
+const NEAR: Duration = Duration::from_millis(500);
 /// A peer that does not answer a pull in this time is passed over.
 const PULL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time between two attempts to get a snapshot.
@@ -89,7 +91,10 @@ impl Replica {
         let requests = tip_requests.saturating_sub(self.chain.final_header().requests_total);
         let far =
             tip.above(pulled) + requests / REQUESTS_PER_BLOCK > self.tuning.snapshot_gap_blocks;
-        let near = pulled >= goal && tip.above(pulled) <= self.tuning.retained_blocks_max / 8;
+        // The leader retains by bytes too, and a slow beat's blocks are large.
+        let blocks_in_time = NEAR.as_micros() / self.beat.block_interval.as_micros().max(1);
+        let near_blocks = (self.tuning.retained_blocks_max / 8).min(blocks_in_time as u64);
+        let near = pulled >= goal && tip.above(pulled) <= near_blocks;
         let trusted = self.rejoin.is_none();
 
         if trusted && near {
@@ -138,6 +143,8 @@ impl Replica {
         (state.waiting, state.snapshot_tried_at) = (None, Some(now));
         state.failed.clear();
         let Some(Finality { header, certificate, .. }) = finality else { return };
+        // The fetch took time, in which the leader may have let go of what follows the snapshot.
+        state.goal = state.goal.max(self.certifier.certified_height());
         let wanted = header.height > self.chain.final_height();
         self.out.push(Command::Execute(ExecutionJob::Install { wanted }));
         if !wanted {
