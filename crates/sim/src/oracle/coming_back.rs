@@ -1,7 +1,7 @@
 //! What a replica must remember, or have made harmless, before it is believed again.
 
 use kestrel_replica::TrustedBy;
-use kestrel_types::{BlockId, ReplicaId};
+use kestrel_types::{BlockId, ReplicaId, Term};
 
 use crate::{
     Mark,
@@ -75,8 +75,14 @@ impl World {
     pub(super) fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
         let status = self.status(replica).expect("it is running");
         let votes = self.machines[replica.index()].word.votes.iter();
-        let kept = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block).max();
-        let BlockId { term, height } = kept.unwrap_or_default();
+        let signed = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block);
+        // Figure 8: a leader may replace a block that is not final yet, and a later one revive it.
+        // That takes a term between the block's own and the one that made it final.
+        let was_safe = |block: &BlockId| {
+            let revived = self.chain.final_before(block.height, Term(block.term.0 + 2)).is_none();
+            !(revived && status.term > block.term)
+        };
+        let BlockId { term, height } = signed.filter(was_safe).max().unwrap_or_default();
         ensure!(
             status.ordered >= height && status.term >= term,
             ComingBack,
