@@ -80,7 +80,10 @@ impl World {
         // That takes a term between the block's own and the one that made it final.
         let was_safe = |block: &BlockId| {
             let revived = self.chain.final_before(block.height, Term(block.term.0 + 2)).is_none();
-            !(revived && status.term > block.term)
+            let replaced = self.machines[replica.index()].word.dropped.iter().any(|(id, term)| {
+                id == block && self.chain.final_before(id.height, Term(term.0 + 1)).is_none()
+            });
+            !(revived && replaced && status.term > block.term)
         };
         let BlockId { term, height } = signed.filter(was_safe).max().unwrap_or_default();
         ensure!(

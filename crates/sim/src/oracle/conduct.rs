@@ -8,7 +8,7 @@ use kestrel_replica::{
     SnapshotJob, Standing, Status,
 };
 use kestrel_store::snapshot;
-use kestrel_types::{Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
+use kestrel_types::{BlockId, Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
     Mark,
@@ -25,6 +25,8 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct Word {
     /// Every claim that it has signed.
     pub(super) votes: Vec<Claim>,
+    /// Signed blocks that it rolled back, each with the term that it was in then.
+    pub(super) dropped: Vec<(BlockId, Term)>,
     /// Whom it backed in each election since its disk last went back.
     pub(super) ballots: BTreeMap<Term, ReplicaId>,
     terms_led: Vec<Term>,
@@ -91,6 +93,12 @@ impl World {
                     self.process(replica).final_height = block.executed.header.height;
                 }
                 self.process(replica).transfer.take_if(|stage| *stage == Transfer::Installing);
+            }
+            Work::Execution(ExecutionWork::Job(ExecutionJob::Rollback(to))) => {
+                let term = self.process(replica).term;
+                let Word { votes, dropped, .. } = &mut self.machines[replica.index()].word;
+                let undone = votes.iter().filter(|it| it.block.height > *to);
+                dropped.extend(undone.map(|it| (it.block, term)));
             }
             Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
                 records.iter().try_for_each(|record| self.check_record(replica, record))?;
