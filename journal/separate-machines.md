@@ -1,8 +1,8 @@
 # On separate machines
 
 Everything else is measured on one machine, through a delay proxy. That proxy has no congestion window, and the
-simulator's links have no bandwidth. Real TCP showed [five bugs](bugs.md#found-on-separate-machines) that both had
-hidden. None lost an answer, but one kept a bare majority from ever electing a leader.
+simulator's links have no bandwidth. These machines showed [six bugs](bugs.md#found-on-separate-machines) that had
+stayed hidden. None lost an answer, but one kept a bare majority from ever electing a leader.
 
 ## The machines
 
@@ -35,29 +35,49 @@ the replica's own, from `/proc` once a second.
 | `18a0ca4` | 30 s, BBR (the machines' default) | 180 | 115 | 1.35 | 1.0 to 1.3 | 496 |
 | `18a0ca4` | 20 s, CUBIC by sysctl | 141 | 126 | 1.32 | 1.1 to 1.3 | 497 |
 | `afe7ee5` | 30 s, CUBIC by the replica; site 2 led | 152 | 133 | 1.26 | 1.0 to 1.4 | 727 |
+| `31bb8d0` | 100 s, with six restarts of replica 5 | 134 | 96 | | | |
+| **`f241bee`** | 60 s | **129** (p99.9 at most 230) | 120 | 1.05 | 0.8 to 1.1 | 475 |
 
-**The target of 125 ms is missed here.** No core is near full. The median is already 7 to 10 ms over the floor, and
+**The target of 125 ms is missed here.** No core is near full. The median is already 5 to 10 ms over the floor, and
 the tail comes and goes with steal: a transfer wakes a dozen threads and tunnels in turn, each of which the host may
 delay. The same noise widens the margin that a leader needs to move, so it sometimes stayed at site 2 for minutes.
 
+## An hour at peak
+
+Seven **4-core** VMs, `afe7ee5`, with retention at 4,000 MiB and the log checked as it grew (`--seconds 3600
+--retention-mib 4000`; a load machine needs 8 GB for that). All **216 million** transfers were answered, none wrongly. The
+worst site's p99 was **146 ms**, no site's p99.9 was over 174, and the longest wait was 291. Site 3 led throughout.
+
+| Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Cores, leader | 0.94 | 0.97 | 0.99 | 1.02 | 1.01 | 1.05 |
+| Cores, busiest follower | 1.09 | 1.16 | 1.15 | 1.14 | 1.08 | 1.05 |
+| Memory, MiB, most | 529 | 558 | 559 | 559 | 559 | 559 |
+| Disk, MiB, most | 2,215 | 4,134 | 4,221 | 4,217 | 4,224 | 4,223 |
+
+With the tunnels, the VMs were 1.9 to 2.6 cores busy. The disk grew by 56 bytes a transfer until retention held it.
 
 ## Faults under load
 
 One run of 150 s at peak goes through them all. A power loss drops what was not synced, and the machine comes back without its
 witness. Each cell is the longest time that a site heard nothing, to 0.1 s, and then the longest wait.
 
-| | `afe7ee5` | `ddb5226`: signals apart, light members bounded | `00b5743`: small probes |
-|---|---|---|---|
-| The leader loses power | 0.4, 0.6 s | 0.9, 1.4 s | 0.5 (one site 0.9), 1.2 s |
-| Replicas 1, 2 and 3 lose power | 2.9, 3.4 s | 3.8, 4.9 s | 0.7, 1.3 s |
-| All seven do, and start after about 4 s | 7.3, 12.6 s | 6.6, 12.7 s | 6.2, 8.5 s |
-| 1, 2 and 3 are cut off for 15 s | **16.0, 25.0 s** | 1.3, 2.6 s | 1.4, 1.6 s |
-| Acknowledged and lost | 0 | 0 | 0 |
+| | `afe7ee5` | `ddb5226`: signals apart, light members bounded | `00b5743`: small probes | `076cb36`, two runs |
+|---|---|---|---|---|
+| The leader loses power | 0.4, 0.6 s | 0.9, 1.4 s | 0.5 (one site 0.9), 1.2 s | 0.8, 1.1 s; 0.8, 1.1 s |
+| Replicas 1, 2 and 3 lose power | 2.9, 3.4 s | 3.8, 4.9 s | 0.7, 1.3 s | 2.8, 4.7 s; 1.6, 2.4 s |
+| All seven do, and start after about 4 s | 7.3, 12.6 s | 6.6, 12.7 s | 6.2, 8.5 s | 6.2, 6.9 s; 6.6, 8.5 s |
+| 1, 2 and 3 are cut off for 15 s | **16.0, 25.0 s** | 1.3, 2.6 s | 1.4, 1.6 s | 2.3, 7.2 s; 2.4, 9.5 s |
+| Acknowledged and lost | 0 | 0 | 0 | 0 |
 
-The middle column is a fix that made two rows worse: heartbeats no longer waited behind the probes that they set off, so
+The second column is a fix that made two rows worse: heartbeats no longer waited behind the probes that they set off, so
 they set off more. (One load machine missed that run's start, leaving 52,000/s.) Losing 1, 2 and 3 is the hardest case: the
-two best successors go too, and the four that remain are up to 160 ms apart. Site 5 wins, and hands over to site 0 a
-second later.
+two best successors go too, and the four that remain are up to 160 ms apart. Site 4 or 5 wins, and hands over to site 0
+one to three seconds later.
+
+**With a bare majority, the last commit recovers more slowly than `00b5743` did.** After the partition its backlog took 12 and
+15 s to clear, against 2 s in the one earlier run. We did not find the commit that caused it. The throttle changed in between,
+and is the first place to look. (`076cb36` was built without link-time optimisation, as were all but `f241bee`.)
 
 - **The leader's machine destroyed, and replaced by an empty one** (`afe7ee5`): the longest stall was 488 ms and the
   longest wait 628 ms. The new replica had a snapshot and was voting about 5 s after its start.
@@ -65,18 +85,38 @@ second later.
   (1.7). That run reported 249 wrong, the same on every machine; those it listed were accounts that the independent check
   had opened on that cluster, which the benchmark does not expect. It counts as a timing only.
 - **A restart at peak** (`31bb8d0`) served again after 1.3, 1.9, 1.9 and 2.0 s; with no witness and a cold cache, 3.1 and 3.2 s.
+- **The leader stopped twice and killed three times** (`cb073d5`): the longest waits were 886, 883, 889, 517 and 515 ms, and
+  the longest stall 767 ms. Waits were back under 300 ms within a second each time.
 
-**The [independent check](independent-check.md)**, at 8,000/s for 130 s through the same four faults (`00b5743`), ended:
-"Every promise held." It covered 208,786 calls and 1,297,993 acknowledgements.
+**The [independent check](independent-check.md)**, at 8,000/s for about two minutes, through the same four faults (`check/run --cluster`):
+
+| Commit | Calls | Acknowledgements | Its verdict |
+|---|---|---|---|
+| `00b5743` | 208,786 | 1,297,993 | "Every promise held." |
+| `f241bee` | 188,763 | 1,142,636 | "Every promise held." |
+| `076cb36` | 221,093 | 1,382,484 | "Every promise held." |
+
+In the first, all seven were also killed and restarted once while it collected its evidence.
 
 ## The highest rate
 
-8-core VMs, `31bb8d0`, one run each, in the order in which they ran. The load starts at its full rate on idle connections.
+The highest rate with every site's p99 within 250 ms for 30 s was **1,000,000/s**, and that takes a quiet half minute on all
+seven hosts. One run each, in the order in which they ran; the load starts at its full rate on idle connections. `f241bee`:
+
+| Offered | Links | Worst site's p99, ms | Carried | Leader sends, Mbit/s | Cores, most | MiB, most | What set the p99 |
+|---|---|---|---|---|---|---|---|
+| 600,000 | | 1,310 | all | 516 | 1.5 | 650 | the first 4 s, on links that had never carried so much |
+| 800,000 | | **208** | all | 671 | 1.6 | 706 | |
+| 1,000,000 | | **189** | all | 833 | 1.7 | 722 | |
+| 1,000,000 | 1 Gbit/s | 2,386 | all | | 1.6 | 735 | the lead moved at 26 s, off a VM with 1.8 cores stolen |
+| 1,400,000 | | 3,791 (others 323) | all | 1,171 | 1.8 | 806 | one site, whose VM had 1.6 cores stolen |
+
+Earlier, `31bb8d0` on another seven 8-core VMs, whose hosts were busier (20 s for the first four):
 
 | Offered | Links | Worst site's p99, ms | Carried | Leader sends, Mbit/s | Cores, most | MiB, most | What set the p99 |
 |---|---|---|---|---|---|---|---|
 | 600,000 | | 10,299 | 505,000 | 469 | 1.7 | 1,697 | a VM with 3.6 cores stolen; the brake went on |
-| 500,000 | | **201** | all | | | | |
+| 500,000 | | **201** | all | 434 | 1.9 | 830 | |
 | 600,000 | | **185** | all | 512 | 2.0 | 796 | |
 | 800,000 | | 429 (others 210) | all | 669 | 1.9 | 824 | one gateway's throttle |
 | 1,000,000 | | 4,222 (others 626) | all | | 2.2 | 869 | the first 6 s, on cold links |
@@ -87,6 +127,7 @@ second later.
 | 300,000 | 1 Gbit/s | 789 | all | 284 | 1.7 | 648 | just after a restart; 2 to 3 cores stolen on four VMs |
 | 450,000 | 1 Gbit/s | **202** | all | 398 | 2.0 | 662 | |
 | 600,000 | 1 Gbit/s | 13,979 | all, late | | 1.9 | 784 | site 6's throttle, at 5,000 to 9,000 in flight |
+| 1,000,000 | | 14,499 | 972,000 | | 1.9 | 912 | 3.7 cores stolen from one VM; the lead moved six times |
 
 At a million a second `perf` shows the machines 60 to 70% idle, and no function above 2%. The busiest thread is the one
 that applies transfers, at 0.5 to 0.7 of a core. What binds is the **slowest VM's bad seconds**, and two of our own rules
@@ -107,8 +148,10 @@ transfer would add 48, and the first 8 would bring the limit to 820,000.
 |---|---|---|---|---|---|
 | `afe7ee5` | 120 s, between snapshots | 138 | 1.6 | 1.3 to 1.4 | 10,697 |
 | `afe7ee5` | 300 s, three snapshots | 191 (other sites 160) | 1.7 | 1.2 to 1.7 | 10,992 |
+| `cb073d5` | 270 s, two snapshots | 171 (site 5, whose replica was killed, 595) | 1.5 | 0.9 to 1.4 | 10,892 |
 
-Between snapshots the wait is that of 3 million. Over a run with them it was not within 10%. Memory is **107 bytes an
+Between snapshots the wait is that of 3 million. Over a run with them it was **not within 10%**; these ran on the busier
+hosts, so we cannot say how much of that is the snapshots'. Memory is **107 bytes an
 account** at rest and 115 at most. Two snapshots take 3.8 GB of disk.
 
 | A restart serves again after | |
@@ -117,6 +160,31 @@ account** at rest and 115 at most. Two snapshots take 3.8 GB of disk.
 | `ddb5226`, idle, 19,000 blocks, three machines | 13.0, 16.6, 18.6 s |
 | `134d558`, which shares the replay among threads; the same | 7.5, 8.7, 10.1 s |
 | `00b5743`, at 53,000/s | 12.0 s; with no witness and a cold cache, 10.7 s |
+| `cb073d5`, at 60,000/s, 54,000 blocks, which is about the most there can be | **13.7 s** |
+| `f241bee`, idle, 7,600 blocks, all seven at once | 5.8 to 5.9 s for the first four; the others were not timed |
 
-While that replica was down, its 1,430 members moved, mostly to site 6. For 3 to 4 s they and that site's own members
-waited up to 1.9 s. We did not find out why.
+When a replica dies here, its 1,430 members take 3 to 4 s to settle down elsewhere, and wait up to 2 s meanwhile. When it
+was replica 4, so did the members of site 6. We did not find out why.
+
+## The last checks
+
+Run on these VMs, each on one machine.
+
+| | `f241bee` | `076cb36` |
+|---|---|---|
+| `check/run --seconds 90`, seeds 1 to 7 | every promise held | every promise held |
+| `chaos --seconds 90`, seeds 101 to 104 | no violation | no violation |
+| The same with `--faults hunt`, seeds 105 and 106 | **failed**: about 7,000 requests unanswered after 123 s | recovered in 0.9 s; 107 and 108 pass too |
+| `sim --from 1000000 --seeds 100100` | **3 failed** | the same 3 |
+
+Seeds 101 to 104 of chaos first failed with replicas that found their ports taken: these VMs draw outgoing ports from
+16,384 up, and the lab assumes Linux's usual range. They were run again in a network namespace that has it.
+
+The simulator's three are still open:
+
+- **1039319 and 1076819** look like the oracle's mistake. It wants a replica to keep every block that it voted for and that is
+  final. In both, a later leader lawfully replaced the block before it had a certificate, and it became final only under a
+  still later term, as in Raft's Figure 8. We have not changed the oracle.
+- **1062462** is a follower that never gets back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
+  snapshot and never pulls, and the leader has dropped the next block by then. The majority goes on. The defaults are 16,384
+  blocks and 24 MiB.
