@@ -76,8 +76,8 @@ two best successors go too, and the four that remain are up to 160 ms apart. Sit
 one to three seconds later.
 
 **With a bare majority, the last commit recovers more slowly than `00b5743` did.** After the partition its backlog took 12 and
-15 s to clear, against 2 s in the one earlier run. We did not find the commit that caused it. The throttle changed in between,
-and is the first place to look. (`076cb36` was built without link-time optimisation, as were all but `f241bee`.)
+15 s to clear, against 2 s there and at `31bb8d0`, one run each. We did not find the cause;
+it lies after `31bb8d0`, unless it is the hosts' noise. (`076cb36` was built without link-time optimisation, as were all but `f241bee`.)
 
 - **The leader's machine destroyed, and replaced by an empty one** (`afe7ee5`): the longest stall was 488 ms and the
   longest wait 628 ms. The new replica had a snapshot and was voting about 5 s after its start.
@@ -180,11 +180,11 @@ Run on these VMs, each on one machine.
 Seeds 101 to 104 of chaos first failed with replicas that found their ports taken: these VMs draw outgoing ports from
 16,384 up, and the lab assumes Linux's usual range. They were run again in a network namespace that has it.
 
-The simulator's three are still open:
+The simulator's three:
 
 - **1039319 and 1076819** look like the oracle's mistake. It wants a replica to keep every block that it voted for and that is
   final. In both, a later leader lawfully replaced the block before it had a certificate, and it became final only under a
-  still later term, as in Raft's Figure 8. We have not changed the oracle.
-- **1062462** is a follower that never gets back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
+  still later term, as in Raft's Figure 8. The oracle was changed afterwards, and these runs were not repeated.
+- **1062462** is still open: a follower never gets back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
   snapshot and never pulls, and the leader has dropped the next block by then. The majority goes on. The defaults are 16,384
   blocks and 24 MiB.
