@@ -185,6 +185,6 @@ The simulator's three:
 - **1039319 and 1076819** look like the oracle's mistake. It wants a replica to keep every block that it voted for and that is
   final. In both, a later leader lawfully replaced the block before it had a certificate, and it became final only under a
   still later term, as in Raft's Figure 8. The oracle was changed afterwards, and these runs were not repeated.
-- **1062462** is still open: a follower never gets back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
+- **1062462** was real, and has since been [fixed](bugs.md): a follower never got back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
   snapshot and never pulls, and the leader has dropped the next block by then. The majority goes on. The defaults are 16,384
   blocks and 24 MiB.
