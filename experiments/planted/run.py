@@ -15,7 +15,12 @@ import sys
 import tempfile
 
 HERE = pathlib.Path(__file__).resolve().parent
-QUIET = os.environ | {"RUSTFLAGS": "-A warnings"}
+# Each bug is a build of its own, so none waits for link-time optimisation.
+QUIET = os.environ | {
+    "RUSTFLAGS": "-A warnings",
+    "CARGO_PROFILE_RELEASE_LTO": "off",
+    "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16",
+}
 
 
 def run(*command, cwd, **options):
