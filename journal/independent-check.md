@@ -54,3 +54,8 @@ healed, so the `amnesia` episode was weaker than it looked. It now breaks the li
 | `unauthenticated` for a good key, from `GetStatus` on a wiped replica. | The contract says so, for this call alone. | Allowed for this call, and never for the operator. |
 | `/v1/operator/balances` gave a stranger 400, not 401. | The probe left out a required parameter. | It sends it, and so reaches the check of the key. |
 | Seed 5's cluster never started. | Another program took a port between the probe and the start. | Ports stay reserved for the whole run. |
+
+## After the last fix
+
+On `f48e7ba`, `check/run --seconds 90 --seed S` ended with "Every promise held." for each of seeds 1 to 7, on one heavily loaded machine.
+Its last run on separate machines with power loss was on `076cb36`, one fix earlier.

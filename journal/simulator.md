@@ -73,3 +73,8 @@ by their outcomes alone. Of twelve smaller ones, six were missed at first, and e
 
 Two are still missed. It cannot see data races or anything about real time and memory: a lane runs atomically, and messages
 have no size. That is why it missed the retry livelock that chaos found, whose cause was CPU time.
+
+## A hundred thousand seeds
+
+`kestrel-lab sim --from 1000000 --seeds 100000` first failed three: one real stall, and two in which the check was wrong (see
+[bugs](bugs.md) and [changed tests](changed-tests.md)). On `f48e7ba` none fails, with 49.5 million answers and 7.3 million reads checked.
