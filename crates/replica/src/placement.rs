@@ -90,22 +90,15 @@ impl Map {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_wan::Delays;
+
     use super::*;
 
-    const REFERENCE_MS: [[u64; 7]; 7] = [
-        [0, 20, 33, 46, 63, 42, 80],
-        [20, 0, 21, 29, 49, 27, 63],
-        [33, 21, 0, 24, 34, 37, 54],
-        [46, 29, 24, 0, 27, 26, 37],
-        [63, 49, 34, 27, 0, 50, 29],
-        [42, 27, 37, 26, 50, 0, 53],
-        [80, 63, 54, 37, 29, 53, 0],
-    ];
-
     fn reference() -> Map {
-        let mut map = Map::blank(7);
-        for (id, row) in (0..).map(ReplicaId).zip(REFERENCE_MS) {
-            map.measure(id, &row.map(|ms| Some(Duration::from_millis(2 * ms))));
+        let (delays, mut map) = (Delays::reference(), Map::blank(7));
+        for id in (0..7).map(ReplicaId) {
+            let round_trips = (0..7).map(|to| Some(2 * delays.one_way(id.index(), to)));
+            map.measure(id, &Vec::from_iter(round_trips));
             map.voters.push(id);
         }
         map

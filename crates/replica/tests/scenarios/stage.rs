@@ -1,22 +1,19 @@
 //! Seven replicas on the reference network in virtual time, with stand-ins for their workers.
 //! Nothing is random and nothing is lost unless a scenario says so.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use kestrel_replica::*;
 use kestrel_types::*;
+use kestrel_wan::Delays;
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
 
-const DELAYS_MS: [[u32; 7]; 7] = [
-    [0, 20, 33, 46, 63, 42, 80],
-    [20, 0, 21, 29, 49, 27, 63],
-    [33, 21, 0, 24, 34, 37, 54],
-    [46, 29, 24, 0, 27, 26, 37],
-    [63, 49, 34, 27, 0, 50, 29],
-    [42, 27, 37, 26, 50, 0, 53],
-    [80, 63, 54, 37, 29, 53, 0],
-];
+static DELAYS: LazyLock<Delays> = LazyLock::new(Delays::reference);
 
 pub(crate) struct Stage {
     pub(crate) now: Duration,
@@ -196,7 +193,7 @@ impl Stage {
     fn carry(&mut self, envelope: Envelope) {
         let (from, to) = (envelope.route.from.replica.index(), envelope.route.to.replica.index());
         if !self.sites[from].cut_off && !self.sites[to].cut_off {
-            self.schedule(self.now + DELAYS_MS[from][to] * MS, to, Event::Message(envelope));
+            self.schedule(self.now + DELAYS.one_way(from, to), to, Event::Message(envelope));
         }
     }
 }
