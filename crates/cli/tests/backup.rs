@@ -1,9 +1,9 @@
-//! Backup, audit and restore on real processes, as `docs/operating.md` describes them.
+//! Backup, audit and restore on real processes, as `docs/backup.md` describes them.
 
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     sync::Arc,
 };
 
@@ -135,6 +135,20 @@ async fn a_recent_backup_keeps_balances_and_used_numbers() -> Result<()> {
         assert_eq!(bank.submit(1, Seq(1), payment(1)).await, Err(Error::TooOld));
         assert_eq!(balance(&bank).await?, FUNDS - (1..=PAYMENTS as i64).sum::<i64>());
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_started_in_its_own_directory_exports_its_genesis() -> Result<()> {
+    let cluster = Cluster::init(Spec { replicas: 1, ..spec() })?;
+    let _replica = tokio::process::Command::new(kestrel_binary()?)
+        .args(["start", "--config=replica.toml", "--set=witness_dir=witness"])
+        .current_dir(cluster.replica_dir(ReplicaId(0)))
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()?;
+    let backup = back_up(&cluster, &[]).await?;
+    assert_eq!(kestrel(&cluster, &["audit"], &backup).await?["executed_after"], 0);
     Ok(())
 }
 

@@ -46,8 +46,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
-    let snapshot_files = SnapshotFiles { data: disk.clone(), genesis: config.genesis.clone() };
-    let node = boot(config, signing_key, disk, witness, epoch)?;
+    let snapshot_files = SnapshotFiles { data: disk, genesis: config.genesis_file()? };
+    let node = boot(config, signing_key, &snapshot_files, witness, epoch)?;
 
     // Only now, so that members are refused at once while it boots, and go elsewhere.
     let for_peers = host::listen("listen.peers", config.listen.peers)?;
@@ -110,7 +110,7 @@ fn pool(name: &str, threads: usize) -> io::Result<runtime::Runtime> {
 fn boot(
     config: &Config,
     signing_key: SigningKey,
-    disk: RealDisk,
+    SnapshotFiles { data, genesis: (home, name) }: &SnapshotFiles,
     witness: RealDisk,
     epoch: Epoch,
 ) -> Result<Node<RealDisk>, Fatal> {
@@ -125,14 +125,8 @@ fn boot(
     };
     let options = node_options(config);
     let ledger_options = options.ledger_at_boot;
-    let genesis = || {
-        let (Some(home), Some(name)) = (config.genesis.parent(), config.genesis.file_name()) else {
-            return Err(Fatal::Unusable("`genesis` must name a file".into()));
-        };
-        let home = RealDisk::new(home.join("."))?;
-        Ok(kestrel_node::load_snapshot(&home, &name.to_string_lossy(), ledger_options)?.0)
-    };
-    kestrel_node::boot(replica, options, disk, witness, genesis, epoch.clock())
+    let genesis = || Ok(kestrel_node::load_snapshot(home, name, ledger_options)?.0);
+    kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())
 }
 
 fn node_options(config: &Config) -> Options {

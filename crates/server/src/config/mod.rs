@@ -11,12 +11,13 @@ use std::{
     net::SocketAddr,
     num::{NonZeroU64, NonZeroUsize},
     os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
     str::FromStr,
     time::Duration,
 };
 
 use kestrel_replica::{Pipeline, Tuning};
+use kestrel_store::RealDisk;
 use kestrel_types::{ClusterId, ClusterKeys, Digest, ReplicaId, SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
@@ -190,7 +191,8 @@ impl Config {
             let mend = format!("edit {}; docs/operating.md lists the keys", path.display());
             ConfigError::new(&error.path().to_string(), error.inner().message(), mend)
         })?;
-        let home = path.parent().unwrap_or(Path::new(""));
+        let home = path::absolute(path.with_file_name("."));
+        let home = home.map_err(|error| ConfigError::new("--config", error, "give a full path"))?;
         let Self { signing_key, genesis, data_dir, witness_dir, tls, .. } = &mut config;
         let TlsFiles { authorities, certificate, key } = tls;
         let paths = [signing_key, genesis, data_dir, authorities, certificate, key];
@@ -265,6 +267,15 @@ impl Config {
             place_leader: timers.place_leader.unwrap_or(default.place_leader),
             ..default
         }
+    }
+
+    /// The directory that holds the genesis, and its name there.
+    pub(crate) fn genesis_file(&self) -> Result<(RealDisk, String), ConfigError> {
+        let unusable = |why| ConfigError::new("genesis", why, "name the file that `init` wrote");
+        let place = self.genesis.parent().zip(self.genesis.file_name());
+        let (home, name) = place.ok_or_else(|| unusable("it names no file".into()))?;
+        let home = RealDisk::new(home).map_err(|error| unusable(error.to_string()))?;
+        Ok((home, name.to_string_lossy().into()))
     }
 
     pub(crate) fn read_signing_key(&self) -> Result<SigningKey, ConfigError> {

@@ -3,7 +3,7 @@
 //! Every call stands alone, and chunks and blocks are alike on all replicas, so a backup goes on at
 //! another replica if its source dies.
 
-use std::{io, path::PathBuf};
+use std::io;
 
 use kestrel_api::{Problem, pb};
 use kestrel_store::{
@@ -22,7 +22,8 @@ const PAGE_BYTES_MAX: usize = 2 << 20;
 #[derive(Clone)]
 pub(crate) struct SnapshotFiles {
     pub(crate) data: RealDisk,
-    pub(crate) genesis: PathBuf,
+    /// A directory, and a name in it.
+    pub(crate) genesis: (RealDisk, String),
 }
 
 impl SnapshotFiles {
@@ -31,10 +32,7 @@ impl SnapshotFiles {
         if let Some(&found) = snapshot::heights(&self.data)?.iter().rfind(|it| **it <= height) {
             return SnapshotFile::open(&self.data, &snapshot::name(found));
         }
-        let (Some(home), Some(name)) = (self.genesis.parent(), self.genesis.file_name()) else {
-            return Ok(None);
-        };
-        SnapshotFile::open(&RealDisk::new(home)?, &name.to_string_lossy())
+        SnapshotFile::open(&self.genesis.0, &self.genesis.1)
     }
 }
 
