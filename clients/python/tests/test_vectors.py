@@ -22,3 +22,10 @@ def test_a_vector_verifies_or_fails_as_it_says(vector: dict[str, Any]) -> None:
     else:
         with pytest.raises(InvalidProof):
             kind.from_json(json.dumps(vector["proof"]), PROFILE)
+
+
+def test_a_receipt_cannot_show_a_second_amount() -> None:
+    sound = (json.dumps(vector["proof"]) for vector in FILE["vectors"] if vector["valid"])
+    text = next(text for text in sound if '"amount"' in text)
+    with pytest.raises(InvalidProof, match="repeated"):
+        Receipt.from_json(text.replace('"amount"', '"amount": "999999", "amount"'), PROFILE)

@@ -69,9 +69,16 @@ def dumps(message: Message) -> str:
     return json.dumps(_encode(message), indent=2)
 
 
+def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    """Parsers disagree on which of two equal names counts."""
+    if len(fields := dict(pairs)) < len(pairs):
+        raise ValueError("a field is repeated")
+    return fields
+
+
 def loads(kind: type[M], text: str) -> M:
     """The message that `text` is exactly the JSON of, or `ValueError`."""
-    fields = json.loads(text)
+    fields = json.loads(text, object_pairs_hook=_object)
     try:
         message = kind(**_decode(kind.DESCRIPTOR, fields))
     except (AttributeError, KeyError, TypeError) as error:

@@ -11,17 +11,19 @@
 //! | `REFUSAL_INSUFFICIENT_FUNDS` | `"insufficient_funds"` |
 //! | a `oneof` | exactly one of its fields |
 //!
-//! A field that is unknown or missing is an error. Protobuf would read a misspelt `amount` as zero,
-//! and the ledger would spend a sequence number on refusing it.
+//! A field that is unknown, missing or repeated is an error. Protobuf would read a misspelt `amount`
+//! as zero, and the ledger would spend a sequence number on refusing it.
 
 mod decode;
 mod encode;
+mod parse;
 pub mod schema;
 
 use std::sync::LazyLock;
 
 pub use decode::{Mismatch, decode, parameter};
 pub use encode::encode;
+pub use parse::parse;
 use prost::Name;
 use prost_reflect::{DescriptorPool, EnumValueDescriptor};
 pub use prost_reflect::{FieldDescriptor, MessageDescriptor};

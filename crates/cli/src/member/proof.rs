@@ -77,7 +77,7 @@ pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
 
 /// What the proof in `text` proves, for programs and for people.
 fn check(text: &str, keys: &ClusterKeys) -> Result<(Value, String, Finality)> {
-    let proof: Value = serde_json::from_str(text).context("it is not JSON")?;
+    let proof = json::parse(text.as_bytes()).context("it is not JSON")?;
     if proof.get("account").is_some() {
         let proof = BalanceProof::try_from(json::decode::<pb::BalanceProof>(&proof)?)?;
         proof.verify(keys)?;

@@ -25,6 +25,7 @@ async fn malformed_http_gets_a_problem_that_names_the_mistake() {
         ("POST /v1/transfers", paying(""), 400, "amount: is missing"),
         ("POST /v1/transfers", paying(r#","amount":1"#), 400, "amount: must be a string"),
         ("POST /v1/transfers", paying(r#","amount":"-1""#), 400, "amount: must be a string"),
+        ("POST /v1/transfers", paying(r#","amount":"1","amount":"9""#), 400, "amount` is repeated"),
         ("POST /v1/transfers", paying(&long_reference), 422, "64 bytes"),
         ("POST /v1/batches", r#"{"client":"1","requests":[]}"#.into(), 422, "1 to 1024"),
         ("POST /v1/batches", " ".repeat(600 << 10), 413, "longer than"),

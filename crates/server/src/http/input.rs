@@ -36,7 +36,7 @@ pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejec
                 Problem::new(ProblemCode::Invalid, detail),
             )
         })?;
-    let value = serde_json::from_slice(&bytes);
+    let value = json::parse(&bytes);
     json::decode(&value.map_err(|error| malformed(format!("the body is not JSON: {error}")))?)
         .map_err(malformed)
 }
