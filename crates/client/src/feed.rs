@@ -93,9 +93,9 @@ impl Feed {
             Some(page) => page,
             None => self.open().await?,
         };
-        let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
-        let entries: Vec<_> = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
-        self.cursor = next.into();
+        // The stream has moved past this page and the cursor has not, so the two must part.
+        let (entries, next) = decode(page).inspect_err(|_| self.pages = None)?;
+        self.cursor = next;
         if let Some(last) = entries.last() {
             self.client.observe(last.place.height.0);
         }
@@ -121,6 +121,11 @@ async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Statu
     page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
 }
 
+fn decode(page: pb::FeedPage) -> Result<(Vec<FeedEntry>, Place), Invalid> {
+    let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
+    Ok((page.entries.into_iter().map(entry).collect::<Result<_, _>>()?, next.into()))
+}
+
 fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
     let sent = |sent: pb::LogEntry| match <(ClientId, Request, Effect)>::try_from(sent)? {
         (client, request, Effect::Recorded(outcome)) => {
@@ -141,4 +146,44 @@ fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
         sent: entry.sent.map(sent).transpose()?,
         received: entry.received.into_iter().map(credit).collect(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::Full;
+    use kestrel_types::ClusterId;
+    use prost::Message;
+    use tonic_prost::ProstDecoder;
+
+    use super::*;
+    use crate::{Options, Profile};
+
+    /// A feed that has these pages on their way, and no replica to turn to after them.
+    fn feed_of(pages: &[pb::FeedPage]) -> Feed {
+        let ca_certificate = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
+        let profile = Profile { cluster: ClusterId::default(), ca_certificate, replicas: vec![] };
+        let key = format!("kestrel_1_1_{:064}", 0).parse().unwrap();
+        let options = Options { deadline: Duration::ZERO, ..Options::default() };
+        let frame = |page: &pb::FeedPage| {
+            [&[0][..], &(page.encoded_len() as u32).to_be_bytes(), &page.encode_to_vec()].concat()
+        };
+        let body = Full::new(pages.iter().flat_map(frame).collect::<bytes::Bytes>());
+        let pages = Streaming::new_request(ProstDecoder::new(Default::default()), body, None, None);
+        let client = Client::new(&profile, key, options).unwrap();
+        Feed { client, cursor: Place::default(), pages: Some(pages) }
+    }
+
+    #[tokio::test]
+    async fn a_page_that_is_not_understood_is_not_skipped() {
+        let page =
+            |height, entries| pb::FeedPage { entries, next: Some(pb::Cursor { height, index: 0 }) };
+        let from_a_later_release = pb::LogEntry { verdict: 99, ..Default::default() };
+        let entry = pb::FeedEntry { sent: Some(from_a_later_release), ..Default::default() };
+        let mut feed = feed_of(&[page(5, vec![]), page(6, vec![entry]), page(7, vec![])]);
+
+        assert_eq!(feed.next().await, Ok(vec![]));
+        assert!(matches!(feed.next().await, Err(Error::Malformed(_))));
+        assert!(matches!(feed.next().await, Err(Error::Unknown(_))));
+        assert_eq!(feed.cursor().height, Height(5));
+    }
 }
