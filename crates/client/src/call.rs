@@ -79,7 +79,10 @@ impl Client {
             let mut tried = Vec::new();
             loop {
                 let (id, channel) = self.pick(&mut tried).await?;
-                obstacle = Obstacle::Unanswered(id);
+                // What a replica said tells more than an attempt that the deadline cuts short.
+                if !matches!(obstacle, Obstacle::TurnedAway(..)) {
+                    obstacle = Obstacle::Unanswered(id);
+                }
                 let attempt = method(channel, shared.bearer.sign(message.clone()));
                 let status = match self.watch_over(id, attempt).await {
                     Some(Ok(response)) => return Ok(response.into_inner()),

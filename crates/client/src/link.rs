@@ -7,13 +7,13 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use kestrel_api::{Problem, ProblemCode, pb, pb::ledger_client::LedgerClient};
+use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_types::MemberKey;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, wrappers::ReceiverStream};
 use tonic::{Status, Streaming, metadata::AsciiMetadataValue, transport::Channel};
 
-use crate::{Trouble, outbox::BATCHES_MAX, tls::Endpoint};
+use crate::{Trouble, call::ledger, outbox::BATCHES_MAX, tls::Endpoint};
 
 /// The `authorization` of every call.
 #[derive(Clone)]
@@ -90,8 +90,7 @@ impl Link {
             let connected = endpoint.connect().await;
             let channel = connected.map_err(|error| Trouble::Unreachable(root_cause(&error)))?;
             let (requests, unsent) = mpsc::channel(2 * BATCHES_MAX);
-            let responses = LedgerClient::new(channel.clone())
-                .max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
+            let responses = ledger(channel.clone())
                 .submit(bearer.sign(ReceiverStream::new(unsent)))
                 .await
                 .map_err(trouble)?;
