@@ -23,6 +23,7 @@ use serde_json::json;
 use crate::layout::{Layout, create_private_dir};
 
 const GENESIS_FILE: &str = "genesis.snapshot";
+pub(crate) const FIRST_KEY: KeyId = KeyId(1);
 pub(crate) const CERTIFICATE_DAYS: u32 = 730;
 
 #[derive(clap::Args)]
@@ -116,8 +117,10 @@ pub(crate) fn create(
     accounts: Vec<GenesisAccount>,
 ) -> Result<Profile> {
     ensure_empty(&layout.0)?;
-    let new_key =
-        |member| MemberKey { identity: Identity { member, key: KeyId(1) }, secret: rand::random() };
+    let new_key = |member| MemberKey {
+        identity: Identity { member, key: FIRST_KEY },
+        secret: rand::random(),
+    };
     let keys: Vec<_> = members.iter().map(|(id, _)| new_key(*id)).collect();
     let members = members.into_iter().zip(&keys).map(|((id, name), key)| GenesisMember {
         id,

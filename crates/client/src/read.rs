@@ -52,7 +52,9 @@ pub struct Position {
     pub currency: Currency,
     /// What it has paid them, net of what they have paid it.
     pub net_debit: Balance,
-    /// The bound on that, if there is one.
+    /// What its open holds reserve for them.
+    pub held: Amount,
+    /// The bound on the sum of those two, if there is one.
     pub cap: Option<Amount>,
 }
 
@@ -106,8 +108,12 @@ impl Client {
             self.call(request, |to, it| async { ledger(to).get_member(it).await }).await?;
         let member = response.member.ok_or(Invalid("the member is missing"))?;
         let position = |position: pb::Position| {
-            let (net_debit, cap) = (Balance(position.net_debit), position.cap.map(Amount));
-            currency(&position.currency).map(|currency| Position { currency, net_debit, cap })
+            currency(&position.currency).map(|currency| Position {
+                currency,
+                net_debit: Balance(position.net_debit),
+                held: Amount(position.held),
+                cap: position.cap.map(Amount),
+            })
         };
         let value = Member {
             id: MemberId(member.id),

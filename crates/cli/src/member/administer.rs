@@ -10,16 +10,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use kestrel_client::{Error, Freshness, Member};
+use kestrel_client::{Error, Freshness, Member, Position};
 use kestrel_types::{
     AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation,
 };
 use serde_json::json;
 
 use super::{
-    number::Numbering,
+    number::{Numbering, Submitted},
     session::{Connection, Session, read_key},
 };
+use crate::{init::FIRST_KEY, layout::create_private_dir};
 
 #[derive(clap::Args)]
 pub(crate) struct AccountArgs {
@@ -155,8 +156,8 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
             }
-            let added = add_key(&session, &connection, &Numbering::FRESH, member, out).await;
-            return added.context("the member was admitted: make its key with `member keys add`");
+            let keyed = give_first_key(&session, &connection, admitted, member, out).await;
+            return keyed.context("the member was admitted: make its key with `member keys add`");
         }
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
@@ -164,7 +165,13 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return session.show(&json!(member), describe(&member));
         }
         MemberCommand::Keys(KeyCommand::Add { member, out }) => {
-            return add_key(&session, &connection, &numbering, member, out).await;
+            let key = match numbering.first_use(&session).await? {
+                Some(Operation::Admin(first)) if let Admin::AddKey { key, .. } = *first => key,
+                _ => next_key(&session, member).await?,
+            };
+            let identity = Identity { member, key };
+            let (added, file) = add_key(&session, &connection, &numbering, identity, out).await?;
+            return added.report(&session, file.as_slice());
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
             Admin::RevokeKey { member, key: key_id }
@@ -176,26 +183,47 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
     numbering.submit(&session, operation(admin)).await?.report(&session, &[])
 }
 
-/// The secret is on disk before its hash is sent, so no key can be in force and lost.
+/// Reports under the admission's number, which is the one that repeats the whole command.
+async fn give_first_key(
+    session: &Session,
+    connection: &Connection,
+    admitted: Submitted,
+    member: MemberId,
+    out: KeyFile,
+) -> Result<ExitCode> {
+    if next_key(session, member).await? != FIRST_KEY {
+        return admitted.report(session, &[]);
+    }
+    let identity = Identity { member, key: FIRST_KEY };
+    let (added, file) = add_key(session, connection, &Numbering::FRESH, identity, out).await?;
+    let result = if added.is_settled() { admitted.result } else { added.result };
+    Submitted { result, ..admitted }.report(session, file.as_slice())
+}
+
+async fn next_key(session: &Session, member: MemberId) -> Result<KeyId> {
+    let known = session.client.member(member, Freshness::Linearizable);
+    let known = session.wait("the member", known).await?;
+    let highest = known.keys.iter().chain(&known.revoked_keys).max();
+    let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
+    next.context("no key id is left")
+}
+
+/// The secret is on disk before its hash is sent, so no key can be in force and lost. Also returns
+/// the field that names its file, unless a new key was turned down.
 async fn add_key(
     session: &Session,
     connection: &Connection,
     numbering: &Numbering,
-    member: MemberId,
+    identity @ Identity { member, key: id }: Identity,
     KeyFile { out }: KeyFile,
-) -> Result<ExitCode> {
-    let known =
-        session.wait("the member", session.client.member(member, Freshness::Session)).await?;
-    let highest = known.keys.iter().chain(&known.revoked_keys).max();
-    let id = highest.map_or(Some(1), |id| id.0.checked_add(1)).context("no key id is left")?;
+) -> Result<(Submitted, Option<(&'static str, String)>)> {
     let first = connection.layout().key(member);
-    let default = if id == 1 { first } else { first.with_extension(format!("{id}.key")) };
+    let default = if id == FIRST_KEY { first } else { first.with_extension(format!("{id}.key")) };
     let path = out.unwrap_or(default);
 
     let is_new = !path.exists();
     if is_new {
-        let key =
-            MemberKey { identity: Identity { member, key: KeyId(id) }, secret: rand::random() };
+        let key = MemberKey { identity, secret: rand::random() };
         write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let key = read_key(&path)?;
@@ -205,12 +233,13 @@ async fn add_key(
     if is_new && !submitted.is_settled() && matches!(submitted.result, Ok(_) | Err(Error::Conflict))
     {
         fs::remove_file(&path)?;
-        return submitted.report(session, &[]);
+        return Ok((submitted, None));
     }
-    submitted.report(session, &[("key_file", path.display().to_string())])
+    Ok((submitted, Some(("key_file", path.display().to_string()))))
 }
 
 fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
+    path.parent().map_or(Ok(()), create_private_dir)?;
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     writeln!(file, "{}", key.reveal())?;
     Ok(file.sync_all()?)
@@ -224,7 +253,8 @@ fn describe(member: &Member) -> String {
     ];
     lines.extend(member.positions.iter().map(|position| {
         let cap = position.cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
-        format!("{}: net debit {}, {cap}", position.currency, position.net_debit)
+        let Position { currency, net_debit, held, .. } = position;
+        format!("{currency}: net debit {net_debit}, held {held}, {cap}")
     }));
     lines.join("\n  ")
 }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use kestrel_client::{Decision, Error};
+use kestrel_client::{Decision, Error, Freshness};
 use kestrel_types::{Operation, Outcome, Place, Seq};
 use serde_json::{Value, json};
 
@@ -47,8 +47,17 @@ pub(super) struct Submitted {
 impl Numbering {
     pub(super) const FRESH: Self = Self { client: None, seq: None };
 
-    pub(super) fn given(&self) -> Option<(u64, Seq)> {
+    fn given(&self) -> Option<(u64, Seq)> {
         self.client.zip(self.seq)
+    }
+
+    /// What the given number was used for, if the command is being repeated. Whatever a command
+    /// fills in from the ledger must come from here then, since the ledger has moved on.
+    pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Operation>> {
+        let Some((client, seq)) = self.given() else { return Ok(None) };
+        let status = session.client.status(client, seq, Freshness::Linearizable);
+        let first = session.wait("the request", status).await.context("nothing was sent")?;
+        Ok(first.map(|first| first.operation))
     }
 
     pub(super) async fn submit(

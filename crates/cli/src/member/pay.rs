@@ -134,16 +134,12 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 
-/// The accounts and amount of a hold. If the command is being repeated, the hold may be gone, and
-/// they are taken from the confirmation that ended it.
+/// The accounts and amount of a hold, which a repeated command has itself ended.
 async fn held(session: &Session, numbering: &Numbering, id: HoldId) -> Result<Transfer> {
-    let hold = session.wait("the hold", session.client.hold(id, Freshness::Linearizable)).await;
-    if let (Err(_), Some((client, seq))) = (&hold, numbering.given())
-        && let Some(first) = session.client.status(client, seq, Freshness::Linearizable).await?
-        && let Operation::Confirm(confirm) = first.operation
-    {
-        return Ok(confirm.transfer);
+    if let Some(Operation::Confirm(first)) = numbering.first_use(session).await? {
+        return Ok(first.transfer);
     }
-    let hold = hold.context("nothing was sent")?;
+    let hold = session.client.hold(id, Freshness::Linearizable);
+    let hold = session.wait("the hold", hold).await.context("nothing was sent")?;
     Ok(Transfer::new(hold.from, hold.to, hold.amount))
 }

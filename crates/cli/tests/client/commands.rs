@@ -58,6 +58,27 @@ async fn the_operator_takes_a_member_and_an_account_through_their_lives() {
     assert_eq!(account["state"], "closed");
 }
 
+/// What a command fills in by itself must not change between the first time and the second.
+#[tokio::test]
+async fn a_command_that_is_repeated_under_the_number_it_printed_changes_nothing() {
+    let cluster = launch(1).await;
+    let run = |words: &str| {
+        let (exit, json) = kestrel(&cluster, words);
+        assert_eq!(exit, 0, "{words}: {json}");
+        json
+    };
+    run("hold reserve 1 --from 10 --to 20 --amount 50");
+    let commands = ["member add 9 --name Nine", "member keys add 9", "hold confirm 1"];
+    let firsts = commands.map(run);
+    run("hold reserve 1 --from 10 --to 20 --amount 7");
+    for (words, first) in commands.iter().zip(firsts) {
+        let again = run(&format!("{words} --client {} --seq {}", first["client"], first["seq"]));
+        assert_eq!(again["height"], first["height"], "{words}");
+    }
+    assert_eq!(run("member show 9")["keys"], serde_json::json!([1, 2]));
+    assert_eq!(run("member show 1")["positions"][0]["held"], 7);
+}
+
 #[tokio::test]
 async fn equal_transfers_at_one_moment_are_each_paid() {
     let cluster = launch(1).await;
