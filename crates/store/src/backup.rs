@@ -38,9 +38,7 @@ pub struct Manifest {
 impl Manifest {
     /// Reads a backup's manifest.
     pub fn read(disk: &impl Disk) -> io::Result<Self> {
-        let bytes = disk.read(MANIFEST)?.unwrap_or_default();
-        let payload = frame::split(&bytes, 0).map_or(&[][..], |(payload, _)| payload);
-        FORMAT.decode(MANIFEST, payload)?.ok_or_else(|| damaged("its manifest"))
+        FORMAT.read(disk, MANIFEST)?.ok_or_else(|| damaged("its manifest"))
     }
 
     /// Finishes a backup whose other files are durable.

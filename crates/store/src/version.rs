@@ -13,7 +13,7 @@ use std::io;
 use kestrel_types::codec;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::frame;
+use crate::{Disk, frame};
 
 /// One version of one kind of file.
 pub(crate) struct Format {
@@ -27,6 +27,16 @@ impl Format {
         let mut bytes = Vec::new();
         frame::append(&mut bytes, 0, &(self.kind, self.version.to_le_bytes(), head));
         bytes
+    }
+
+    /// Reads a file that is nothing but its first frame. `None` if it is missing or damaged.
+    pub(crate) fn read<T: DeserializeOwned>(
+        &self,
+        disk: &impl Disk,
+        name: &str,
+    ) -> io::Result<Option<T>> {
+        let bytes = disk.read(name)?.unwrap_or_default();
+        frame::split(&bytes, 0).map_or(Ok(None), |(payload, _)| self.decode(name, payload))
     }
 
     /// Decodes the payload of a file's first frame. Another version is an error, where anything

@@ -14,7 +14,7 @@ use super::{
     reader::Shared,
     segment::{self, Appender, Segment, Serial, Summary, Unsealed, is_damage},
 };
-use crate::{Disk, File, frame, version::Format};
+use crate::{Disk, File, version::Format};
 
 const MANIFEST: &str = "history-manifest";
 /// The manifest's version is that of all the history's files.
@@ -179,9 +179,7 @@ impl<D: Disk> History<D> {
     }
 
     fn read_manifest(&mut self) -> io::Result<()> {
-        let bytes = self.shared.disk.read(MANIFEST)?.unwrap_or_default();
-        let payload = frame::split(&bytes, 0).map_or(&[][..], |(payload, _)| payload);
-        match FORMAT.decode(MANIFEST, payload)? {
+        match FORMAT.read(&self.shared.disk, MANIFEST)? {
             Some(floor) => self.shared.catalog.write().floor = floor,
             None => self.write_manifest(Height(0))?,
         }

@@ -17,7 +17,7 @@ use std::io;
 use kestrel_types::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, File, frame, version::Format};
+use crate::{Disk, File, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 1 };
 const NAME: &str = "witness";
@@ -58,9 +58,7 @@ impl<D: Disk> Witness<D> {
 
     /// What it says, if it is sound and of this boot.
     pub(super) fn read(&self) -> io::Result<Option<Mark>> {
-        let bytes = self.disk.read(NAME)?.unwrap_or_default();
-        let Some((payload, _)) = frame::split(&bytes, 0) else { return Ok(None) };
-        let testimony = FORMAT.decode::<Testimony>(NAME, payload)?;
+        let testimony: Option<Testimony> = FORMAT.read(&self.disk, NAME)?;
         Ok(testimony.filter(|(boot, ..)| *boot == self.boot).map(|(_, nonce, writes)| Mark {
             nonce: Nonce(u128::from_le_bytes(nonce)),
             writes: u64::from_le_bytes(writes),
