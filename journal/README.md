@@ -39,6 +39,7 @@ prototypes that came before the first commit.
 | [Links](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [The public API](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. |
 | [Feeds and reads](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
+| [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [From member to gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
 
 ## The client

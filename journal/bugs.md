@@ -66,6 +66,7 @@ What the simulator, chaos, the fuzzers and the tests found.
 | Symptom | Cause | Fix | Found by |
 |---|---|---|---|
 | Forty connections without a key took a replica to 605 MB, and 4,096 were allowed. | Connections and message sizes were bounded, but not the calls that a connection leaves half sent. | Every call is counted until its response has left; strangers share 4,096 seats and push out each other (`server/src/api.rs`). | Adding up the bounds, then `strangers_who_stall_their_calls_push_out_only_each_other` |
+| A replica that was cut off showed a revoked key its old state and history for as long as the cut lasted. | A read at a token checked its key against a state of any age. | [Ten seconds at most](revocation.md). | The independent check's author, from the documents |
 
 ## Found by the simulator once its deadline was restored
 

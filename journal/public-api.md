@@ -25,8 +25,7 @@ Schemathesis agreed with the document on its first run, which is the point of ge
 - **A token that no replica has reached is invalid**, not a 503 after a wait, which a client would retry for ever. A replica
   that does not hold that block yet sends a barrier to find out.
 - **A key that is unknown here gets a second, linearizable look**, so a lagging replica never calls a new key bad. The
-  converse is not promised: a replica that is cut off honours a revoked key for reads at a token, of the heights that it
-  had before the revocation. It settles nothing for that key, because execution checks it again.
+  converse holds [after ten seconds](revocation.md).
 - **A link's receipt shows a payee only its own legs.** The others are blinded hashes. It still learns how many there were.
 - **A payee may fetch the receipt of a refused payment**, but its feed shows only settled ones. Otherwise any member could
   fill another's feed for nothing.

@@ -15,8 +15,8 @@
 //!
 //! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `throttle`
 //! (how much to admit), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
-//! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back). `replica` holds the
-//! parts and calls them in turn.
+//! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back), `recency` (how old
+//! the state may be). `replica` holds the parts and calls them in turn.
 
 mod admit;
 mod answer;
@@ -35,6 +35,7 @@ mod order;
 mod peers;
 mod persist;
 mod placement;
+mod recency;
 mod rejoin;
 mod replica;
 mod speculate;

@@ -118,6 +118,8 @@ pub struct Pulse {
     pub standing: Standing,
     /// Its term, if it leads that term.
     pub leads: Option<Term>,
+    /// The end of its log.
+    pub ordered: Height,
     /// How far it is final.
     pub final_height: Height,
     /// How many requests the log holds that far.

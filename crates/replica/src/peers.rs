@@ -83,6 +83,7 @@ impl Replica {
             echo: None,
             standing: self.standing(),
             leads: self.is_leader().then_some(self.promise.term),
+            ordered: self.chain.end().height,
             final_height: header.height,
             final_requests: header.requests_total,
             vote: self.certifier.open_vote(),

@@ -9,7 +9,7 @@ use crate::{
     Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
     backlog::Unarchived, beat::Beat, brake::Brake, catch_up::CatchUp, certify::Certifier,
     cut::Cutter, elect::Elector, forward::Forwarder, order::Order, peers::Peers, persist::Writer,
-    rejoin::Rejoin, speculate::Chain, throttle::Throttle,
+    recency::Recency, rejoin::Rejoin, speculate::Chain, throttle::Throttle,
 };
 
 /// The time between the [`Tick`]s that workers get.
@@ -33,6 +33,7 @@ pub struct Replica {
     pub(crate) chain: Chain,
     pub(crate) certifier: Certifier,
     pub(crate) reads: Reads,
+    pub(crate) recency: Recency,
 
     pub(crate) peers: Peers,
     pub(crate) writer: Writer,
@@ -73,6 +74,7 @@ impl Replica {
             order: None,
             chain: Chain::new(final_header, blocks, now),
             reads: Reads::new(final_header.height),
+            recency: Recency::default(),
             peers: Peers::new(me, verifier.replicas(), &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
@@ -194,6 +196,7 @@ impl Replica {
         self.review_admission();
         self.resend_overdue();
         self.expire_reads();
+        self.review_recency();
         self.pulse();
         if now >= self.tick_due {
             self.tick_due = now + TICK_INTERVAL;

@@ -54,6 +54,10 @@ pub struct Status {
     pub certified: Height,
     /// Its newest final header.
     pub final_header: Header,
+    /// The final state includes all that was acknowledged to anyone before this moment of the
+    /// monotonic clock. `None` until the replica has been in touch with a majority.
+    #[serde(skip)]
+    pub current_at: Option<Duration>,
     /// How far its history reaches.
     pub archived: Height,
     /// Recent time from a block's arrival until it is executed.
@@ -116,6 +120,7 @@ impl Replica {
             durable: self.chain.durable(),
             certified: self.certifier.certified_height(),
             final_header: *self.chain.final_header(),
+            current_at: self.recency.current_at,
             archived: self.reads.archived(),
             execute_wait: self.chain.execute_wait.get(),
             durable_wait: self.chain.durable_wait.get(),

@@ -100,6 +100,11 @@ impl Gateway {
         self.board.status.subscribe()
     }
 
+    /// Any look at the state from now on includes all that was acknowledged before this moment.
+    pub(crate) fn current_at(&self) -> Option<Instant> {
+        self.board.epoch.instant(self.board.status.borrow().current_at?)
+    }
+
     /// How far the history can be read, renewed as soon as that moves.
     pub fn archived(&self) -> watch::Receiver<Height> {
         self.board.archived.subscribe()

@@ -8,10 +8,10 @@ use kestrel_api::{
 };
 use kestrel_client::Profile;
 use kestrel_types::{
-    AccountId, Answer, Balance, Finality, Header, Height, MemberKey, ReplicaId, Request, Seq,
+    AccountId, Answer, Balance, Finality, Header, Height, MemberKey, Place, ReplicaId, Request, Seq,
 };
 use tonic::{
-    Status,
+    Status, Streaming,
     metadata::{Ascii, MetadataValue},
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
@@ -91,6 +91,13 @@ impl Direct {
         let header = response.header.ok_or(Invalid("no header")).and_then(TryInto::try_into);
         let finality = response.finality.map(TryInto::try_into).transpose();
         Ok((header.map_err(malformed)?, finality.map_err(malformed)?))
+    }
+
+    /// The member's feed from its beginning.
+    pub async fn feed(&self) -> Result<Streaming<pb::FeedPage>, Status> {
+        let cursor = Some(Place { height: Height(1), index: 0 }.into());
+        let request = self.sign(pb::FeedRequest { member: None, cursor });
+        Ok(self.ledger().feed(request).await?.into_inner())
     }
 
     fn ledger(&self) -> LedgerClient<Channel> {

@@ -1,6 +1,10 @@
 //! A member can neither move nor see another's money.
 
+use futures_util::future::join_all;
 use kestrel_client::{Error, Options};
+use kestrel_lab::cluster::eventually;
+use tokio::time::{Instant, sleep_until};
+use tonic::Code;
 
 use super::*;
 
@@ -81,4 +85,51 @@ async fn a_forged_or_revoked_key_opens_nothing() {
         assert!(matches!(read, Err(Error::Unauthenticated(_))), "{read:?}");
     }
     assert_paid(&cluster, &operator, 5).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_missed_a_revocation_honours_the_key_for_ten_seconds_at_most() {
+    const BOUND: Duration = Duration::from_secs(10);
+    const ENTRIES: u64 = 100_000;
+    let (cluster, alice) = launch(spec()).await;
+    let ids = leader_first(&cluster).await;
+    let (cut_off, stale) = (ids[6], line(&cluster, ids[6]));
+    // More than the windows of a connection hold, so that a feed which is not read stays behind.
+    let reference = Some("x".repeat(TEXT_BYTES_MAX).into());
+    let payment =
+        Operation::Transfer(Transfer { reference, ..Transfer::new(ALICES, BOBS, Amount(1)) });
+    let sent = (1..=ENTRIES).map(|seq| alice.submit(1, Seq(seq), payment.clone()));
+    let paid = join_all(sent).await.into_iter().map(|decision| decision.unwrap().place.height);
+    let token = paid.max();
+    eventually(|| async { stale.balance(ALICES, token).await.ok() }).await.unwrap();
+    let mut feed = stale.feed().await.unwrap();
+
+    cluster.network().partition(&[cut_off]);
+    let revoke =
+        Operation::Admin(Admin::RevokeKey { member: ALICE, key: alice.identity().key }.into());
+    let operator = cluster.client(MemberId::OPERATOR).unwrap().pinned(ids[0]);
+    assert_eq!(operator.submit(1, Seq(1), revoke).await.unwrap().outcome, Outcome::Settled);
+    let revoked_at = Instant::now();
+    cluster.status_until(cut_off, |status| !status.replica.serving).await.unwrap();
+    let in_a_short_outage = stale.balance(ALICES, token).await;
+    assert!(in_a_short_outage.is_ok() || revoked_at.elapsed() > BOUND / 2, "{in_a_short_outage:?}");
+
+    sleep_until(revoked_at + BOUND).await;
+    assert_retryable(&stale.balance(ALICES, token).await.unwrap_err());
+    assert_retryable(&stale.feed().await.unwrap_err());
+    let mut shown = 0;
+    while let Ok(page) = feed.message().await.inspect_err(assert_retryable) {
+        shown += page.unwrap().entries.len() as u64;
+    }
+    assert!(shown < ENTRIES, "a feed that was open already went on to its end");
+
+    cluster.kill(cut_off);
+    cluster.start(cut_off).unwrap();
+    cluster.status_until(cut_off, |status| status.replica.standing == "active").await.unwrap();
+    assert_retryable(&stale.balance(ALICES, Some(Height(0))).await.unwrap_err());
+
+    cluster.network().heal();
+    let is_refused =
+        async || stale.balance(ALICES, token).await.unwrap_err().code() == Code::Unauthenticated;
+    eventually(|| async { is_refused().await.then_some(()) }).await.unwrap();
 }

@@ -1,9 +1,13 @@
 //! Who is calling, and the one way to look at the state on their behalf.
 //!
 //! A key is checked in the same look at the final state that serves the read, so a read can never
-//! reflect a height at which its key was already revoked.
+//! reflect a height at which its key was already revoked. Nor is an older state shown for long to
+//! a key whose revocation the replica has missed: see [`KEY_CHECK_AGE_MAX`].
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use kestrel_api::{Invalid, Problem, ProblemCode};
@@ -13,6 +17,15 @@ use kestrel_types::{Digest, Finality, Height, Identity, MemberId, MemberKey};
 use parking_lot::RwLock;
 
 use super::{Service, retryable, turned_away};
+
+/// The oldest state that a key may be checked against, and so the longest that a revoked key can
+/// still read at a replica that is cut off. It outlasts any failover many times.
+const KEY_CHECK_AGE_MAX: Duration = Duration::from_secs(10);
+
+/// Whether a check against a state that was current at this moment still counts.
+pub(super) fn is_recent(current_at: Instant) -> bool {
+    current_at.elapsed() < KEY_CHECK_AGE_MAX
+}
 
 /// The key that a call presents. It has not been checked.
 pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {
@@ -127,9 +140,11 @@ impl Service {
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         self.screen(key).await?;
+        let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
         match token.map(Height) {
-            Some(token) if self.is_near(token) => self.reach(token).await?,
-            // A token that no replica gave would wait for ever. A barrier tells which it is.
+            Some(token) if may_answer_alone && self.is_near(token) => self.reach(token).await?,
+            // A token that no replica gave would wait for ever. A barrier tells which it is, and
+            // brings any revocation that the replica has missed.
             token => {
                 let newest =
                     self.gateway.read(Freshness::Linearizable).await.map_err(turned_away)?;
@@ -139,6 +154,13 @@ impl Service {
             }
         }
         self.inspect(key, look).await
+    }
+
+    /// Checks `key` against a recent state, and returns when that state was current.
+    pub(super) async fn confirm(&self, key: &MemberKey) -> Result<Instant, Problem> {
+        let recent = self.gateway.current_at().filter(|at| is_recent(*at));
+        let current_at = recent.unwrap_or_else(Instant::now);
+        self.view(key, recent.map(|_| 0), move |_| Ok(current_at)).await
     }
 
     /// Whether this replica holds a block at `height`, final or not.

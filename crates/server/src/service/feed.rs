@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     Service,
-    access::{View, bad_key},
+    access::{View, bad_key, is_recent},
     history::unavailable,
     lookout::Pass,
     retryable, turned_away,
@@ -35,6 +35,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// One reader of a member's feed.
 pub(crate) struct Feed {
     service: Arc<Service>,
+    key: MemberKey,
+    /// The key was not revoked before this, if it is known. The lookout sees only what gets here.
+    confirmed_at: Option<std::time::Instant>,
     member: MemberId,
     next: Place,
     /// A reader that gave no cursor is told at once where it stands.
@@ -55,6 +58,8 @@ impl Service {
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
         Ok(Feed {
             service: self.clone(),
+            key: key.clone(),
+            confirmed_at: None,
             member,
             next: from.unwrap_or(Place { height: now.next(), index: 0 }),
             owes_cursor: from.is_none(),
@@ -92,6 +97,9 @@ impl Feed {
         if entries.is_empty() && !self.service.lookout.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
+            self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
         Ok(pb::FeedPage { entries, next: Some(self.next.into()) })
     }

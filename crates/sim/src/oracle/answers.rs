@@ -5,12 +5,15 @@ use kestrel_types::{Answer, Batch, ClientId, Height, Request};
 use super::Chain;
 use crate::{
     Mark, Marks,
+    agenda::Moment,
     violation::{Checked, ensure},
 };
 
 pub(crate) struct Answers {
     /// The highest block that any client has been told of.
     revealed: Height,
+    /// What that was at each review.
+    revealed_by: Vec<(Moment, Height)>,
     history_expires: bool,
     pub(crate) acknowledged: u64,
     pub(crate) reads: u64,
@@ -18,7 +21,8 @@ pub(crate) struct Answers {
 
 impl Answers {
     pub(crate) fn new(history_expires: bool) -> Self {
-        Self { revealed: Height(0), history_expires, acknowledged: 0, reads: 0 }
+        let (revealed, revealed_by) = Default::default();
+        Self { revealed, revealed_by, history_expires, acknowledged: 0, reads: 0 }
     }
 
     /// What a linearizable read that begins now must include.
@@ -28,6 +32,16 @@ impl Answers {
 
     pub(crate) fn reveal(&mut self, height: Height) {
         self.revealed = self.revealed.max(height);
+    }
+
+    pub(crate) fn note_time(&mut self, now: Moment) {
+        self.revealed_by.push((now, self.revealed));
+    }
+
+    /// A block that some client had been told of before this moment.
+    pub(crate) fn revealed_before(&self, moment: Moment) -> Height {
+        let earlier = self.revealed_by.iter().rfind(|(at, _)| *at < moment);
+        earlier.map_or(Height(0), |(_, height)| *height)
     }
 
     pub(crate) fn check_batch(

@@ -261,6 +261,14 @@ impl World {
     pub(crate) fn check_status(&mut self, status: &Status) -> Checked {
         let (replica, tuning) = (status.id, self.scenario.tuning.clone());
         self.chain.check_final(replica, &status.final_header)?;
+        if let Some(at) = status.current_at.map(|at| self.process(replica).started + at) {
+            let (has, told) = (status.final_header.height, self.answers.revealed_before(at));
+            ensure!(
+                has >= told,
+                OnlyFinal,
+                "{replica} is at {has}, and not current: {told} is out"
+            );
+        }
         if status.drained {
             self.marks.hit(Mark::Drained);
         }
