@@ -92,6 +92,7 @@ Each was first made a failing test.
 | One member that replayed old numbers got every other member's retries answered `history missing`, at as many replicas as it liked. Retries are what a failover consists of. | The search for first outcomes had one queue and one bound for all, and a batch leaves the gateway's own fair bound before it gets there. | Members take turns, and none may hold more than it leaves free. The bound is in bytes. |
 | The same member could keep the archive from appending for 1,024 block decodes at a time, and reads wait for appends. | A slice of searching was 32 turns of 32 steps. | It ends with the turn that brings it to 64 steps. |
 | One member, or a stolen key even after its revocation, could hold every connection of a replica. | A connection that had shown a good key counted against no bound but the port's. | A member has 1,024, and one more closes its oldest. |
+| One member could stop every replica's execution for a second at a time. | A block released all holds that had expired, and a member may have half a million. | [256 of each member's](neighbours.md) a block. |
 | A Python batch over 512 KiB was retried until its deadline, ended as `Unknown`, and had every replica marked unreachable for the client's other threads. | gRPC refuses it with no Kestrel problem attached, which the client took for a dead replica. | It is `Invalid` at once. |
 
 ## Found by running the targets for overload and failure

@@ -86,8 +86,12 @@ pub enum Obstacle {
     /// The request's number was used, and the replicas asked lack the history of that use.
     #[error("the number was used before, and its outcome is not at hand yet")]
     HistoryMissing,
-    /// The ledger takes no more gaps from this client, or no more clients from this member.
-    #[error("too many client numbers or gaps in sequence numbers: send the missing numbers first")]
+    /// The ledger takes no more gaps from this client, or no more clients from this member, or is
+    /// still releasing the member's expired holds.
+    #[error(
+        "too many client numbers or gaps in sequence numbers (send the missing numbers first), or \
+         expired holds that are still being released"
+    )]
     OverBound,
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]

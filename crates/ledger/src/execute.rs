@@ -92,10 +92,13 @@ pub(crate) fn admit<'a>(
         let (client, sender) = (batch.client, batch.client.member);
         let identity = Identity { member: sender, key: batch.key };
         let mut is_in_force = rules.state.key_in_force(identity).is_some();
+        let is_overdue = rules.is_overdue(sender);
         let mut highest = rules.highest_range(client);
         for Request { seq, operation } in &batch.requests {
             effects.push(if !is_in_force {
                 Effect::KeyRevoked
+            } else if is_overdue {
+                rules.put_off(client, *seq)
             } else if let Err(effect) = rules.use_number(client, *seq, &mut highest) {
                 effect
             } else {

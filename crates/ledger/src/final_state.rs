@@ -61,7 +61,7 @@ pub struct OpenHold {
     pub to: AccountId,
     /// What is reserved.
     pub amount: Amount,
-    /// The first block whose time reaches this releases it.
+    /// It ends with the first block whose time reaches this.
     pub expires: Timestamp,
 }
 
@@ -146,6 +146,9 @@ impl<'a> FinalState<'a> {
         let newest = holds.slots().by_id.get(&(member, id)).copied();
         let hold =
             holds.final_rows(newest, |hold| (hold.member, hold.id) == (member, id)).next()?;
+        if hold.expires <= self.header.time {
+            return None;
+        }
         let (from, to) = (accounts[hold.from].id, accounts[hold.to].id);
         Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires: hold.expires })
     }

@@ -211,7 +211,7 @@ pub(crate) struct HoldRow {
     /// The payee's slot.
     pub(crate) to: Slot,
     pub(crate) amount: i64,
-    /// The first block whose time reaches this releases it.
+    /// From the first block whose time reaches this, it is due for release.
     pub(crate) expires: Timestamp,
 }
 
@@ -236,18 +236,48 @@ impl Row for HoldRow {
 #[derive(Default)]
 pub(crate) struct HoldIndex {
     pub(crate) by_id: Hashed<(MemberId, HoldId)>,
-    pub(crate) by_expiry: BTreeSet<(Timestamp, MemberId, HoldId)>,
+    by_member: BTreeSet<(MemberId, Timestamp, HoldId)>,
+    /// Each member's first expiry, so that finding those with holds due passes over no other hold.
+    firsts: BTreeSet<(Timestamp, MemberId)>,
+}
+
+impl HoldIndex {
+    /// The members that have a hold whose time has come.
+    pub(crate) fn members_due(&self, now: Timestamp) -> impl Iterator<Item = MemberId> {
+        self.firsts.iter().take_while(move |(first, _)| *first <= now).map(|(_, member)| *member)
+    }
+
+    /// A member's holds whose time has come, the earliest first.
+    pub(crate) fn due(
+        &self,
+        member: MemberId,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (Timestamp, MemberId, HoldId)> {
+        let due = (member, Timestamp(0), HoldId(0))..=(member, now, HoldId(u64::MAX));
+        self.by_member.range(due).map(|&(member, expires, id)| (expires, member, id))
+    }
+
+    fn first(&self, member: MemberId) -> Option<(Timestamp, MemberId)> {
+        self.due(member, Timestamp(u64::MAX)).next().map(|(expires, ..)| (expires, member))
+    }
+
+    /// Makes a change to one member's holds, and keeps `firsts` true.
+    fn change(&mut self, member: MemberId, change: impl FnOnce(&mut Self) -> bool) {
+        self.first(member).inspect(|first| _ = self.firsts.remove(first));
+        change(self);
+        self.firsts.extend(self.first(member));
+    }
 }
 
 impl Index<(Timestamp, MemberId, HoldId)> for HoldIndex {
-    fn insert(&mut self, key @ (_, member, id): (Timestamp, MemberId, HoldId), slot: Slot) {
+    fn insert(&mut self, (expires, member, id): (Timestamp, MemberId, HoldId), slot: Slot) {
         self.by_id.insert((member, id), slot);
-        self.by_expiry.insert(key);
+        self.change(member, |it| it.by_member.insert((member, expires, id)));
     }
 
-    fn remove(&mut self, key @ (_, member, id): (Timestamp, MemberId, HoldId), _: Slot) {
+    fn remove(&mut self, (expires, member, id): (Timestamp, MemberId, HoldId), _: Slot) {
         self.by_id.remove(&(member, id));
-        self.by_expiry.remove(&key);
+        self.change(member, |it| it.by_member.remove(&(member, expires, id)));
     }
 }
 

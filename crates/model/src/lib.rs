@@ -24,7 +24,7 @@ pub struct Model {
     pub header: Header,
     /// Every account.
     pub accounts: Vec<Account>,
-    /// Every open hold.
+    /// Every hold that is not yet released, expired or not.
     pub holds: Vec<Hold>,
     /// Each client's used numbers, from and to.
     pub ranges: Vec<(ClientId, u64, u64)>,
@@ -100,8 +100,10 @@ impl Model {
 
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
         for batch in &body.batches {
+            let mut own = self.holds.iter().filter(|hold| hold.member == batch.client.member);
+            let is_overdue = own.any(|hold| hold.expires <= self.header.time.0);
             for request in &batch.requests {
-                let effect = self.admit(batch.client, batch.key, request);
+                let effect = self.admit(batch.client, batch.key, request, is_overdue);
                 effects.push(effect);
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
@@ -160,7 +162,13 @@ impl Model {
         holds.map(|hold| i128::from(hold.amount.0)).sum()
     }
 
-    fn admit(&mut self, client: ClientId, key: KeyId, request: &Request) -> Effect {
+    fn admit(
+        &mut self,
+        client: ClientId,
+        key: KeyId,
+        request: &Request,
+        is_overdue: bool,
+    ) -> Effect {
         if !self.keys.iter().any(|one| (one.0, one.1, one.3) == (client.member, key, false)) {
             return Effect::KeyRevoked;
         }
@@ -171,6 +179,7 @@ impl Model {
         };
         match (find(seq.checked_sub(1)), find(Some(seq)), find(seq.checked_add(1))) {
             (_, Some(_), _) => return Effect::Duplicate,
+            _ if is_overdue => return Effect::OverBound,
             (Some(below), _, Some(above)) => {
                 self.ranges[below].2 = self.ranges[above].2;
                 self.ranges.swap_remove(above);

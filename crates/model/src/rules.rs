@@ -53,8 +53,11 @@ impl Model {
         let mut holds = self.holds.clone();
         holds.retain(|hold| hold.expires <= self.header.time.0);
         holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
-        for hold in holds {
-            self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
+        for (nth, hold) in holds.iter().enumerate() {
+            let before = holds[..nth].iter().filter(|other| other.member == hold.member).count();
+            if before < self.limits.holds.assured.clamp(1, 256) as usize {
+                self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
+            }
         }
     }
 

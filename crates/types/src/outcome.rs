@@ -14,7 +14,8 @@ pub enum Effect {
     Recorded(Outcome),
     /// The number was already used. Nothing changed.
     Duplicate,
-    /// The number would pass a bound on clients or gaps. Nothing changed.
+    /// The number would pass a bound on clients or gaps, or the member has more expired holds than
+    /// a block releases. Nothing changed.
     OverBound,
     /// The batch's key is not in force. Nothing changed.
     KeyRevoked,

@@ -30,7 +30,7 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
 }
 RETRYABLE: dict[int, str] = {
     operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
-    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, or gaps in sequence numbers",
+    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, gaps in sequence numbers or expired holds",
 }
 
 

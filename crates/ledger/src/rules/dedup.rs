@@ -35,6 +35,14 @@ impl Rules<'_> {
         Ok(())
     }
 
+    /// The effect of a request that cannot be recorded now. A repeat must still be told of its first.
+    pub(crate) fn put_off(&self, client: ClientId, Seq(seq): Seq) -> Effect {
+        let ranges = &self.state.ranges;
+        let before = ranges.slots().at_or_below(client, seq);
+        let is_used = before.is_some_and(|slot| seq <= ranges[slot].last);
+        if is_used { Effect::Duplicate } else { Effect::OverBound }
+    }
+
     fn use_number_out_of_order(&mut self, client: ClientId, seq: u64) -> Result<(), Effect> {
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;

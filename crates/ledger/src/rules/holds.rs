@@ -1,5 +1,10 @@
 //! Holds. One counts against the payer's funds and its member's cap from the start, so confirming
 //! it can fail for neither.
+//!
+//! A member can time all its holds to expire at once, and releasing them would stop everybody for a
+//! second. So a block releases only so many of each member's, and a member with any left *overdue*
+//! has no request recorded. Its holds bind nobody else, so every payment is decided as if all had
+//! been released on time.
 
 use kestrel_types::{Confirm, HOLD_LIFETIME_MS_MAX, Hold, HoldId, MemberId, Refusal, Timestamp};
 
@@ -10,14 +15,28 @@ use super::{
 };
 use crate::{rows::HoldRow, storage::Slot};
 
+/// The most holds of one member that a block releases, which takes well under a beat. A ledger that
+/// assures a member of fewer holds releases only that many.
+const EXPIRIES_MAX: u32 = 256;
+
 impl Rules<'_> {
-    /// Releases every hold whose time has come. A block does this before its first request.
+    /// Releases holds whose time has come. A block does this before its first request.
     pub(crate) fn expire_holds(&mut self) {
-        while let Some(&(expires, member, id)) = self.state.holds.slots().by_expiry.first()
-            && expires <= self.now
-        {
+        let holds = self.state.holds.slots();
+        let each_max = self.limits.holds.assured.clamp(1, EXPIRIES_MAX);
+        let share = |member| holds.due(member, self.now).take(each_max as usize);
+        let mut due: Vec<_> = holds.members_due(self.now).flat_map(share).collect();
+        due.sort_unstable();
+        for (_, member, id) in due {
             self.end_hold(self.state.holds.slots().by_id[&(member, id)]);
         }
+    }
+
+    /// Whether the member has holds that have expired and are not yet released.
+    #[inline]
+    pub(crate) fn is_overdue(&self, member: MemberId) -> bool {
+        let holds = self.state.holds.slots();
+        holds.members_due(self.now).next().is_some() && holds.due(member, self.now).next().is_some()
     }
 
     pub(super) fn hold(&mut self, member: MemberId, hold: &Hold, guess: Guess) -> Verdict {

@@ -125,6 +125,7 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
         }
         for id in (0..8).map(HoldId) {
             let hold = model.holds.iter().find(|hold| (hold.member, hold.id) == (member, id));
+            let hold = hold.filter(|hold| hold.expires > model.header.time.0);
             let expected =
                 hold.map(|&kestrel_model::Hold { from, to, amount, expires, .. }| OpenHold {
                     id,

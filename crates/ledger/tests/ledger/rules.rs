@@ -99,6 +99,32 @@ fn holds_are_confirmed_released_or_expire() {
 }
 
 #[test]
+fn a_member_whose_holds_expire_together_waits_for_their_release_and_nobody_else_does() {
+    run_with(
+        Quota { assured: 1, member_max: 8, total_max: 16 },
+        "
+        1#1 hold 1 10>20:10 1000  => settled
+        1#2 hold 2 10>20:10 1000  => settled
+        1#3 hold 3 10>20:10 1000  => settled
+        1#4 hold 4 10>20:10 1000  => settled
+        1#5 hold 5 10>20:10 1000  => settled
+        1#6 hold 6 10>20:10 1000  => settled
+        2 hold 9 20>10:100 1000   => settled
+        after 1000
+        account 10                => 100 held 50 available 50
+        account 20                => 100 held 0 available 100
+        1#7 confirm 6 10>20:10    => OverBound
+        1#6 hold 6 10>20:10 1000  => Duplicate
+        2 pay 20>30:100           => settled
+        1#8 pay 10>20:100         => OverBound
+        account 10                => 100 held 10 available 90
+        1#7 confirm 6 10>20:10    => refused:unknown_hold
+        1#8 pay 10>20:100         => settled
+    ",
+    );
+}
+
+#[test]
 fn overdrafts() {
     run("
         1 overdraft 10 50   => refused:not_operator
@@ -217,8 +243,16 @@ fn a_number_is_used_once_and_one_that_adjoins_a_range_is_always_admitted() {
     ");
 }
 
+fn at_most(assured: u32) -> Quota {
+    Quota { assured, member_max: 0, total_max: 0 }
+}
+
 fn run(table: &str) {
-    let (mut ledger, mut now, mut next_seqs) = (genesis(), 0, [100; 5]);
+    run_with(at_most(2), table);
+}
+
+fn run_with(holds: Quota, table: &str) {
+    let (mut ledger, mut now, mut next_seqs) = (genesis(holds), 0, [100; 5]);
     for line in table.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (action, expected) = line.split_once("=>").unwrap_or((line, ""));
         let mut execute = |now, batches: &[Batch]| {
@@ -246,15 +280,14 @@ fn run(table: &str) {
     }
 }
 
-fn genesis() -> Ledger {
+fn genesis(holds: Quota) -> Ledger {
     let members = (0..4).map(MemberId).map(|id| GenesisMember {
         id,
         name: "".into(),
         keys: vec![(KeyId(0), key(id, KeyId(0)).hash())],
     });
-    let at_most = |assured| Quota { assured, member_max: 0, total_max: 0 };
     let genesis = Genesis {
-        limits: Limits { ranges: at_most(3), holds: at_most(2) },
+        limits: Limits { ranges: at_most(3), holds },
         members: members.collect(),
         accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),
         ..Genesis::default()

@@ -64,7 +64,8 @@ impl Service {
             )),
             Answer::OverBound => Err(retryable(
                 ProblemCode::Overloaded,
-                "too many clients, or gaps between used numbers: use the next number of a client",
+                "too many clients or gaps between used numbers (use the next number of a client), \
+                 or expired holds that are still being released (send the same again)",
             )),
             Answer::KeyRevoked => Err(bad_key()),
         }
