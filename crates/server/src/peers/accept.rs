@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     lobby::{Guest, Lobby},
-    tls,
+    tcp, tls,
 };
 
 const STRANGERS_MAX: usize = 256;
@@ -84,6 +84,7 @@ impl Peers {
         if !is_proven || !self.others().any(|id| id == greeting.replica) {
             return Err(Broken::Impostor(greeting.replica));
         }
+        tcp::widen(stream.get_ref().0)?;
         Ok((stream, greeting))
     }
 
