@@ -76,8 +76,7 @@ impl Replica {
             }
             // One replica that cannot hear a sound leader must not unseat it.
             RaftKind::Canvass { pre: true, end } => {
-                let lease = self.tuning.election_timeout * 2 / 3;
-                if self.is_leader() || elector.leader_heard_at.is_some_and(|at| now - at < lease) {
+                if self.is_leader() || self.hears_a_leader() {
                     return false;
                 }
                 let viable = end >= self.chain.end() && self.peers.live_pulse(from, now).is_some();
@@ -98,6 +97,12 @@ impl Replica {
             _ => {}
         }
         true
+    }
+
+    /// Whether another leader has spoken too lately to be taken for failed.
+    pub(crate) fn hears_a_leader(&self) -> bool {
+        let lease = self.tuning.election_timeout * 2 / 3;
+        self.elector.leader_heard_at.is_some_and(|at| self.now() - at < lease)
     }
 
     /// Stands for election if it is time, and announces a new leader.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use kestrel_types::{Block, BlockId, Height, Promise, Record, ReplicaId, Term};
 use raft::{
     INVALID_ID, ProgressState, RawNode, StateRole,
-    eraftpb::{self, Entry},
+    eraftpb::{self, Entry, MessageType},
 };
 
 use self::{
@@ -55,7 +55,7 @@ impl Replica {
         if carries_blocks(&message) && self.is_backlogged() {
             return;
         }
-        let me = self.id();
+        let (me, led) = (self.id(), self.is_leader());
         let order = self.order.as_mut().expect("checked above");
         order.early.offer(from, &message, order.end().height);
         order.step(from, me, message);
@@ -63,6 +63,24 @@ impl Replica {
             if message.term == order.term() {
                 order.step(from, me, message);
             }
+        }
+        if !led && self.is_leader() {
+            self.take_office();
+        }
+    }
+
+    /// Raft would spend a round trip on asking each follower where its log ends. After a handover
+    /// that is where the leader's does. A leader that failed may have left some of them short, but
+    /// the silence since has made nearly all that they hold final, and their pulses say how far.
+    fn take_office(&mut self) {
+        let (now, handed_over) = (self.now(), self.hears_a_leader());
+        let order = self.order.as_mut().expect("a leader runs Raft");
+        let inherited = order.end().height.previous();
+        for follower in self.peers.others() {
+            let pulse = self.peers.live_pulse(follower, now).filter(|_| !handed_over);
+            let pulse = pulse.filter(|pulse| pulse.standing == Standing::Active);
+            let held = pulse.map_or(inherited, |pulse| pulse.final_height.min(inherited));
+            order.stream_after(follower, held);
         }
     }
 
@@ -271,26 +289,27 @@ impl Order {
     }
 
     fn step(&mut self, from: ReplicaId, to: ReplicaId, message: RaftMessage) {
-        let led = self.node.raft.state == StateRole::Leader;
-        if led && message.term == self.term() {
+        if self.node.raft.state == StateRole::Leader && message.term == self.term() {
             self.mend_progress(from, &message.kind);
         }
         if let Some(message) = wire::to_raft(from, to, message, self.end()) {
             // The only errors are for kinds of message that `wire` cannot make.
             let _ = self.node.step(message);
         }
-        if !led && self.node.raft.state == StateRole::Leader {
-            self.assume_followers_match();
-        }
     }
 
-    /// A new leader would wait a round trip to learn that its followers' logs match, which they
-    /// nearly always do. Sending on at once costs nothing but a rejection if they do not.
-    fn assume_followers_match(&mut self) {
-        let next = self.end().height.next();
-        for (_, progress) in self.node.raft.mut_prs().iter_mut() {
-            progress.become_replicate();
-            progress.next_idx = next.0;
+    /// Sends `follower` all that follows `parent`, in place of a new leader's probe. A wrong guess
+    /// costs only a rejection.
+    fn stream_after(&mut self, follower: ReplicaId, parent: Height) {
+        let (to, last) = (raft_id(follower), self.end().height.0);
+        let next = parent.max(self.node.store().base().height).next();
+        let raft = &mut self.node.raft;
+        raft.msgs.retain(|sent| (sent.to, sent.msg_type) != (to, MessageType::MsgAppend));
+        let progress = raft.mut_prs().get_mut(to).expect("every replica is a voter");
+        progress.become_replicate();
+        progress.next_idx = next.0;
+        while raft.prs().get(to).is_some_and(|it| it.next_idx <= last && !it.is_paused()) {
+            raft.send_append(to);
         }
     }
 

@@ -77,6 +77,23 @@ fn the_next_best_replica_succeeds_a_lost_leader_in_one_round() {
 }
 
 #[test]
+fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
+    let stall = |missed: Duration| {
+        let mut stage = Stage::new(&Tuning::default());
+        stage.run(500 * MS - missed, trickle);
+        stage.sites[6].cut_off = true;
+        stage.run(missed, trickle);
+        stage.sites[6].cut_off = false;
+        (1..=3).for_each(|site| stage.sites[site].cut_off = true);
+        stage.run(1500 * MS, trickle);
+        longest_stall(&stage)
+    };
+    let (abreast, behind) = (stall(Duration::ZERO), stall(10 * MS));
+    assert_within(abreast, 0..=700);
+    assert_within(behind, 0..=abreast.as_millis() + 20);
+}
+
+#[test]
 fn a_deposed_leader_rolls_back_and_its_clients_are_answered() {
     let mut stage = Stage::new(&Tuning::default());
     stage.sites[3].cut_off = true;
