@@ -17,3 +17,9 @@ a million. So the gateway tells it. That, and why a sparse sender no longer ling
 **Overload.** A retry time holds back all of a client's sends. Were it then to send the whole window again, the same part would
 be refused again, so an overload also cuts the window to what the gateway did take, and answers grow it back by a quarter each
 round trip.
+
+**In Python** there is no stream and no thread of the client's own, so a caller's batch leaves at once, and `SubmitBatch` carries
+the pace in its response. Merely sleeping through the pause would have capped a client at 33 calls a second, however many threads
+it had, so what they submit during a pause shares one call: the first to come sends it, and hands the others their answers. A
+retry goes alone, because it must keep away from the replicas that it has asked. So does each part of a shared batch that was
+refused as malformed, so that one thread's mistake is not another's error.

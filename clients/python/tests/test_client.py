@@ -11,7 +11,18 @@ import pytest
 from cluster import KESTREL, PATIENCE_S, Dev, dev
 
 import kestrel
-from kestrel import Client, Confirm, Decision, Hold, Linked, Logbook, Place, Release, Transfer
+from kestrel import (
+    Client,
+    Confirm,
+    Decision,
+    Hold,
+    Linked,
+    Logbook,
+    Place,
+    Position,
+    Release,
+    Transfer,
+)
 from kestrel.v1 import operation_pb2 as wire
 
 FUNDS = 100_000_000
@@ -92,6 +103,30 @@ def test_a_statement_adds_up_over_its_pages(cluster: Dev) -> None:
     assert len(pages) > 1
     assert [entry.change for page in pages for entry in page.entries] == list(range(-1, -26, -1))
     assert (pages[0].opening_balance, pages[-1].closing_balance) == (FUNDS, FUNDS - 325)
+
+
+def test_holds_positions_the_log_and_all_balances_can_be_read(cluster: Dev) -> None:
+    pay, reserve = Transfer(101, 201, 5), Transfer(101, 201, 30)
+    with cluster.client(1) as bank, cluster.client(0) as operator:
+        paid, _, held = bank.submit_batch(7, [(1, pay), (1, pay), (2, Hold(4, reserve, 600_000))])
+        assert bank.hold(4).transfer == reserve
+        with pytest.raises(kestrel.NotFound):
+            bank.hold(5)
+        for details in bank.member_details(), operator.member_details(1):
+            assert (details.keys, details.positions) == ([1], {"EUR": Position(5, 30, None)})
+        with pytest.raises(kestrel.Forbidden):
+            bank.member_details(2)
+
+        # More than one page of the log.
+        for first in range(3, 20_003, 1000):
+            bank.submit_batch(7, [(seq, pay) for seq in range(first, first + 1000)])
+        log = [entry.recorded for entry in operator.log()]
+        assert [recorded.seq for recorded in log] == list(range(1, 20_003))
+        assert [recorded.decision for recorded in log[:2]] == [paid, held]
+        [page] = operator.balances()
+        assert (page.balances[101], page.balances[201]) == (FUNDS - 100_005, FUNDS + 100_005)
+        with pytest.raises(kestrel.Forbidden):
+            next(bank.log())
 
 
 def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:

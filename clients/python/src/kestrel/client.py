@@ -9,7 +9,20 @@ from typing import Literal, Self
 from google.protobuf.message import Message
 
 from . import errors, model
-from .model import Account, Decision, FeedEntry, Operation, Place, Recorded, Statement
+from .model import (
+    Account,
+    BalancePage,
+    Decision,
+    FeedEntry,
+    LogEntry,
+    Member,
+    OpenHold,
+    Operation,
+    Place,
+    Recorded,
+    Statement,
+)
+from .pace import Pacer
 from .profile import Profile
 from .proof import BalanceProof, Receipt
 from .route import ROUND_PAUSE_S, M, Route
@@ -30,7 +43,7 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
 }
 RETRYABLE: dict[int, str] = {
     operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
-    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, gaps in sequence numbers or expired holds",
+    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, sequence gaps or expired holds",
 }
 
 
@@ -47,7 +60,7 @@ class Client:
             raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
-        self._route = Route(profile, parts[0])
+        self._route, self._pacer = Route(profile, parts[0]), Pacer()
         self._token, self._token_lock = 0, threading.Lock()
 
     def __enter__(self) -> Self:
@@ -87,11 +100,19 @@ class Client:
         pending = {index: model.wire_request(*request) for index, request in enumerate(requests)}
         results: dict[int, Decision | errors.KestrelError] = {}
         deadline, asked = time.monotonic() + self._deadline_s, set[int]()
+
+        def send(requests: Sequence[operation_pb2.Request]) -> ledger_pb2.SubmitBatchResponse:
+            batch = ledger_pb2.SubmitBatchRequest(client=client, requests=requests)
+            reply = ledger_pb2.SubmitBatchResponse
+            return self._route.call("Ledger/SubmitBatch", batch, reply, deadline, asked)
+
         while pending:
-            batch = ledger_pb2.SubmitBatchRequest(client=client, requests=pending.values())
             try:
-                reply = ledger_pb2.SubmitBatchResponse
-                answers = self._route.call("SubmitBatch", batch, reply, deadline, asked).answers
+                # A retry goes alone, because it must keep away from the replicas that it has asked.
+                batch = list(pending.values())
+                answers = (
+                    send(batch).answers if results else self._pacer.submit(client, batch, send)
+                )
             except errors.KestrelError as error:
                 # A retryable answer says more than the deadline that its retry ran into.
                 timed_out = isinstance(error, errors.Unknown)
@@ -117,14 +138,27 @@ class Client:
     def balance(self, account: int, freshness: Freshness = "session") -> Account:
         """An account with its balance. Another member's is `NotFound`."""
         request = ledger_pb2.GetAccountRequest(account=account, token=self._token_for(freshness))
-        reply = self._read("GetAccount", request, ledger_pb2.GetAccountResponse)
+        reply = self._read("Ledger/GetAccount", request, ledger_pb2.GetAccountResponse)
         return model.account(reply.account, self._observe(reply.height))
+
+    def hold(self, id: int, freshness: Freshness = "session") -> OpenHold:
+        """One of the member's open holds. One that has ended is `NotFound`."""
+        request = ledger_pb2.GetHoldRequest(id=id, token=self._token_for(freshness))
+        reply = self._read("Ledger/GetHold", request, ledger_pb2.GetHoldResponse)
+        self._observe(reply.height)
+        return model.open_hold(reply)
+
+    def member_details(self, member: int | None = None, freshness: Freshness = "session") -> Member:
+        """The member's keys, net debits and caps. Only the operator may name another member."""
+        request = ledger_pb2.GetMemberRequest(member=member, token=self._token_for(freshness))
+        reply = self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
+        return model.member(reply.member, self._observe(reply.height))
 
     def status(self, client: int, seq: int, freshness: Freshness = "session") -> Recorded | None:
         """What became of a number. `None` means unused so far: an attempt may be on its way."""
         token = self._token_for(freshness)
         request = ledger_pb2.GetRequestRequest(client=client, seq=seq, token=token)
-        reply = self._read("GetRequest", request, ledger_pb2.GetRequestResponse)
+        reply = self._read("Ledger/GetRequest", request, ledger_pb2.GetRequestResponse)
         self._observe(reply.height)
         if not reply.HasField("answer"):
             return None
@@ -135,14 +169,16 @@ class Client:
     def next_seq(self, client: int) -> int:
         """One above the highest number that `client` has used, read linearizably."""
         request = ledger_pb2.GetClientRequest(client=client)
-        reply = self._read("GetClient", request, ledger_pb2.GetClientResponse)
+        reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)
         return reply.next_seq
 
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""
         request = ledger_pb2.GetReceiptRequest(height=place.height, index=place.position)
-        receipt = Receipt(self._read("GetReceipt", request, proof_pb2.Receipt), self._profile)
+        receipt = Receipt(
+            self._read("Ledger/GetReceipt", request, proof_pb2.Receipt), self._profile
+        )
         if receipt.recorded.decision.place != place:
             raise errors.InvalidProof("the receipt is of another request")
         self._observe(place.height)
@@ -152,7 +188,7 @@ class Client:
         """A proof of a balance, checked against the profile's keys."""
         token = self._token_for(freshness)
         request = ledger_pb2.GetBalanceProofRequest(account=account, token=token)
-        wire = self._read("GetBalanceProof", request, proof_pb2.BalanceProof)
+        wire = self._read("Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
         proof = BalanceProof(wire, self._profile)
         if proof.account.id != account or proof.account.height < (token or 0):
             raise errors.InvalidProof("the proof is of another account or an earlier height")
@@ -181,7 +217,7 @@ class Client:
             token=self._token_for(freshness),
         )
         while True:
-            page = self._read("GetStatement", request, ledger_pb2.GetStatementResponse)
+            page = self._read("Ledger/GetStatement", request, ledger_pb2.GetStatementResponse)
             request.token = self._observe(page.height)
             yield model.statement(page)
             if not page.HasField("next"):
@@ -195,9 +231,30 @@ class Client:
         """The member's requests and incoming payments from `cursor` on, or from now."""
         if cursor is None:
             newest = ledger_pb2.GetHeaderRequest()
-            header = self._read("GetHeader", newest, ledger_pb2.GetHeaderResponse).header
+            header = self._read("Ledger/GetHeader", newest, ledger_pb2.GetHeaderResponse).header
             cursor = Place(header.height + 1, 0)
         return Feed(self, cursor)
+
+    def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
+        """For the operator: every request in these final blocks, by default up to the newest."""
+        request = ledger_pb2.ReadLogRequest(from_height=from_height, to_height=to_height)
+        while True:
+            page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
+            request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
+            for block in page.blocks:
+                yield from model.log_entries(block)
+            if page.next_height > page.to_height:
+                return
+
+    def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
+        """For the operator: every balance. On a busy ledger later pages are of later heights."""
+        request = ledger_pb2.ListBalancesRequest(token=self._token_for(freshness))
+        while True:
+            page = self._read("Operator/ListBalances", request, ledger_pb2.ListBalancesResponse)
+            request.cursor, request.token = page.next, self._observe(page.height)
+            yield BalancePage(dict(zip(page.accounts, page.balances, strict=True)), page.height)
+            if not page.HasField("next"):
+                return
 
     def _read(self, method: str, request: Message, reply: type[M]) -> M:
         return self._route.call(method, request, reply, time.monotonic() + self._deadline_s, set())
@@ -226,7 +283,7 @@ class Feed:
         """The next entries in the order of the log, or none after a short wait."""
         cursor = ledger_pb2.Cursor(height=self.cursor.height, index=self.cursor.position)
         request = ledger_pb2.FeedRequest(cursor=cursor)
-        page = self._client._read("ReadFeed", request, ledger_pb2.FeedPage)
+        page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage)
         entries = [model.feed_entry(entry) for entry in page.entries]
         self.cursor = Place(page.next.height, page.next.index)
         if entries:

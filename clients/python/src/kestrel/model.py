@@ -6,6 +6,12 @@ from typing import NamedTuple
 from .errors import Invalid, KestrelError
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
+CHANGED_NOTHING = (
+    operation_pb2.VERDICT_DUPLICATE,
+    operation_pb2.VERDICT_OVER_BOUND,
+    operation_pb2.VERDICT_KEY_REVOKED,
+)
+
 
 @dataclass(frozen=True)
 class Transfer:
@@ -102,6 +108,37 @@ class Account:
 
 
 @dataclass(frozen=True)
+class OpenHold:
+    """A reservation that stands at `height`. `transfer` is the largest payment that may follow."""
+
+    id: int
+    transfer: Transfer
+    expires_us: int
+    height: int
+
+
+@dataclass(frozen=True)
+class Position:
+    """What a member has paid the others, net, and what it holds for them. `cap` bounds the sum."""
+
+    net_debit: int
+    held: int
+    cap: int | None
+
+
+@dataclass(frozen=True)
+class Member:
+    """A member at one final `height`, with the ids of its keys and its position by currency."""
+
+    id: int
+    name: str
+    keys: list[int]
+    revoked_keys: list[int]
+    positions: dict[str, Position]
+    height: int
+
+
+@dataclass(frozen=True)
 class Entry:
     """One change to a balance. Money that the operator issued has no counterparty."""
 
@@ -144,6 +181,23 @@ class FeedEntry:
     time_us: int
     sent: Recorded | None
     received: list[Credit]
+
+
+@dataclass(frozen=True)
+class LogEntry:
+    """A request of any member that used up its number. Repeats are left out."""
+
+    member: int
+    time_us: int
+    recorded: Recorded
+
+
+@dataclass(frozen=True)
+class BalancePage:
+    """Some accounts' balances at one final `height`, by account."""
+
+    balances: dict[int, int]
+    height: int
 
 
 def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
@@ -211,6 +265,19 @@ def account(wire: proof_pb2.Account, height: int) -> Account:
     return Account(wire.id, wire.owner, wire.currency, *sums, state, height)
 
 
+def open_hold(wire: ledger_pb2.GetHoldResponse) -> OpenHold:
+    transfer = Transfer(getattr(wire, "from"), wire.to, wire.amount)
+    return OpenHold(wire.id, transfer, wire.expires_us, wire.height)
+
+
+def member(wire: ledger_pb2.Member, height: int) -> Member:
+    positions = {
+        it.currency: Position(it.net_debit, it.held, it.cap if it.HasField("cap") else None)
+        for it in wire.positions
+    }
+    return Member(wire.id, wire.name, list(wire.keys), list(wire.revoked_keys), positions, height)
+
+
 def statement(page: ledger_pb2.GetStatementResponse) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
@@ -221,11 +288,22 @@ def statement(page: ledger_pb2.GetStatementResponse) -> Statement:
     return Statement(page.currency, page.opening_balance, entries, page.closing_balance, following)
 
 
+def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:
+    decided = decision(place, wire.verdict, wire.refusal)
+    return Recorded(wire.client, wire.request.seq, operation(wire.request), decided)
+
+
+def log_entries(block: ledger_pb2.LogBlock) -> list[LogEntry]:
+    return [
+        LogEntry(entry.member, block.time_us, _recorded(Place(block.height, index), entry))
+        for index, entry in enumerate(block.entries)
+        if entry.verdict not in CHANGED_NOTHING
+    ]
+
+
 def feed_entry(wire: ledger_pb2.FeedEntry) -> FeedEntry:
-    place, sent = Place(wire.height, wire.index), None
-    if wire.HasField("sent"):
-        request, decided = wire.sent.request, decision(place, wire.sent.verdict, wire.sent.refusal)
-        sent = Recorded(wire.sent.client, request.seq, operation(request), decided)
+    place = Place(wire.height, wire.index)
+    sent = _recorded(place, wire.sent) if wire.HasField("sent") else None
     received = [
         Credit(c.leg, getattr(c, "from") or None, c.to, c.amount, c.reference)
         for c in wire.received

@@ -58,12 +58,12 @@ class Link:
         self, method: str, request: Message, reply: type[M], timeout: float, key: str | None = None
     ) -> "grpc._CallFuture[M]":
         call: grpc.UnaryUnaryMultiCallable[Message, M] = self.channel.unary_unary(
-            f"/kestrel.v1.Ledger/{method}", type(request).SerializeToString, reply.FromString
+            f"/kestrel.v1.{method}", type(request).SerializeToString, reply.FromString
         )
         return call.future(request, timeout, (("authorization", f"Bearer {key}"),) if key else None)
 
     def ping(self, timeout: float) -> "grpc._CallFuture[ledger_pb2.PingResponse]":
-        return self.start("Ping", ledger_pb2.PingRequest(), ledger_pb2.PingResponse, timeout)
+        return self.start("Ledger/Ping", ledger_pb2.PingRequest(), ledger_pb2.PingResponse, timeout)
 
     def fail(self, trouble: str) -> None:
         self.trouble, self.survey_at = trouble, time.monotonic() + RECHECK_S

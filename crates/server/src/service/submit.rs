@@ -35,7 +35,14 @@ impl Service {
         request: pb::SubmitBatchRequest,
     ) -> Result<pb::SubmitBatchResponse, Problem> {
         let answers = self.settle(key, request.client, request.requests).await?;
-        Ok(pb::SubmitBatchResponse { answers: answers.into_iter().map(Into::into).collect() })
+        let mut pace = self.pace.lock();
+        pace.count(key.identity.member, answers.len());
+        let pace_us = pace.pause(Instant::now().into_std()).as_micros() as u32;
+        drop(pace);
+        Ok(pb::SubmitBatchResponse {
+            answers: answers.into_iter().map(Into::into).collect(),
+            pace_us: Some(pace_us).filter(|pace_us| *pace_us > 0),
+        })
     }
 
     /// Settles one transfer, likewise.
