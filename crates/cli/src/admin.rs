@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_server::{Config, Report};
+use kestrel_types::ClusterId;
 use serde::Deserialize;
 
 /// What `/status` says of the whole cluster.
@@ -15,6 +16,41 @@ pub(crate) struct Overview {
     pub(crate) cluster: String,
     /// By id; `None` for a replica that the one asked cannot reach.
     pub(crate) reports: Vec<Option<Report>>,
+}
+
+/// Where a replica is asked for its [`Overview`].
+#[derive(Clone)]
+pub(crate) struct Port {
+    address: String,
+    /// Whose it should be, if that is known. Clusters on one machine have the same default ports.
+    cluster: Option<ClusterId>,
+}
+
+impl Port {
+    pub(crate) fn at(address: String) -> Self {
+        Self { address, cluster: None }
+    }
+
+    pub(crate) fn of(config: &Config) -> Self {
+        Self { address: local_address(config).to_string(), cluster: Some(config.cluster) }
+    }
+
+    pub(crate) fn overview(&self) -> Result<Overview> {
+        let Self { address, cluster } = self;
+        let ask = || {
+            let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
+            anyhow::Ok(serde_json::from_reader(request.call()?.into_body().into_reader())?)
+        };
+        let overview: Overview =
+            ask().with_context(|| format!("no replica answers at {address}"))?;
+        let is_ours = cluster.is_none_or(|ours| ours.0.to_string() == overview.cluster);
+        ensure!(
+            is_ours,
+            "the replica at {address} is of another cluster, {:.12}",
+            overview.cluster
+        );
+        Ok(overview)
+    }
 }
 
 /// Where a replica on this machine is reached.
@@ -32,12 +68,4 @@ pub(crate) fn local_address(config: &Config) -> SocketAddr {
 pub(crate) fn agent(patience: Duration) -> ureq::Agent {
     let config = ureq::Agent::config_builder().timeout_global(Some(patience)).proxy(None);
     config.http_status_as_error(false).build().into()
-}
-
-pub(crate) fn overview(address: &str) -> Result<Overview> {
-    let ask = || {
-        let response = agent(Duration::from_secs(2)).get(format!("http://{address}/status")).call();
-        anyhow::Ok(serde_json::from_reader(response?.into_body().into_reader())?)
-    };
-    ask().with_context(|| format!("no replica answers at {address}"))
 }

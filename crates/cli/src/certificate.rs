@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::{
     init::{self, CERTIFICATE_DAYS},
     layout::{Layout, create_private_dir},
+    output::show,
 };
 
 #[derive(clap::Args)]
@@ -67,13 +68,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             (publish(&layout, &profile)?, next)
         }
     };
-    if json {
-        println!("{}", json!({ "written": written }));
-    } else {
-        written.iter().for_each(|path| println!("Wrote {}", path.display()));
-        println!("\n{next}");
-    }
-    Ok(ExitCode::SUCCESS)
+    let list = Vec::from_iter(written.iter().map(|path| format!("Wrote {}", path.display())));
+    show(json, &json!({ "written": written }), format_args!("{}\n\n{next}", list.join("\n")))
 }
 
 fn renew(

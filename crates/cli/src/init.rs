@@ -20,7 +20,10 @@ use kestrel_types::{
 };
 use serde_json::json;
 
-use crate::layout::{Layout, create_private_dir};
+use crate::{
+    layout::{Layout, create_private_dir},
+    output::show,
+};
 
 const GENESIS_FILE: &str = "genesis.snapshot";
 pub(crate) const FIRST_KEY: KeyId = KeyId(1);
@@ -79,29 +82,25 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let profile = create(&layout, &sites, members.collect(), accounts)?;
 
     let (cluster, dir) = (profile.cluster.0, layout.0.display());
-    if json {
-        let summary = json!({
-            "cluster": cluster.to_string(),
-            "profile": layout.profile(),
-            "replicas": Vec::from_iter(layout.configs()),
-            "members": member_count,
-            "accounts": account_count,
-        });
-        println!("{summary}");
-    } else {
-        println!(
-            "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
-             {account_count} accounts.\n\n  \
-             {dir}/replica-N/     copy each to its machine, and there run\n      \
-             kestrel start --config replica-N/replica.toml\n  \
-             {dir}/cluster.toml   give it to every member\n  \
-             {dir}/keys/          give each member its own key, and keep no copy\n  \
-             {dir}/authority/     keep it safe, and on none of the replicas\n\n\
-             The cluster serves once every replica has started. `kestrel status` shows how far it is.",
-            sites.len(),
-        );
-    }
-    Ok(ExitCode::SUCCESS)
+    let summary = json!({
+        "cluster": cluster.to_string(),
+        "profile": layout.profile(),
+        "replicas": Vec::from_iter(layout.configs()),
+        "members": member_count,
+        "accounts": account_count,
+    });
+    let text = format!(
+        "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
+         {account_count} accounts.\n\n  \
+         {dir}/replica-N/     copy each to its machine, and there run\n      \
+         kestrel start --config replica-N/replica.toml\n  \
+         {dir}/cluster.toml   give it to every member\n  \
+         {dir}/keys/          give each member its own key, and keep no copy\n  \
+         {dir}/authority/     keep it safe, and on none of the replicas\n\n\
+         The cluster serves once every replica has started. `kestrel status` shows how far it is.",
+        sites.len(),
+    );
+    show(json, &summary, text)
 }
 
 fn read_accounts(path: &Path) -> Result<Vec<GenesisAccount>> {

@@ -7,6 +7,7 @@ mod dev;
 mod init;
 mod layout;
 mod member;
+mod output;
 mod start;
 mod status;
 mod vouch;
@@ -73,7 +74,7 @@ fn main() -> ExitCode {
     };
     ended.unwrap_or_else(|error| {
         if json {
-            println!("{}", json!({ "error": format!("{error:#}") }));
+            _ = output::show(true, &json!({ "error": format!("{error:#}") }), "");
         }
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -13,8 +13,9 @@ use kestrel_server::{Config, Diagnosis, Health, Report};
 use serde_json::json;
 
 use crate::{
-    admin::{self, Overview},
+    admin::{Overview, Port},
     layout::{DEV_DIR, Layout},
+    output::show,
 };
 
 /// Long enough for an election, and for reports of it to get round.
@@ -38,51 +39,46 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (Overview { cluster, reports }, diagnosis) = examine(&args.addresses()?)?;
-    if json {
-        let Diagnosis { health, summary, advice } = &diagnosis;
-        let status = json!({
-            "cluster": cluster,
-            "health": health,
-            "summary": summary,
-            "advice": advice,
-            "replicas": reports,
-        });
-        println!("{status}");
-    } else {
-        let health = match diagnosis.health {
-            Health::Healthy => "healthy",
-            Health::Degraded => "settling transfers, but degraded",
-            Health::Stalled => "stalled",
-        };
-        println!("Cluster {cluster:.12} is {health}. {}\n", diagnosis.summary);
-        print_table(&reports);
-        diagnosis.advice.iter().for_each(|advice| println!("\n{advice}"));
-    }
-    Ok(if diagnosis.health == Health::Stalled { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    let (Overview { cluster, reports }, diagnosis) = examine(&args.ports()?)?;
+    let Diagnosis { health, summary, advice } = diagnosis;
+    let status = json!({
+        "cluster": cluster,
+        "health": health,
+        "summary": summary,
+        "advice": advice,
+        "replicas": reports,
+    });
+    let (word, exit) = match health {
+        Health::Healthy => ("healthy", ExitCode::SUCCESS),
+        Health::Degraded => ("settling transfers, but degraded", ExitCode::SUCCESS),
+        Health::Stalled => ("stalled", ExitCode::FAILURE),
+    };
+    let mut paragraphs =
+        vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
+    paragraphs.extend(advice);
+    show(json, &status, paragraphs.join("\n\n"))?;
+    Ok(exit)
 }
 
 impl Args {
-    fn addresses(&self) -> Result<Vec<String>> {
+    fn ports(&self) -> Result<Vec<Port>> {
         if !self.admin.is_empty() {
-            return Ok(self.admin.clone());
+            return Ok(self.admin.iter().cloned().map(Port::at).collect());
         }
         let configs = match &self.config {
             Some(config) => vec![config.clone()],
             None => Layout(self.dir.clone()).configs().collect(),
         };
-        let address =
-            |path: &PathBuf| Ok(admin::local_address(&Config::load(path, &[])?).to_string());
-        configs.iter().map(address).collect()
+        configs.iter().map(|path| Ok(Port::of(&Config::load(path, &[])?))).collect()
     }
 }
 
 /// A change of leader looks like a stall for a moment, so only one that lasts is called so.
-fn examine(addresses: &[String]) -> Result<(Overview, Diagnosis)> {
+fn examine(ports: &[Port]) -> Result<(Overview, Diagnosis)> {
     let start = Instant::now();
     loop {
         let has_lasted = start.elapsed() >= STALL_MIN;
-        let overview = survey(addresses)?;
+        let overview = survey(ports)?;
         let diagnosis = Diagnosis::of(&overview.reports);
         if diagnosis.health != Health::Stalled || has_lasted {
             return Ok((overview, diagnosis));
@@ -91,10 +87,10 @@ fn examine(addresses: &[String]) -> Result<(Overview, Diagnosis)> {
     }
 }
 
-/// Asks at all the addresses at once, and keeps the newest report of each replica.
-pub(crate) fn survey(addresses: &[String]) -> Result<Overview> {
+/// Asks at all the ports at once, and keeps the newest report of each replica.
+pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
     let answers: Vec<_> = thread::scope(|scope| {
-        let ask = addresses.iter().map(|address| scope.spawn(|| admin::overview(address)));
+        let ask = ports.iter().map(|port| scope.spawn(|| port.overview()));
         Vec::from_iter(ask).into_iter().map(|asked| asked.join().expect("no panic")).collect()
     });
     let merged = answers.into_iter().reduce(|known, answer| match (known, answer) {
@@ -111,24 +107,23 @@ pub(crate) fn survey(addresses: &[String]) -> Result<Overview> {
         .unwrap_or_else(|| Err(anyhow!("found no replica to ask: give --config, --admin or --dir")))
 }
 
-fn print_table(reports: &[Option<Report>]) {
-    println!("replica  role          term     ordered    executed       final  state digest");
-    for (id, report) in reports.iter().enumerate() {
-        let Some(report) = report else {
-            println!("{id:>7}  unreachable");
-            continue;
-        };
-        let role = match report.standing {
-            Standing::Active if report.leader == Some(report.id) => "leader",
-            Standing::Active => "follower",
-            Standing::Suspect => "suspect",
-            Standing::CatchingUp => "catching up",
-            Standing::Draining => "draining",
-        };
-        let Report { term, ordered, executed, final_height, final_digest, .. } = report;
-        println!(
-            "{id:>7}  {role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  \
-             {final_digest:.12}"
-        );
-    }
+fn table(reports: &[Option<Report>]) -> String {
+    let heading = "replica  role          term     ordered    executed       final  state digest";
+    let rows = reports.iter().enumerate().map(|(id, report)| match report {
+        Some(report) => format!("{id:>7}  {}", row(report)),
+        None => format!("{id:>7}  unreachable"),
+    });
+    format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
+}
+
+fn row(report: &Report) -> String {
+    let role = match report.standing {
+        Standing::Active if report.leader == Some(report.id) => "leader",
+        Standing::Active => "follower",
+        Standing::Suspect => "suspect",
+        Standing::CatchingUp => "catching up",
+        Standing::Draining => "draining",
+    };
+    let Report { term, ordered, executed, final_height, final_digest, .. } = report;
+    format!("{role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}")
 }

@@ -5,7 +5,7 @@ use std::{fs, process::ExitCode, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use crate::{admin, start::Settings};
+use crate::{admin, output::show, start::Settings};
 
 #[derive(clap::Args)]
 #[command(after_help = "Vouch only if this is the disk that the replica last ran on, and it has \
@@ -28,10 +28,5 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let mut response = response.with_context(|| format!("replica {id} is not at {address}"))?;
     let says = response.body_mut().read_to_string()?;
     ensure!(response.status().is_success(), "replica {id}: {says}");
-    if json {
-        println!("{}", json!({ "replica": id, "trusted": true }));
-    } else {
-        println!("Replica {id}: {says}.");
-    }
-    Ok(ExitCode::SUCCESS)
+    show(json, &json!({ "replica": id, "trusted": true }), format_args!("Replica {id}: {says}."))
 }

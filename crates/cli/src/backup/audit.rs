@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use super::verify::{Backup, Verified};
-use crate::member::session::{Cluster, show};
+use crate::{member::session::Cluster, output::show};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -21,7 +21,8 @@ use super::verify::Backup;
 use crate::{
     init::{Sites, ensure_empty, found},
     layout::Layout,
-    member::session::{Cluster, show},
+    member::session::Cluster,
+    output::show,
 };
 
 #[derive(clap::Args)]

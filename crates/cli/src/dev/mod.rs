@@ -10,7 +10,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result};
 use kestrel_client::Profile;
-use kestrel_server::{Config, Diagnosis, Report};
+use kestrel_server::{Config, Diagnosis, DirectoryLock, Report};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 use tokio::{
@@ -21,8 +21,10 @@ use tokio::{
 
 use self::{network::Network, supervisor::Supervisor};
 use crate::{
-    admin, init,
+    admin::Port,
+    init,
     layout::{DEV_DIR, Layout},
+    output::show,
     status,
 };
 
@@ -52,6 +54,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     if !layout.profile().exists() {
         init::create(&layout, &args.sites.resolve()?, demo::members(), demo::accounts())?;
     }
+    let _lock = DirectoryLock::take(&layout.0)?;
     let configs: Result<Vec<_>, _> =
         layout.configs().map(|path| Config::load(&path, &[])).collect();
     let configs = configs?;
@@ -92,12 +95,12 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 /// Returns the leader.
 async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
     eprintln!("Starting {} replicas...", configs.len());
-    let addresses = Vec::from_iter(configs.iter().map(|one| admin::local_address(one).to_string()));
+    let ports = Vec::from_iter(configs.iter().map(Port::of));
     let mut explain_at = Instant::now() + PATIENCE;
     loop {
         sleep(Duration::from_millis(100)).await;
-        let addresses = addresses.clone();
-        let Ok(overview) = spawn_blocking(move || status::survey(&addresses)).await? else {
+        let ports = ports.clone();
+        let Ok(overview) = spawn_blocking(move || status::survey(&ports)).await? else {
             continue;
         };
         let leader_of =
@@ -128,11 +131,7 @@ struct Welcome<'a> {
 impl Welcome<'_> {
     fn print(&self, json: bool) -> Result<()> {
         let Self { layout, args, console, pids, leader } = self;
-        if json {
-            let profile = layout.profile();
-            println!("{}", json!({ "profile": profile, "console": console, "pids": pids }));
-            return Ok(());
-        }
+        let summary = json!({ "profile": layout.profile(), "console": console, "pids": pids });
         let program = std::env::args().next().context("a process has a name")?;
         let (dir, key) = (layout.0.display(), layout.key(MemberId(1)));
         let (profile, status_dir) = match layout.0.as_os_str() == DEV_DIR {
@@ -143,7 +142,7 @@ impl Welcome<'_> {
             ),
         };
         let gateway = &Profile::load(layout.profile())?.replicas[0].address;
-        println!(
+        let text = format!(
             "\nKestrel is up: {replicas} replicas{apart}, led for now by replica {leader}.\n\n\
              Watch it:   {console}\n\n\
              Members 1 to {members} each own funded accounts: member 1 has 101 to 105, member 2 \
@@ -164,6 +163,6 @@ impl Welcome<'_> {
             leader_pid = pids[leader.index()],
             hint = if args.traffic.is_none() { "Try `dev --wan --traffic` too. " } else { "" },
         );
-        Ok(())
+        show(json, &summary, text).map(drop)
     }
 }

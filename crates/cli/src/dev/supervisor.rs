@@ -89,7 +89,8 @@ impl Replica {
         if exit.code().is_some_and(|code| code != 0) {
             let log = fs::read_to_string(&self.log)?;
             let last_words = log.rsplit_once("the replica stops: ").map_or("", |(_, why)| why);
-            bail!("replica {id} failed: {}\n(see {})", last_words.trim(), self.log.display());
+            let why = last_words.split_once(" exit_code=").map_or(last_words, |(why, _)| why);
+            bail!("replica {id} failed: {}\n(see {})", why.trim(), self.log.display());
         }
         match self.restart_at {
             None => {

@@ -18,8 +18,9 @@ use super::{
     history::{place, time},
     number,
     read::{describe_account, describe_request},
-    session::{self, Cluster, Connection, FIRST_MEMBER},
+    session::{Cluster, Connection, FIRST_MEMBER},
 };
+use crate::output::show;
 
 /// Far more than any proof needs.
 const PROOF_BYTES_MAX: u64 = 16 << 20;
@@ -41,7 +42,7 @@ pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
 
 /// A proof is JSON with or without `--json`.
 pub(super) fn write_proof(proof: &Value) -> Result<ExitCode> {
-    session::show(false, proof, format_args!("{proof:#}"))
+    show(false, proof, format_args!("{proof:#}"))
 }
 
 #[derive(clap::Args)]
@@ -65,11 +66,11 @@ pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
             let signed = format!("final at {}, signed by replicas {signers:?}", time(header.time));
             (json["valid"], json["signers"]) = (json!(true), json!(signers));
             json["time_us"] = json!(header.time);
-            session::show(as_json, &json, format_args!("valid: {text}\n  {signed}"))
+            show(as_json, &json, format_args!("valid: {text}\n  {signed}"))
         }
         Err(error) => {
             let json = json!({ "valid": false, "detail": format!("{error:#}") });
-            session::show(as_json, &json, format_args!("NOT VALID: {error:#}"))?;
+            show(as_json, &json, format_args!("NOT VALID: {error:#}"))?;
             Ok(ExitCode::FAILURE)
         }
     }

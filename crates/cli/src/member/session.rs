@@ -3,7 +3,6 @@
 use std::{
     fmt::Display,
     fs,
-    io::{self, Write},
     path::{Path, PathBuf},
     pin::pin,
     process::ExitCode,
@@ -15,7 +14,10 @@ use kestrel_client::{Client, Options, Profile};
 use kestrel_types::{MemberId, MemberKey};
 use serde_json::Value;
 
-use crate::layout::{DEV_DIR, Layout};
+use crate::{
+    layout::{DEV_DIR, Layout},
+    output::show,
+};
 
 /// A wait longer than this is explained while it lasts.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
@@ -106,11 +108,4 @@ impl Session {
     pub(crate) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {
         show(self.json, json, text)
     }
-}
-
-/// Writes a result in the form that was asked for. Unlike `println!` it does not panic when the
-/// reader of a pipe has gone.
-pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<ExitCode> {
-    writeln!(io::stdout(), "{}", if as_json { json } else { &text as &dyn Display })?;
-    Ok(ExitCode::SUCCESS)
 }

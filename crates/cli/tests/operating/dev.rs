@@ -51,7 +51,11 @@ async fn dev_keeps_its_data_revives_a_killed_replica_and_leaves_no_process_behin
     assert!(!(0..7).any(is_up));
 
     let (mut second, welcome) = dev(home, &ports).await?;
-    signal(welcome["pids"][3].as_u64(), Signal::KILL)?;
+    assert!(!kestrel(home, "dev")?.status.success(), "the directory is in use");
+    let pid: u64 =
+        fs::read_to_string(home.join("kestrel-dev/replica-3/replica.pid"))?.trim().parse()?;
+    assert_eq!(welcome["pids"][3], pid);
+    signal(Some(pid), Signal::KILL)?;
     let balance = kestrel_json(home, "balance 101 --deadline-ms 100000")?;
     assert!(balance.to_string().contains("99997500"), "{balance}");
     assert!(eventually(|| async { (!is_up(3)).then_some(()) }).await.is_some());

@@ -77,3 +77,18 @@ async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> R
     assert_eq!(code(post.send("{}")), 405);
     Ok(())
 }
+
+#[tokio::test]
+async fn status_does_not_vouch_for_a_cluster_whose_port_another_has_taken() -> Result<()> {
+    let (stopped, other, id) = (launch(1).await?, launch(1).await?, ReplicaId(0));
+    stopped.kill(id);
+    let settings = stopped.replica_dir(id).join("replica.toml");
+    let [was, taken] = [&stopped, &other].map(|it| it.addresses(id).admin.port().to_string());
+    let ports =
+        fs::read_to_string(&settings)?.replace(&format!(":{was}\""), &format!(":{taken}\""));
+    fs::write(&settings, ports)?;
+
+    let status = kestrel(&stopped.dir(), "status --dir .")?;
+    assert!(!status.status.success() && text(&status).contains("another"), "{}", text(&status));
+    Ok(())
+}

@@ -184,7 +184,8 @@ impl Config {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
         let text = read("--config", path)?;
         let mut table: Table = text.parse().map_err(|error| {
-            ConfigError::new("--config", format!("{}: {error}", path.display()), "correct the TOML")
+            let problem = format!("{}: {error}", path.display());
+            ConfigError::new("--config", problem.trim_end(), "correct the TOML")
         })?;
         overrides.iter().try_for_each(|one| one.apply(&mut table))?;
         let mut config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
