@@ -95,6 +95,24 @@ Each was first made a failing test.
 | One member could stop every replica's execution for a second at a time. | A block released all holds that had expired, and a member may have half a million. | [256 of each member's](neighbours.md) a block. |
 | A Python batch over 512 KiB was retried until its deadline, ended as `Unknown`, and had every replica marked unreachable for the client's other threads. | gRPC refuses it with no Kestrel problem attached, which the client took for a dead replica. | It is `Invalid` at once. |
 
+## Found by a third reading, and by following the documents on a new machine
+
+Each was first made a failing test.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| **No backup could be taken** of replicas started as `kestrel start --config replica.toml`. It waited until its deadline. | The genesis's directory was worked out in two places, and only one knew that a bare file name has an empty parent. | Paths are absolute once the settings are read, and there is one place. |
+| **`kestrel verify` called a receipt valid that had two `amount`s**, of which another program might read the forged one. The HTTP API and Python's `from_json` took such text too. | The JSON parsers keep the last of a repeated name. | A repeated name is an error. |
+| A Rust `Feed` that was asked again after a page that it could not decode went on with the next page. | The page had been taken from the stream. | The stream is opened again at the cursor. |
+| `member add`, `member keys add` and `hold confirm`, repeated under the number that they had printed, ended in a conflict or added a second key. | Each built its request from the present state, which the first attempt had changed. | They first ask what the number was used for. |
+| `kestrel status` called a stopped cluster healthy. | Another on the same machine had taken its ports, and nothing compared the two ids. | It compares them. |
+| A second `kestrel dev` in one directory left `replica.pid` files of dead processes. | It wrote them before its replicas found their directories locked. | It locks the directory first. |
+| A read that a replica kept refusing ended as "has not answered". | The deadline fell in the next attempt, whose silence replaced the reason. | The reason is kept. |
+
+The systemd unit was run then for the first time, under systemd 252 in a container, by the steps of
+[operating](../docs/operating.md#deploying): start, restart, a kill, a vouch, a rebuild, a backup, and bad settings, which must not
+be retried. It needed no mending. Eight more restrictions took `systemd-analyze security`'s exposure from 2.6 to 1.5.
+
 ## Found by running the targets for overload and failure
 
 | Symptom | Cause | Fix | Found by |
