@@ -27,6 +27,8 @@ pub(super) struct Costs {
     pub(super) replica_rss_mb_max: f64,
     /// The largest replica when the load ended.
     pub(super) replica_rss_mb_end: f64,
+    /// Each replica's own, by id.
+    pub(super) replica_memory: Vec<Memory>,
     pub(super) replica_cores_max: f64,
     pub(super) leader_cores: f64,
     pub(super) follower_cores_max: f64,
@@ -37,6 +39,15 @@ pub(super) struct Costs {
     /// The largest replica's memory in each second.
     #[serde(skip)]
     pub(super) rss_mb_by_second: Vec<f64>,
+}
+
+/// One replica's resident memory.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(super) struct Memory {
+    /// The peak of any of its lives.
+    pub(super) rss_mb_max: f64,
+    /// When the load ended. Zero if it was dead.
+    pub(super) rss_mb_end: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -65,6 +76,7 @@ struct Watched {
     last: Option<(u32, f64)>,
     always: Usage,
     following: Usage,
+    memory: Memory,
 }
 
 pub(super) struct Monitor<'a> {
@@ -145,8 +157,8 @@ impl<'a> Monitor<'a> {
         let wall_s = (now - std::mem::replace(&mut self.sampled, now)).as_secs_f64();
         let costs = &mut self.costs;
         let leader = costs.leaders.last().map(|reign| reign.replica);
-        costs.replica_rss_mb_end = 0.0;
         for (id, watched) in self.cluster.ids().zip(&mut self.replicas) {
+            watched.memory.rss_mb_end = 0.0;
             let Some(pid) = self.cluster.pid(id) else { continue };
             let proc = Path::new("/proc").join(pid.to_string());
             let Some((_, cpu_s)) = name_and_cpu_s(&proc) else { continue };
@@ -159,9 +171,14 @@ impl<'a> Monitor<'a> {
                 }
             }
             let status = fs::read_to_string(proc.join("status")).unwrap_or_default();
-            costs.replica_rss_mb_max = costs.replica_rss_mb_max.max(mib(&status, "VmHWM:"));
-            costs.replica_rss_mb_end = costs.replica_rss_mb_end.max(mib(&status, "VmRSS:"));
+            let rss_mb_max = watched.memory.rss_mb_max.max(mib(&status, "VmHWM:"));
+            watched.memory = Memory { rss_mb_max, rss_mb_end: mib(&status, "VmRSS:") };
         }
+        costs.replica_memory = self.replicas.iter().map(|watched| watched.memory).collect();
+        let largest =
+            |mb: fn(&Memory) -> f64| costs.replica_memory.iter().map(mb).fold(0.0, f64::max);
+        (costs.replica_rss_mb_max, costs.replica_rss_mb_end) =
+            (largest(|memory| memory.rss_mb_max), largest(|memory| memory.rss_mb_end));
         let seconds = (now - self.start).as_secs() as usize + 1;
         costs.rss_mb_by_second.resize(seconds, costs.replica_rss_mb_end);
     }
