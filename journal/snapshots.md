@@ -51,8 +51,25 @@ time can stand still, so at most 15 milestones are skipped in a row.
 
 Each follower that holds the snapshot has a window of 4 MiB, so the near and the idle do most of the work, and the leader
 is asked only if nobody else can be. When all chunks have been asked for, idle sources are asked for what others still
-owe: a dead source then costs a round trip and not a timeout. A fetch does not resume after a crash, because at 3M
-accounts it takes about as long as the restart. At 100M, resuming would be worth having.
+owe: a dead source then costs a round trip and not a timeout.
+
+**After a crash** a fetch used to start over. Now, if the next life is offered the same snapshot, it reads the draft's chunks
+again, checks each against the manifest as if a peer had sent it, and asks only for the rest. The options for knowing which
+chunk a frame of the draft holds:
+
+- *A list beside the draft.* A second file to keep in step with the first through a crash.
+- *An index in each frame.* A new version of every snapshot, genesis and backup, for the sake of drafts.
+- *Try the missing indices as the frame's salt, lowest first.* **Chosen.** Chunks are asked for in order, so a guess is soon
+  right, and no format changes.
+
+A draft of an older snapshot is not resumed, even if peers still hold it: the replica would then be a whole interval further
+behind, which in a large ledger means fetching again. What is taken up is written again, for the reason that the
+[log](log.md) rewrites its last frame. So resuming saves the network's time, and none of the disk's or the CPU's.
+
+**A fetch timed out on its own work.** Its four seconds without a chunk ran while it made room for the new ledger, before it had
+asked for anything. We looked because a replica that ran a tenth of the time spent 8 s on a fetch that came to nothing, and a
+test then showed it. A huge ledger could have done the same on a sound machine. A fetch now has its own clock, which
+moves by at most 250 ms between two turns of the worker.
 
 In `kestrel-lab catchup --blocks 20000` (one run, load average over 100), 2.4 s passed from noticing the gap to the
 installed snapshot, and 2.4 s more for the 4,493 blocks after it.

@@ -60,6 +60,15 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], salt: u64) -> Option<(T, 
 
 /// The payload of the frame at this offset of a file, if the frame is whole and sound.
 pub fn read(file: &impl File, offset: u64, salt: u64) -> io::Result<Option<Vec<u8>>> {
+    Ok(read_any(file, offset, [salt])?.map(|(_, payload)| payload))
+}
+
+/// The same for a frame that may have any of these salts, with the first that fits.
+pub(crate) fn read_any(
+    file: &impl File,
+    offset: u64,
+    salts: impl IntoIterator<Item = u64>,
+) -> io::Result<Option<(u64, Vec<u8>)>> {
     let Some(room) = file.size()?.saturating_sub(offset).checked_sub(HEADER_BYTES as u64) else {
         return Ok(None);
     };
@@ -70,5 +79,6 @@ pub fn read(file: &impl File, offset: u64, salt: u64) -> io::Result<Option<Vec<u
         return Ok(None);
     }
     let payload = file.read_vec(offset + HEADER_BYTES as u64, length as usize)?;
-    Ok((sum == checksum(salt, &payload)).then_some(payload))
+    let salt = salts.into_iter().find(|salt| sum == checksum(*salt, &payload));
+    Ok(salt.map(|salt| (salt, payload)))
 }

@@ -8,7 +8,7 @@
 //!
 //! Chunks lie in the order in which they came, each salted with its index plus one, and the last
 //! frame says where. What they mean is the ledger's business. A file gets its name only once it is
-//! whole and durable.
+//! whole and durable. A draft lacks the last frame, so there a chunk is known by the salt that fits.
 
 use std::io;
 
@@ -78,21 +78,66 @@ pub struct Draft<D: Disk> {
     offsets: Vec<u64>,
     written_bytes: u64,
     synced_bytes: u64,
+    /// Whether the file may hold chunks of an earlier life beyond `written_bytes`.
+    is_recovering: bool,
 }
 
 impl<D: Disk> Draft<D> {
     /// Begins a file under this provisional name.
     pub fn create(disk: &D, name: &str, summary: &Summary) -> io::Result<Self> {
-        let mut draft = Self {
-            disk: disk.clone(),
-            name: name.into(),
-            file: disk.create(name)?,
-            offsets: vec![0; summary.chunks as usize],
-            written_bytes: 0,
-            synced_bytes: 0,
-        };
+        let mut draft = Self::blank(disk, name, disk.create(name)?, summary);
         draft.write(&FORMAT.encode(summary))?;
         Ok(draft)
+    }
+
+    /// Takes up the draft of the same state that a crash left under this name, or else begins one
+    /// that a crash will leave. The chunks that it holds are yet to be [recovered](Self::recover).
+    ///
+    /// All that is taken up is written again in its place, since after a failed sync Linux shows
+    /// bytes that are not on the disk, and that no later sync would put there.
+    pub fn resume(disk: &D, name: &str, summary: &Summary) -> io::Result<Self> {
+        // Peers prove one header with different signatures.
+        let is_same = |head: &Vec<u8>| {
+            FORMAT.decode::<Summary>(name, head).ok().flatten().is_some_and(|left| {
+                (left.anchor.header(), &left.manifest, left.chunks)
+                    == (summary.anchor.header(), &summary.manifest, summary.chunks)
+            })
+        };
+        if disk.list()?.iter().any(|found| found == name)
+            && let file = disk.open(name)?
+            && let Some(head) = frame::read(&file, 0, 0)?.filter(is_same)
+        {
+            let mut draft = Self { is_recovering: true, ..Self::blank(disk, name, file, summary) };
+            let mut bytes = Vec::new();
+            frame::append_with(&mut bytes, 0, |bytes| bytes.extend(head));
+            return draft.write(&bytes).map(|()| draft);
+        }
+        let draft = Self::create(disk, name, summary)?;
+        disk.sync().map(|()| draft)
+    }
+
+    /// Whether [`recover`](Self::recover) has more to do. Nothing may be added until it has not.
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    /// Shows `verify` the next chunk that was left in the file, and returns its index and size if it
+    /// passes. The file is cut at the first that is torn, damaged or refused.
+    pub fn recover(
+        &mut self,
+        sync_bytes: usize,
+        verify: impl FnOnce(u32, &[u8]) -> bool,
+    ) -> io::Result<Option<(u32, usize)>> {
+        // Chunks are asked for in order, so one of the first few fits.
+        let lacking = (0..).zip(&self.offsets).filter(|(_, offset)| **offset == 0);
+        let salts = lacking.map(|(index, _)| chunk_salt(index));
+        let found = frame::read_any(&self.file, self.written_bytes, salts)?;
+        let found = found.map(|(salt, chunk)| ((salt - chunk_salt(0)) as u32, chunk));
+        let Some((index, chunk)) = found.filter(|(index, chunk)| verify(*index, chunk)) else {
+            self.is_recovering = false;
+            return self.file.resize(self.written_bytes).map(|()| None);
+        };
+        self.add(index, &chunk, sync_bytes).map(|()| Some((index, chunk.len())))
     }
 
     /// Writes a chunk, and syncs after every `sync_bytes` so that no other sync on the same device
@@ -113,7 +158,7 @@ impl<D: Disk> Draft<D> {
 
     /// Makes the file durable under its real name. Every chunk must have been added.
     pub fn publish(mut self, name: &str) -> io::Result<()> {
-        assert!(!self.offsets.contains(&0), "a snapshot lacks a chunk");
+        assert!(!self.offsets.contains(&0) && !self.is_recovering, "a snapshot lacks a chunk");
         let mut bytes = Vec::new();
         frame::append_with(&mut bytes, OFFSETS_SALT, |bytes| {
             bytes.extend(self.offsets.iter().flat_map(|offset| offset.to_le_bytes()));
@@ -127,6 +172,18 @@ impl<D: Disk> Draft<D> {
     /// Removes what was written.
     pub fn abandon(self) -> io::Result<()> {
         self.disk.remove(&self.name)
+    }
+
+    fn blank(disk: &D, name: &str, file: D::File, summary: &Summary) -> Self {
+        Self {
+            disk: disk.clone(),
+            name: name.into(),
+            file,
+            offsets: vec![0; summary.chunks as usize],
+            written_bytes: 0,
+            synced_bytes: 0,
+            is_recovering: false,
+        }
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -1,10 +1,10 @@
 //! Fetching a snapshot from several peers at once.
 //!
 //! No peer is believed: the certificate proves the header, the header the manifest, and the
-//! manifest each chunk. Nothing is remembered either. A crash leaves only a draft, which the next
-//! life removes.
+//! manifest each chunk. Nor is the disk: a crash leaves a draft, and if the next life is offered
+//! the same snapshot, it checks the draft's chunks again and asks only for the rest.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, mem, sync::Arc, time::Duration};
 
 use kestrel_ledger::{Ledger, Restore};
 use kestrel_replica::Route;
@@ -27,6 +27,8 @@ use crate::Work;
 pub(super) const STALLS_MAX: u32 = 4;
 /// Peers are asked this often within the patience what they hold.
 const SURVEYS: u32 = 4;
+/// The chunks of a draft that are checked between two looks at the worker's queue.
+const RECOVERED_AT_ONCE: usize = 16;
 
 /// One attempt, from the replica's request to its answer.
 pub(super) struct Fetch<D: Disk> {
@@ -34,6 +36,9 @@ pub(super) struct Fetch<D: Disk> {
     options: SnapshotOptions,
     verifier: Arc<dyn Verifier>,
     ledger: kestrel_ledger::Options,
+    ran_at: Duration,
+    /// How long it has waited for peers. All its timers run on this clock.
+    waited: Duration,
     next_survey: Duration,
     give_up: Duration,
     /// The peers that had nothing above `above`.
@@ -72,8 +77,10 @@ impl<D: Disk> Fetch<D> {
             options,
             verifier,
             ledger,
-            next_survey: now,
-            give_up: now + options.patience,
+            ran_at: now,
+            waited: Duration::ZERO,
+            next_survey: Duration::ZERO,
+            give_up: options.patience,
             empty_handed: BTreeSet::new(),
             shunned: BTreeSet::new(),
             may_trade_up: true,
@@ -81,14 +88,15 @@ impl<D: Disk> Fetch<D> {
         }
     }
 
+    /// Moves its clock on, though not by much. A long gap was spent on this replica's own work, such
+    /// as making room for a huge ledger, and says nothing of the peers.
+    pub(super) fn keep_time(&mut self, now: Duration) {
+        let gap = now - mem::replace(&mut self.ran_at, now);
+        self.waited += gap.min(self.options.patience / SURVEYS);
+    }
+
     /// Takes in a peer's reply.
-    pub(super) fn hear(
-        &mut self,
-        now: Duration,
-        peer: ReplicaId,
-        reply: Reply,
-        disk: &D,
-    ) -> io::Result<()> {
+    pub(super) fn hear(&mut self, peer: ReplicaId, reply: Reply, disk: &D) -> io::Result<()> {
         match reply {
             _ if self.shunned.contains(&peer) => {}
             Reply::Offer { heights, newest } => {
@@ -96,20 +104,22 @@ impl<D: Disk> Fetch<D> {
                     download.sources.add(peer);
                 }
                 match newest.filter(|newest| newest.anchor.header().height > self.above) {
-                    Some(summary) => self.consider(now, peer, &summary, disk)?,
+                    Some(summary) => self.consider(peer, &summary, disk)?,
                     None => _ = self.empty_handed.insert(peer),
                 }
             }
             Reply::Chunk { height, index, bytes } => {
                 let slice_bytes = self.options.slice_bytes;
-                let download = self.download_at(&[height]).filter(|it| it.sources.lacks(index));
+                let download = self.download_at(&[height]);
+                let download =
+                    download.filter(|it| it.sources.lacks(index) && !it.draft.is_recovering());
                 let Some(Download { sources, restore, draft, .. }) = download else {
                     return Ok(());
                 };
                 if restore.add(index as usize, &bytes).is_ok() {
                     draft.add(index, &bytes, slice_bytes)?;
                     sources.received(index, bytes.len());
-                    self.give_up = now + self.options.patience * STALLS_MAX;
+                    self.give_up = self.waited + self.options.patience * STALLS_MAX;
                 } else {
                     self.shun(peer);
                 }
@@ -123,40 +133,60 @@ impl<D: Disk> Fetch<D> {
         Ok(())
     }
 
+    /// Whether there may be more chunks on disk. Peers are asked for none until there are not.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.download.as_ref().is_some_and(|download| download.draft.is_recovering())
+    }
+
+    /// Takes in a few of the chunks that an earlier life left.
+    pub(super) fn recover(&mut self) -> io::Result<()> {
+        let Some(Download { sources, restore, draft, .. }) = &mut self.download else {
+            return Ok(());
+        };
+        for _ in 0..RECOVERED_AT_ONCE {
+            if draft.is_recovering()
+                && let Some((index, bytes)) = draft
+                    .recover(self.options.slice_bytes, |index, chunk| {
+                        restore.add(index as usize, chunk).is_ok()
+                    })?
+            {
+                sources.received(index, bytes);
+                self.give_up = self.waited + self.options.patience * STALLS_MAX;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the snapshot is whole, or there is no hope of one.
-    pub(super) fn is_over(&self, now: Duration, peers: &[Route]) -> bool {
+    pub(super) fn is_over(&self, peers: &[Route]) -> bool {
         let has_none = |route: &Route| self.empty_handed.contains(&route.to.replica);
-        now >= self.give_up
+        self.waited >= self.give_up
             || match &self.download {
-                Some(download) => download.sources.is_done(),
+                Some(download) => download.sources.is_done() && !self.is_recovering(),
                 None => !peers.is_empty() && peers.iter().all(has_none),
             }
     }
 
     /// Fills the sources' windows.
-    pub(super) fn ask_for_chunks(
-        &mut self,
-        now: Duration,
-        peers: &[Route],
-        out: &mut dyn FnMut(Work),
-    ) {
-        let Some(Download { finality, sources, .. }) = &mut self.download else { return };
+    pub(super) fn ask_for_chunks(&mut self, peers: &[Route], out: &mut dyn FnMut(Work)) {
+        let download = self.download.as_mut().filter(|it| !it.draft.is_recovering());
+        let Some(Download { finality, sources, .. }) = download else { return };
         let height = finality.header.height;
-        for (route, index) in sources.assign(now, peers, self.options.window_bytes) {
+        for (route, index) in sources.assign(self.waited, peers, self.options.window_bytes) {
             out(Message::Request(Request::Chunk { height, index }).send(route));
         }
     }
 
     /// Does what the passing of time calls for: drops silent sources, and looks for more.
-    pub(super) fn follow_up(&mut self, now: Duration, peers: &[Route], out: &mut dyn FnMut(Work)) {
+    pub(super) fn follow_up(&mut self, peers: &[Route], out: &mut dyn FnMut(Work)) {
         let mut above = self.above;
         if let Some(Download { finality, sources, .. }) = &mut self.download {
-            sources.remove_late(now.saturating_sub(self.options.patience));
+            sources.remove_late(self.waited.saturating_sub(self.options.patience));
             above = if sources.is_empty() { above } else { finality.header.height };
         }
-        self.ask_for_chunks(now, peers, out);
-        if now >= self.next_survey && !peers.is_empty() {
-            self.next_survey = now + self.options.patience / SURVEYS;
+        self.ask_for_chunks(peers, out);
+        if self.waited >= self.next_survey && !peers.is_empty() {
+            self.next_survey = self.waited + self.options.patience / SURVEYS;
             let survey = Message::Request(Request::Survey { above });
             peers.iter().for_each(|&route| out(survey.send(route)));
         }
@@ -164,9 +194,8 @@ impl<D: Disk> Fetch<D> {
 
     /// The snapshot, if it is whole.
     pub(super) fn finish(self) -> io::Result<Option<Fetched<D>>> {
-        let Some(Download { finality, restore, draft, .. }) = self.download else {
-            return Ok(None);
-        };
+        let download = self.download.filter(|it| !it.draft.is_recovering());
+        let Some(Download { finality, restore, draft, .. }) = download else { return Ok(None) };
         match restore.finish() {
             Ok(ledger) => Ok(Some(Fetched { ledger, finality, draft })),
             Err(_) => draft.abandon().map(|()| None),
@@ -178,13 +207,7 @@ impl<D: Disk> Fetch<D> {
     }
 
     /// Begins to download what a peer offers, if that is better than carrying on.
-    fn consider(
-        &mut self,
-        now: Duration,
-        peer: ReplicaId,
-        summary: &Summary,
-        disk: &D,
-    ) -> io::Result<()> {
+    fn consider(&mut self, peer: ReplicaId, summary: &Summary, disk: &D) -> io::Result<()> {
         let offered = summary.anchor.header().height;
         if let Some(Download { finality, sources, .. }) = &self.download {
             let is_better = offered > finality.header.height && self.may_trade_up;
@@ -200,9 +223,9 @@ impl<D: Disk> Fetch<D> {
         };
         match self.download {
             Some(_) => self.may_trade_up = false,
-            None => self.give_up = now + self.options.patience * STALLS_MAX,
+            None => self.give_up = self.waited + self.options.patience * STALLS_MAX,
         }
-        let draft = Draft::create(disk, FETCHING, summary)?;
+        let draft = Draft::resume(disk, FETCHING, summary)?;
         let sources = Sources::new(summary.chunks, peer);
         self.download = Some(Download { finality, sources, restore, draft });
         Ok(())

@@ -49,8 +49,12 @@ impl<D: Disk> Saving<D> {
         self.next_chunk as usize == self.checkpoint.manifest().chunks()
     }
 
-    pub(super) fn finish(self) -> (Height, Draft<D>) {
-        (self.checkpoint.header().height, self.draft)
+    pub(super) fn height(&self) -> Height {
+        self.checkpoint.header().height
+    }
+
+    pub(super) fn into_draft(self) -> Draft<D> {
+        self.draft
     }
 }
 

@@ -127,8 +127,11 @@ impl<D: Disk> SnapshotWorker<D> {
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
         let (bytes, share) = saving.write_slice(self.options.slice_bytes)?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
-            let (height, draft) = saving.finish();
-            self.shelf.add(height, draft)?;
+            let height = saving.height();
+            self.shelf.add(height, saving.into_draft())?;
+            if self.fetch.is_none() {
+                self.shelf.disk().remove(shelf::FETCHING)?;
+            }
             tracing::info!(%height, "saved a snapshot");
             self.history_lags = true;
             out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
@@ -150,19 +153,20 @@ impl<D: Disk> SnapshotWorker<D> {
                 out(Message::Reply(self.shelf.answer(request, lease)?).send(route));
             }
             (Ok(Message::Reply(reply)), Some(fetch)) => {
-                fetch.hear(now, route.to.replica, reply, self.shelf.disk())?;
+                fetch.hear(route.to.replica, reply, self.shelf.disk())?;
                 // Peers can be sending more while the chunks that queued up are verified.
-                fetch.ask_for_chunks(now, &self.peers, out);
+                fetch.ask_for_chunks(&self.peers, out);
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn drive_fetch(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
+    fn drive_fetch(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
-        if !fetch.is_over(now, &self.peers) {
-            fetch.follow_up(now, &self.peers, out);
+        fetch.recover()?;
+        if !fetch.is_over(&self.peers) {
+            fetch.follow_up(&self.peers, out);
             return Ok(());
         }
         let mut report = None;
@@ -170,6 +174,9 @@ impl<D: Disk> SnapshotWorker<D> {
             self.fetch.take().map(Fetch::finish).transpose()?.flatten()
         {
             self.shelf.add(finality.header.height, draft)?;
+            // An older one would keep the whole of the replaced state in memory until it was done.
+            let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
+            older.map(|saving| saving.into_draft().abandon()).transpose()?;
             report = Some(Box::new(finality.clone()));
             out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
         }
@@ -187,6 +194,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         jobs: Vec<SnapshotWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
+        self.fetch.iter_mut().for_each(|fetch| fetch.keep_time(now));
         for job in jobs {
             match job {
                 SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
@@ -204,12 +212,15 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 }
             }
         }
-        self.drive_fetch(now, out)?;
+        self.drive_fetch(out)?;
         self.shelf.release(now);
         if now >= self.rest_until {
             self.rest_until = now + self.toil(out)?;
         }
-        // A fetch needs no timer of its own: the replica's ticks drive it.
+        if self.fetch.as_ref().is_some_and(Fetch::is_recovering) {
+            return Ok(Some(now));
+        }
+        // Otherwise a fetch needs no timer of its own: the replica's ticks drive it.
         Ok((self.saving.is_some() || !self.discards.is_empty()).then_some(self.rest_until))
     }
 }

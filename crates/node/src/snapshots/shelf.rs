@@ -14,6 +14,7 @@ use super::message::{Reply, Request};
 const KEPT: usize = 2;
 
 pub(super) const SAVING: &str = "snapshot-saving.draft";
+/// It outlives a crash, until a fetch takes it up or the replica saves a snapshot of its own.
 pub(super) const FETCHING: &str = "snapshot-fetching.draft";
 /// The last snapshot that was found damaged, for the operator to study or delete.
 const DAMAGED: &str = "snapshot-damaged";
@@ -31,7 +32,7 @@ struct Shelved<D: Disk> {
 
 impl<D: Disk> Shelf<D> {
     pub(crate) fn open(disk: D) -> io::Result<Self> {
-        [SAVING, FETCHING].into_iter().try_for_each(|name| disk.remove(name))?;
+        disk.remove(SAVING)?;
         let mut shelf = Self { disk, snapshots: BTreeMap::new() };
         snapshot::heights(&shelf.disk)?.into_iter().try_for_each(|height| shelf.shelve(height))?;
         Ok(shelf)

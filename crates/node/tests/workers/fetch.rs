@@ -4,7 +4,7 @@ use kestrel_node::Fatal;
 use kestrel_replica::{
     Command, Endpoint, Envelope, Event, ExecutionJob, Message, Route, SnapshotJob, Tick,
 };
-use kestrel_store::snapshot;
+use kestrel_store::{Disk, snapshot};
 use kestrel_types::{Header, Height, Incarnation, Provenance, ReplicaId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -123,6 +123,18 @@ fn a_fetch_survives_the_death_of_all_sources_but_one_at_any_moment() {
 }
 
 #[test]
+fn a_fetch_does_not_blame_its_peers_for_the_time_that_its_own_work_takes() {
+    for busy_at in 0..6 {
+        let found = Network::new(&[0, 24, 24]).fetch(0, |network, _| {
+            if network.hops == busy_at {
+                network.rigs[0].now += Duration::from_secs(10);
+            }
+        });
+        assert_eq!(found.unwrap(), Some(header(20)), "{busy_at}");
+    }
+}
+
+#[test]
 fn a_fetch_whose_sources_all_die_leaves_nothing_behind() {
     let mut network = Network::new(&[0, 24, 24]);
     let found = network.fetch(0, |network, flying| flying.retain(|_| network.hops < 4));
@@ -195,10 +207,66 @@ fn a_crash_during_a_fetch_leaves_the_old_state_or_the_new() {
         assert_eq!(status.provenance, Provenance::Unknown);
         let found = (status.final_header, status.ordered.0);
         assert!(found == (header(20), 20) || (!reported && found == (header(6), 8)));
-        assert!(!host.files("snapshot").iter().any(|name| name.ends_with("draft")));
         outcomes.insert((reported, found.1));
+
+        // Whatever it left is gone after the next snapshot, whether that is saved or fetched.
+        let mut hosts = network.hosts;
+        let saver = hosts[0].fork();
+        saver.trusted().settle(found.0.height.0 + 1..=33).unwrap();
+        if found.1 < 20 {
+            let mut network = Network::of(hosts);
+            assert_eq!(network.fetch(6, |_, _| {}).unwrap(), Some(header(20)));
+            network.install(20);
+            hosts = network.hosts;
+            assert_eq!(hosts[0].boot().status().final_header, header(20));
+        }
+        for host in [&saver, &hosts[0]] {
+            assert!(!host.files("snapshot").iter().any(|name| name.ends_with("draft")));
+        }
     }
     assert_eq!(outcomes, [(false, 8), (false, 20), (true, 20)].into());
+}
+
+/// Fetches from one source, and returns how many chunks that sent.
+fn chunks_sent(hosts: Vec<Host>, height: u64) -> usize {
+    let (mut network, mut sent) = (Network::of(hosts), 0);
+    let found =
+        network.fetch(0, |_, flying| sent += flying.iter().filter(|it| is_chunk(it)).count());
+    assert_eq!(found.unwrap(), Some(header(height)));
+    network.install(height);
+    assert_eq!(network.hosts[0].boot().status().final_header, header(height));
+    sent
+}
+
+/// A fetcher that was killed once `chunks` had come, and its source.
+fn killed_after(chunks: usize) -> Vec<Host> {
+    let (mut network, mut sent, mut killed) = (Network::new(&[0, 24]), 0, None);
+    let found = network.fetch(0, |network, flying| {
+        if sent == chunks && killed.is_none() {
+            killed = Some(network.hosts.iter().map(Host::fork).collect());
+        }
+        sent += flying.iter().filter(|it| is_chunk(it)).count();
+    });
+    found.unwrap();
+    killed.expect("chunks come two at a time")
+}
+
+#[test]
+fn after_a_crash_a_fetch_asks_only_for_the_chunks_that_it_lacks() {
+    assert_eq!(chunks_sent(killed_after(2), 20), chunks_sent(killed_after(0), 20) - 2);
+}
+
+#[test]
+fn a_draft_that_is_damaged_or_of_another_snapshot_is_not_believed() {
+    const DRAFT: &str = "snapshot-fetching.draft";
+    let (hosts, all) = (killed_after(2), chunks_sent(killed_after(0), 20));
+    let bytes = hosts[0].disk.read(DRAFT).unwrap().unwrap().len() as u64;
+    for byte in 0..bytes {
+        let hosts: Vec<_> = hosts.iter().map(Host::fork).collect();
+        hosts[0].disk.flip_bit(DRAFT, 8 * byte + byte % 8);
+        assert!(chunks_sent(hosts, 20) > all - 2, "{byte}");
+    }
+    assert_eq!(chunks_sent(vec![hosts[0].fork(), Host::settled(1, 33)], 30), all);
 }
 
 #[test]
