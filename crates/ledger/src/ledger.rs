@@ -159,6 +159,11 @@ impl Ledger {
         Checkpoint::new(*self.final_header(), &self.state, &self.forest)
     }
 
+    /// How many of its checkpoints, and clones of them, are alive.
+    pub fn checkpoints(&self) -> usize {
+        Arc::strong_count(&self.state) - 1
+    }
+
     /// Founds another cluster on the final state. Its first header follows the old cluster's last
     /// as that of an empty block would, so one chain runs through the histories of both.
     #[must_use]

@@ -166,7 +166,9 @@ impl Worker for ExecutionWorker {
                 ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now),
                 ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
                 ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
-                    self.finalize(&blocks).into_iter().for_each(|save| out(Work::Snapshot(save)));
+                    // Each checkpoint grows while it lives, so none waits behind another.
+                    let save = self.finalize(&blocks).filter(|_| self.ledger.checkpoints() == 1);
+                    save.into_iter().for_each(|save| out(Work::Snapshot(save)));
                 }
                 ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
                 ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),

@@ -26,7 +26,7 @@ pub use archive::{ArchiveWork, ArchiveWorker};
 pub use boot::boot;
 pub use execution::{ExecutionWork, ExecutionWorker, Inspection};
 pub use fatal::Fatal;
-use kestrel_replica::{Command, Envelope, Event, Notice, Replica, Reply};
+use kestrel_replica::{ArchiveJob, Command, Envelope, Event, Notice, Replica, Reply, SnapshotJob};
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
 pub use log::{LogWork, LogWorker};
@@ -52,6 +52,22 @@ pub enum Work {
     Reply(Reply),
     /// For the operator.
     Notice(Notice),
+}
+
+impl Work {
+    /// The size of a worker's job that may be dropped: a tick, or a peer's message. Nothing holds
+    /// these back while that worker is stalled, and their senders try again.
+    pub fn losable_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Archive(ArchiveWork::Job(ArchiveJob::Message(_, bytes)))
+            | Self::Snapshot(SnapshotWork::Job(SnapshotJob::Message(_, bytes))) => {
+                Some(bytes.len())
+            }
+            Self::Archive(ArchiveWork::Job(ArchiveJob::Tick(_) | ArchiveJob::Serve(..)))
+            | Self::Snapshot(SnapshotWork::Job(SnapshotJob::Tick(_))) => Some(0),
+            _ => None,
+        }
+    }
 }
 
 impl From<Command> for Work {

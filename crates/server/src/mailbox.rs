@@ -3,13 +3,19 @@
 //! It is not a channel, because a round's jobs must reach several queues at one instant: see
 //! [`Mailbox::deliver`]. Its owner takes everything at once, and sleeps in between.
 //!
-//! A mailbox has no bound of its own. What comes from outside is bounded by a [`Budget`], and what
-//! comes from inside by the replica's window.
+//! What comes from outside is bounded by a [`Budget`], and what comes from inside by the replica's
+//! window. What neither bounds may be lost, and is posted only if the mailbox
+//! [admits](Mailbox::admits) it.
 
 use std::{mem, sync::Arc, time::Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Room for the letters that may be lost. It holds all that a fetch asks of its sources at once.
+const LOSABLE_BYTES_MAX: usize = 64 << 20;
+/// A small one counts as this much, since it may ask for work that will be stale by then.
+const LOSABLE_BYTES_MIN: usize = 64 << 10;
 
 /// A first-in, first-out queue with many senders and one receiver, who may leave a note `N` on the
 /// door to say what it need not be woken for.
@@ -20,18 +26,31 @@ pub(crate) struct Mailbox<T, N = ()> {
 
 struct Slot<T, N = ()> {
     letters: Vec<T>,
+    losable_bytes: usize,
     note: Option<N>,
 }
 
 impl<T, N> Default for Mailbox<T, N> {
     fn default() -> Self {
-        Self { slot: Mutex::new(Slot { letters: Vec::new(), note: None }), arrived: Condvar::new() }
+        let slot = Slot { letters: Vec::new(), losable_bytes: 0, note: None };
+        Self { slot: Mutex::new(slot), arrived: Condvar::new() }
     }
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn post(&self, letter: T) {
         self.post_unless(letter, |(), _| false);
+    }
+
+    /// Takes room for a letter that may be lost, unless too many have come since the receiver last
+    /// collected.
+    pub(crate) fn admits(&self, bytes: usize) -> bool {
+        let mut slot = self.slot.lock();
+        let with_it = slot.losable_bytes + bytes.max(LOSABLE_BYTES_MIN);
+        if with_it <= LOSABLE_BYTES_MAX {
+            slot.losable_bytes = with_it;
+        }
+        with_it <= LOSABLE_BYTES_MAX
     }
 
     /// Posts all of `letters` with one wake-up. Until the delivery is dropped, nobody can collect
@@ -71,6 +90,7 @@ impl<T, N> Mailbox<T, N> {
             Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_empty, deadline),
             None => self.arrived.wait_while(&mut slot, is_empty),
         }
+        slot.losable_bytes = 0;
         mem::take(&mut slot.letters)
     }
 
@@ -152,6 +172,15 @@ mod tests {
             }
         });
         assert_eq!(received, Vec::from_iter(0..1000));
+    }
+
+    #[test]
+    fn a_stalled_receiver_is_sent_a_bounded_amount_of_what_may_be_lost() {
+        let mailbox = Mailbox::<()>::default();
+        for (bytes, fitting) in [(0, 1024), (2 << 20, 32)] {
+            assert_eq!((0..5000).filter(|_| mailbox.admits(bytes)).count(), fitting);
+            mailbox.collect(Some(Instant::now()));
+        }
     }
 
     #[test]

@@ -87,7 +87,10 @@ impl Switchboard {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
         let mut replies = Vec::new();
         for work in work {
+            let losable = work.losable_bytes();
             match work {
+                Work::Archive(_) if losable.is_some_and(|it| !self.archive.admits(it)) => {}
+                Work::Snapshot(_) if losable.is_some_and(|it| !self.snapshots.admits(it)) => {}
                 Work::Send(envelope) => self.peers.send(&envelope),
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),

@@ -1,6 +1,6 @@
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_node::{ExecutionWork, Work, Worker};
+use kestrel_node::{ExecutionWork, SnapshotWork, Work, Worker};
 use kestrel_replica::{Event, ExecutionJob};
 use kestrel_types::{Header, Height};
 
@@ -27,6 +27,28 @@ fn blocks_that_a_queued_rollback_drops_are_never_executed() {
     let mut jobs = vec![execute(2, 1), execute(1, 2), execute(1, 3), execute(1, 4), rollback(3)];
     jobs.extend([execute(1, 4), rollback(1), execute(2, 2), execute(2, 3)]);
     assert_eq!(run(&mut rig, 0, jobs), ([1, 2, 3].map(header).to_vec(), None));
+}
+
+#[test]
+fn no_checkpoints_pile_up_behind_a_stalled_snapshot_worker() {
+    let (mut rig, mut saves) = (Host::new(0).boot(), Vec::new());
+    let mut settle = |heights: RangeInclusive<u64>, saves: &mut Vec<SnapshotWork>| {
+        for first in heights.step_by(3) {
+            let blocks = (first..first + 3).map(chain).cloned().collect();
+            let mut jobs: Vec<_> = (first..first + 3).map(|height| execute(2, height)).collect();
+            jobs.push(ExecutionWork::Job(ExecutionJob::Finalize(blocks)));
+            let out = &mut |work| {
+                if let Work::Snapshot(save) = work {
+                    saves.push(save);
+                }
+            };
+            rig.node.execution.run(Duration::ZERO, jobs, out).unwrap();
+        }
+    };
+    for heights in [1..=36, 37..=72] {
+        settle(heights, &mut saves);
+        assert_eq!(saves.drain(..).count(), 1);
+    }
 }
 
 #[test]
