@@ -38,6 +38,14 @@ leader hands over when another's worst site has been better for 600 ms by more t
 a link's least round trip to its lower quartile. On a quiet network that margin is below the 2 ms between sites 2 and 3;
 under jitter it grows with the jitter. A fixed margin cannot do both.
 
+**A small gain waits longer.** While a replica caught up from far behind, the worst site's p99 was 218 ms against 164 before. We
+suspected its members of returning too early, and the snapshot of loading its sources. A timeline by site (20,000 blocks, on a
+shared machine) showed neither. Its members stayed away throughout, and the fetch and the pulls added 2 to 8 ms to the median. The p99 came from one moment:
+0.6 s after replica 1 was back, the lead returned from site 2 to site 3, and 100 ms of transfers waited 35 to 55 ms longer at the median and up to 120.
+It had left for the same gain, 2 ms, when replica 1 died. Under load a leader now stays until staying has cost as much as a move does:
+(100 ms)² over the gain, so 5 s for 2 ms, and the old 600 ms from 17 ms up or when the cluster is idle. A replica that is away for under 5 s
+now moves the lead not at all. After a longer absence the lead still returns, at the same price, but when that site's members are home again.
+
 **A slow leader** is one whose lag (the oldest block not executed, the oldest write not synced, or the lateness of its own
 timer) is over 30 ms and four times the median replica's. Comparing with the median matters: under overload everybody
 lags, and moving the leader would only add stalls. It stays out for 15 s, since it may be slow only while it leads.

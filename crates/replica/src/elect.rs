@@ -21,6 +21,8 @@ const GAIN_MIN: Duration = Duration::from_micros(800);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// Or this long, if it may be only that a replica is being restarted.
 const RESTART_PATIENCE: Duration = Duration::from_secs(5);
+/// A move holds up this much time's worth of transfers, for about as long.
+const HANDOVER_STALL: Duration = Duration::from_millis(100);
 /// A replica is sluggish when its lag is above this, and several times the median replica's.
 const SLUGGISH_LAG: Duration = Duration::from_millis(30);
 /// It counts as such for this much longer, which bridges the gaps between a slow replica's pulses.
@@ -207,7 +209,7 @@ impl Replica {
         let patience = match sluggish {
             true => SLUGGISH_PATIENCE,
             false if now < self.elector.restart_until => RESTART_PATIENCE,
-            false => PATIENCE,
+            false => PATIENCE.max(self.payback_time(&map, to)),
         };
         if ready && (self.draining || now - since >= patience) {
             if sluggish {
@@ -219,6 +221,14 @@ impl Replica {
             self.elector.handover_until = Some(now + 2 * self.tuning.election_timeout);
             self.notice(Notice::HandingOver { to });
         }
+    }
+
+    /// How long staying takes to cost members as much as moving would. Waiting that long never costs
+    /// more than twice the best choice, whether or not the replica that tipped the map tips it back.
+    fn payback_time(&self, map: &Map, to: ReplicaId) -> Duration {
+        let gain = map.worst_wait(self.id()).saturating_sub(map.worst_wait(to)).max(GAIN_MIN);
+        let stall = if self.beat.rate == 0 { Duration::ZERO } else { HANDOVER_STALL };
+        stall.mul_f64(stall.div_duration_f64(gain))
     }
 
     /// Whether the last word from some peer is that it was told to stop.
