@@ -87,3 +87,25 @@ In a saturated cluster, a replica as fast as the rest keeps its gap for ever: 3 
 
 We first braked only for a replica whose standing was "catching up". That was a wrong guess: the log is pulled long before
 it is executed, so the straggler was back in Raft, and seconds behind, with the brake off. It now goes by the gap alone.
+
+**The brake then did harm on separate machines.** Far above peak, a VM whose host stole its CPU for some seconds ran a little below
+the cluster's pace, which was just what the brake looked for. Six sound machines were held to three quarters of that, and under
+an open loop everybody waited for seconds. The promise has two subjects, and we had merged them: a replica that is *catching up*
+must gain ground, and one that is *slow* must not stop the rest. The options:
+
+- *Brake only in a saturated cluster.* Bad spells and saturation come together, far above peak.
+- *Judge everybody for longer.* A replica that has come back would wait that long too.
+- *Tell them apart by how the gap arose.* **Chosen.** One that was out of touch for 2 s is helped once, as before. One that fell
+  behind while in touch is helped only when it has kept 95% of the pace for 30 s: by then the bad spell is over, and what it gains it keeps.
+
+In virtual time, with one replica at four fifths of the offered 50,000 a second for 12 s, nobody else now waits over 120 ms, and it
+catches up by itself afterwards. One that slipped by 4 s in a saturated cluster is helped about 30 s after its spell, and is abreast 14 s later.
+The price: a replica that stays under 95% of the pace stays behind until the load falls.
+
+## Queues behind a stalled worker
+
+A backlog stops blocks, but three things went round it. Ticks and peers' requests queued without end for a stalled archive or
+snapshot worker. All of them may be lost, so each mailbox now takes 64 MiB or 1,024 of them between two turns of its worker and drops the
+rest. Having workers acknowledge them to the replica would have brought the bound into the simulator, at the price of a new event, and
+of a cap on a fetch's speed. The third was worse: every 15 s execution sent the snapshot worker another checkpoint, and each keeps the
+old value of every row that changes while it lives. None is now sent while another is alive.

@@ -4,12 +4,13 @@
 //! stays one failure nearer to a stall. So the leader cuts blocks more slowly than that replica
 //! replays them. The gateways' throttles see a queue like any other, and the heaviest members wait.
 //!
-//! A replica that is simply slow must not set everybody's pace. So the brake never takes away more
-//! than half of the throughput, and is on for at most a tenth of the time.
+//! A replica that is simply slow must not set everybody's pace. So one that fell behind while it was
+//! in touch must first show that it can keep up again. And the brake never takes away more than half
+//! of the throughput, and is on for at most a tenth of the time.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{REPLICAS_MAX, ReplicaId};
 
 use crate::{Notice, Replica};
 
@@ -18,10 +19,16 @@ use crate::{Notice, Replica};
 const BEHIND: Duration = Duration::from_millis(500);
 /// and is helped until it lacks only this much.
 const ABREAST: Duration = Duration::from_millis(80);
+/// A replica that is out of touch for this long has been away, and was not merely slow.
+const AWAY: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A straggler is judged on this many intervals. It must have moved in each and in the one before,
-/// so that the time it took to boot or to fetch a snapshot does not count as slow replay.
-const INTERVALS: usize = 3;
+/// For a straggler that has been away, and has not been helped since.
+const RETURNED: Trial = Trial { intervals: 3, percent_min: 67 };
+/// For any other. A bad spell of its machine passes by itself, and if it goes on losing ground it
+/// would only lose again what the brake won for it.
+const SLIPPED: Trial = Trial { intervals: 30, percent_min: 95 };
+/// At a higher share of the cluster's pace, a straggler gains without help.
+const PERCENT_MAX: u128 = 110;
 /// Long enough to gain, at a third more than the cluster's pace, all that lies between two snapshots.
 const HOLD_MAX: Duration = Duration::from_secs(60);
 /// The brake then rests this many times as long as it was on.
@@ -29,19 +36,36 @@ const REST_FACTOR: u32 = 9;
 /// A braked block holds this much time's worth, so that a queue does not leave in clumps.
 const BLOCK_TIME: Duration = Duration::from_millis(5);
 
+/// What a straggler must show in order to be helped.
+struct Trial {
+    /// It is judged on this many. It must have moved in each and in the one before, so that the time
+    /// it took to boot or to fetch a snapshot does not count as slow replay.
+    intervals: usize,
+    /// The least share of the cluster's pace.
+    percent_min: u128,
+}
+
 #[derive(Default)]
 pub(crate) struct Brake {
-    /// Of one straggler, which moved between any two of them.
-    samples: VecDeque<Sample>,
+    /// By id. Followers keep them too, since any may lead next.
+    peers: [Watched; REPLICAS_MAX],
     sample_due: Duration,
     hold: Option<Hold>,
     bytes_cut: u64,
 }
 
+#[derive(Default)]
+struct Watched {
+    live_at: Duration,
+    /// It has been away, and neither abreast nor helped since.
+    has_returned: bool,
+    /// Taken while it straggled. It moved between any two of them.
+    samples: VecDeque<Sample>,
+}
+
 #[derive(Clone, Copy)]
 struct Sample {
     at: Duration,
-    straggler: ReplicaId,
     /// The requests that are final there.
     theirs: u64,
     /// And here.
@@ -60,36 +84,49 @@ struct Hold {
 impl Replica {
     /// Runs at every pulse.
     pub(crate) fn review_brake(&mut self) {
-        let (now, ours) = (self.now(), self.chain.final_header().requests_total);
-        let is_behind = |id, theirs: u64, time: Duration| {
-            let time = time + self.peers.round_trip(id).unwrap_or_default();
-            let allowed = self.beat.rate.saturating_mul(time.as_millis() as u64) / 1000;
-            self.is_leader() && ours.saturating_sub(theirs) > allowed
-        };
+        let now = self.now();
+        for (id, _) in self.peers.live(now) {
+            let straggles = self.final_if_behind(id, BEHIND).is_some();
+            let peer = &mut self.brake.peers[id.index()];
+            peer.has_returned = straggles && (peer.has_returned || now - peer.live_at >= AWAY);
+            peer.live_at = now;
+        }
         if let Some(Hold { straggler, since, .. }) = self.brake.hold {
-            let pulse = self.peers.live_pulse(straggler, now);
-            let needed =
-                pulse.is_some_and(|pulse| is_behind(straggler, pulse.final_requests, ABREAST));
+            let needed = self.is_leader() && self.final_if_behind(straggler, ABREAST).is_some();
             if !needed || now - since >= HOLD_MAX {
                 self.brake.hold = None;
                 self.brake.sample_due = now + (now - since) * REST_FACTOR;
             }
         } else if now >= self.brake.sample_due {
-            let peers = self.peers.live(now).map(|(id, pulse)| (pulse.final_requests, id));
-            let foremost = peers.filter(|(theirs, id)| is_behind(*id, *theirs, BEHIND)).max();
-            let bytes_cut = self.brake.bytes_cut;
-            let sample = foremost.map(|(theirs, straggler)| Sample {
-                at: now,
-                straggler,
-                theirs,
-                ours,
-                bytes_cut,
-            });
             self.brake.sample_due = now + SAMPLE_INTERVAL;
-            if let Some(straggler) = self.brake.judge(sample) {
-                self.notice(Notice::Braking { straggler });
-            }
+            self.judge_stragglers();
         }
+    }
+
+    /// Samples each straggler, and brakes for the fastest of those that pass their trials.
+    fn judge_stragglers(&mut self) {
+        let (now, ours) = (self.now(), self.chain.final_header().requests_total);
+        let others = self.peers.others();
+        let judge = |id: ReplicaId| {
+            let theirs = self.final_if_behind(id, BEHIND).filter(|_| self.is_leader());
+            let bytes_cut = self.brake.bytes_cut;
+            let sample = theirs.map(|theirs| Sample { at: now, theirs, ours, bytes_cut });
+            Some((self.brake.peers[id.index()].judge(sample)?, id))
+        };
+        let Some((bytes_per_second, straggler)) = others.filter_map(judge).max() else { return };
+        self.brake.peers.iter_mut().for_each(|peer| peer.samples.clear());
+        self.brake.peers[straggler.index()].has_returned = false;
+        self.brake.hold = Some(Hold { straggler, since: now, bytes_per_second, paid_at: now });
+        self.notice(Notice::Braking { straggler });
+    }
+
+    /// The requests that are final at a live peer, if it lacks more than `time`'s worth.
+    fn final_if_behind(&self, id: ReplicaId, time: Duration) -> Option<u64> {
+        let theirs = self.peers.live_pulse(id, self.now())?.final_requests;
+        let time = time + self.peers.round_trip(id).unwrap_or_default();
+        let allowed = self.beat.rate.saturating_mul(time.as_millis() as u64) / 1000;
+        let lacking = self.chain.final_header().requests_total.saturating_sub(theirs);
+        (lacking > allowed).then_some(theirs)
     }
 }
 
@@ -113,37 +150,24 @@ impl Brake {
             hold.paid_at = hold.paid_at.max(now.saturating_sub(BLOCK_TIME)) + cost;
         }
     }
-
-    /// Takes the next sample, and returns the straggler if the brake goes on for it.
-    fn judge(&mut self, sample: Option<Sample>) -> Option<ReplicaId> {
-        let follows = |(last, next): (&Sample, Sample)| {
-            last.straggler == next.straggler && last.theirs < next.theirs
-        };
-        if !self.samples.back().zip(sample).is_some_and(follows) {
-            self.samples.clear();
-        }
-        let last = sample?;
-        self.samples.push_back(last);
-        if self.samples.len() < INTERVALS + 2 {
-            return None;
-        }
-        self.samples.pop_front();
-        let bytes_per_second = braked_pace(self.samples[0], last)?;
-        self.samples.clear();
-        let (straggler, now) = (last.straggler, last.at);
-        self.hold = Some(Hold { straggler, since: now, bytes_per_second, paid_at: now });
-        Some(straggler)
-    }
 }
 
-/// Three quarters of the straggler's pace, in bytes a second. `None` if it gains without help, or is
-/// too slow to be helped at half of the cluster's pace.
-fn braked_pace(first: Sample, last: Sample) -> Option<u64> {
-    let (theirs, ours) =
-        (u128::from(last.theirs - first.theirs), u128::from(last.ours - first.ours));
-    let percent = (100 * theirs).checked_div(ours)?;
-    let wanted = (67..=110).contains(&percent);
-    let bytes = u128::from(last.bytes_cut - first.bytes_cut) * percent * 3 / 400;
-    let pace = (bytes * 1000 / (last.at - first.at).as_millis()) as u64;
-    (wanted && pace > 0).then_some(pace)
+impl Watched {
+    /// Takes the next sample, which is `None` unless the peer straggles. If it is to be helped,
+    /// returns three quarters of its pace, in bytes a second.
+    fn judge(&mut self, sample: Option<Sample>) -> Option<u64> {
+        if self.samples.back().zip(sample).is_none_or(|(last, next)| last.theirs >= next.theirs) {
+            self.samples.clear();
+        }
+        let (last, trial) = (sample?, if self.has_returned { RETURNED } else { SLIPPED });
+        self.samples.push_back(last);
+        self.samples.drain(..self.samples.len().checked_sub(trial.intervals + 2)? + 1);
+        let first = self.samples[0];
+        let (theirs, ours) =
+            (u128::from(last.theirs - first.theirs), u128::from(last.ours - first.ours));
+        let percent = (100 * theirs).checked_div(ours)?;
+        let bytes = u128::from(last.bytes_cut - first.bytes_cut) * percent * 3 / 400;
+        let pace = (bytes * 1000 / (last.at - first.at).as_millis()) as u64;
+        ((trial.percent_min..=PERCENT_MAX).contains(&percent) && pace > 0).then_some(pace)
+    }
 }

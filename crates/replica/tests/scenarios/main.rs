@@ -157,6 +157,20 @@ fn the_lead_moves_for_a_stopped_follower_only_once_it_stays_away() {
 }
 
 #[test]
+fn under_load_the_lead_moves_for_a_small_gain_only_once_that_would_have_paid() {
+    let mut stage = Stage::new(&Tuning::default());
+    let term = stage.status(0).term;
+    // Without replica 1, site 2 is the better place by 2 ms.
+    for (cut_off, seconds) in [(true, 3), (false, 2), (true, 3)] {
+        stage.sites[1].cut_off = cut_off;
+        stage.run(1000 * seconds * MS, trickle);
+    }
+    assert_eq!(stage.status(0).term, term);
+    stage.run(3000 * MS, trickle);
+    assert_eq!(stage.leader(0), Some(2));
+}
+
+#[test]
 fn slow_disks_everywhere_cause_no_election() {
     let mut stage = Stage::new(&Tuning::default());
     let term = stage.status(0).term;
@@ -340,6 +354,33 @@ fn ordering_slows_until_a_replica_as_fast_as_the_rest_has_caught_up() {
     assert!(stage.status(6).serving);
     assert_within(stage.status(6).execute_wait, 0..=250);
     assert!(meanwhile >= 38_000 && after >= 47_000);
+}
+
+#[test]
+fn a_bad_spell_of_one_machine_holds_up_nobody_else() {
+    let mut stage = Stage::new(&Tuning::default());
+    let load = |stage: &mut Stage| _ = stage.submit(0, stage.now.as_millis() as u64 % 70, 50);
+    // Four fifths of the 50,000 a second that are offered.
+    stage.sites[6].request_time = MS / 40;
+    stage.run(12_000 * MS, load);
+    assert!(!stage.status(6).serving);
+    stage.sites[6].request_time = MS / 200;
+    stage.run(5000 * MS, load);
+    assert!(stage.status(6).serving);
+    assert_within(worst_wait(&mut stage, |_| true), 0..=120);
+}
+
+#[test]
+fn a_replica_that_fell_behind_is_helped_once_it_has_long_kept_its_distance() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    stage.sites[6].request_time = MS / 25;
+    goodput(&mut stage, 5);
+    stage.sites[6].request_time = MS / 50;
+    assert!(goodput(&mut stage, 20) >= 47_000 && !stage.status(6).serving);
+    goodput(&mut stage, 32);
+    assert!(stage.status(6).serving);
+    assert_within(stage.status(6).execute_wait, 0..=250);
 }
 
 #[test]
