@@ -25,11 +25,12 @@ async function find(query, newest) {
 
 /** Looks further and further back, since a block may hold nothing but a read's barrier. */
 async function latest(newest) {
+  const hasReceipt = ({ verdict }) => verdict === "settled" || verdict === "refused";
   for (const span of [0, 16, 256, 4000]) {
     const from = Math.max(newest - span, 1);
     const { blocks = [] } = await ask(`v1/operator/log?from_height=${from}&to_height=${newest}`);
     for (const block of blocks.reverse()) {
-      const index = (block.entries ?? []).findLastIndex((entry) => entry.verdict !== "duplicate");
+      const index = (block.entries ?? []).findLastIndex(hasReceipt);
       if (index >= 0) return { height: block.height, index };
     }
   }
