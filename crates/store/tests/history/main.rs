@@ -7,7 +7,7 @@ use std::{io, ops::RangeInclusive, time::Duration};
 
 use check::unanswered;
 use kestrel_store::{
-    Disk, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
+    Disk, File, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
 };
 use kestrel_types::{Height, MemberId, Place};
 use model::Chain;
@@ -60,6 +60,24 @@ fn every_answer_is_the_models_before_and_after_a_restart() {
         let history = History::open(disk, options(seed + 1)).unwrap();
         assert_eq!(unanswered(&history.reader(), &chain), 0);
     }
+}
+
+/// A retry that has to decode such a block is slow enough to be sent again, and so on for ever.
+#[test]
+fn retries_read_a_block_of_repeats_once_even_if_few_such_blocks_fit_the_cache() {
+    let (disk, chain) = (SimDisk::new(), Chain::of_repeats(40, 500));
+    let options = HistoryOptions { cache_bytes_max: 1 << 20, ..HistoryOptions::default() };
+    let history = filled(&disk, options, &chain);
+    let retry_all = || {
+        for (&(client, seq), attempt) in &chain.attempts {
+            assert_eq!(history.reader().find(client, seq), Ok(Some(attempt.clone())));
+        }
+    };
+    retry_all();
+    for name in disk.list().unwrap() {
+        disk.open(&name).unwrap().resize(0).unwrap();
+    }
+    retry_all();
 }
 
 #[test]

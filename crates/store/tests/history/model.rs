@@ -31,8 +31,17 @@ impl Chain {
     pub(crate) fn random(seed: u64, blocks: u64) -> Self {
         let (mut chain, mut rng) = (Self::default(), ChaCha8Rng::seed_from_u64(seed));
         for height in 1..=blocks {
-            chain.grow(&mut rng, height == blocks);
+            let batches =
+                |rng: &mut ChaCha8Rng| (0..rng.random_range(0..4)).map(|_| batch(rng)).collect();
+            chain.grow(&mut rng, height == blocks, batches);
         }
+        chain
+    }
+
+    /// As after an outage: each block has one new batch, and many copies of it.
+    pub(crate) fn of_repeats(blocks: u64, copies: usize) -> Self {
+        let (mut chain, mut rng) = (Self::default(), ChaCha8Rng::seed_from_u64(0));
+        (0..blocks).for_each(|_| chain.grow(&mut rng, true, |rng| vec![batch(rng); copies]));
         chain
     }
 
@@ -53,11 +62,15 @@ impl Chain {
         entries.take_while(|entry| entry.place < place).last().map_or(START_BALANCE, |e| e.balance)
     }
 
-    fn grow(&mut self, rng: &mut ChaCha8Rng, certified: bool) {
+    fn grow(
+        &mut self,
+        rng: &mut ChaCha8Rng,
+        certified: bool,
+        batches: impl FnOnce(&mut ChaCha8Rng) -> Vec<Batch>,
+    ) {
         let parent = self.blocks.last().map(|last| last.executed.header).unwrap_or_default();
         let (height, time) = (parent.height.next(), parent.time.0 + rng.random_range(0..3) * 1000);
-        let mut bytes = Vec::new();
-        (0..rng.random_range(0..4)).for_each(|_| codec::encode_into(&batch(rng), &mut bytes));
+        let bytes: Vec<_> = batches(rng).iter().flat_map(codec::encode).collect();
         let ticket =
             Ticket { replica: ReplicaId(0), incarnation: Incarnation(1), number: height.0 };
         let bytes =
