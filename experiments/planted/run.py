@@ -86,7 +86,7 @@ def main():
             runs = options.chaos_runs
             real = chaos(scratch, runs, options.chaos_seconds) if runs else "not run"
             print(f"| {bug} | {failed} | {evidence} | {real} |", flush=True)
-            surprises += failed > 0 if bug == "none" else failed == 0 and "uncaught/" not in bug
+            surprises += failed > 0 if bug == "none" else failed == 0
     return min(surprises, 1)
 
 

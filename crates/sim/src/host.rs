@@ -20,18 +20,22 @@ use crate::{
     world::{Happening, World},
 };
 
+const DAY_US: u64 = 86_400_000_000;
+
 impl World {
     /// Starts a replica's process on whatever its disk holds.
     pub(crate) fn start(&mut self, replica: ReplicaId) -> Checked {
-        let clock = self.clock(replica, self.now());
         let machine = &mut self.machines[replica.index()];
         if machine.process.is_some() || machine.abandoned {
             return Ok(());
         }
+        let incarnation = Incarnation(self.dice.any());
+        machine.monotonic_start = us(incarnation.0 % DAY_US);
+        let (clock, machine) = (self.clock(replica, self.now()), &self.machines[replica.index()]);
         let (keys, (sign, signed)) = (self.keys.clone(), mpsc::channel());
         let config = Config {
             id: replica,
-            incarnation: Incarnation(self.dice.any()),
+            incarnation,
             entropy: self.dice.bytes(),
             signer: Box::new(move |claim| {
                 sign.send(*claim).expect("the process outlives its signer");

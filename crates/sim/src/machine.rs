@@ -38,6 +38,9 @@ pub(crate) struct Machine {
     pub(crate) lives: u32,
     /// Counts its power losses.
     pub(crate) boots: u32,
+    /// What the monotonic clock of its present process said at the start. A run is too short for a
+    /// life to last long, so this is what lets an old life's times lie hours beyond a new one's.
+    pub(crate) monotonic_start: Duration,
     /// How far its wall clock is ahead.
     pub(crate) wall_offset: Duration,
     /// The fault that its disks have been set up for, and what dies of it.

@@ -103,8 +103,9 @@ pub(crate) struct Process {
     pub(crate) node: Node<SimDisk>,
     pub(crate) queues: Queues,
     pub(crate) paces: [Pace; Lane::ALL.len()],
-    /// Its monotonic clock counts from here.
     pub(crate) started: Moment,
+    /// What its monotonic clock said then.
+    monotonic_start: Duration,
     /// Every claim that its signer has been asked to sign.
     pub(crate) signed: Receiver<Claim>,
     /// What its reads have seen.
@@ -115,6 +116,8 @@ pub(crate) struct Process {
     pub(crate) miscomputes: bool,
     /// The highest term that it has given to its log.
     pub(crate) term: Term,
+    /// What that was when it told its log to mark the disk as trusted.
+    pub(crate) sealed_in: Term,
     /// The last term that it won.
     pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
@@ -134,6 +137,7 @@ impl Process {
             queues: Queues::default(),
             paces: latencies.map(|latency| Pace { latency, ..Pace::default() }),
             started,
+            monotonic_start: clock.monotonic,
             signed,
             sightings: mpsc::channel(),
             calls: BTreeMap::new(),
@@ -141,6 +145,7 @@ impl Process {
             trusted: false,
             miscomputes: false,
             term: status.term,
+            sealed_in: status.term,
             led: None,
             final_height: status.final_header.height,
             transfer: None,
@@ -179,7 +184,7 @@ impl Process {
         dice: &mut Dice,
         out: &mut Vec<Work>,
     ) -> Result<Moment, Fatal> {
-        let appetite = self.paces[lane as usize].appetite(self.started + clock.monotonic, dice);
+        let appetite = self.paces[lane as usize].appetite(self.moment_of(clock.monotonic), dice);
         let (node, queues, turn) = (&mut self.node, &mut self.queues, (clock.monotonic, appetite));
         let again = match lane {
             Lane::Replica => {
@@ -192,7 +197,12 @@ impl Process {
             Lane::Archive => feed(&mut node.archive, &mut queues.archive, turn, out)?,
             Lane::Snapshot => feed(&mut node.snapshots, &mut queues.snapshots, turn, out)?,
         };
-        Ok(again.map_or(NEVER, |time| self.started + time.min(NEVER)))
+        Ok(again.map_or(NEVER, |time| self.moment_of(time)))
+    }
+
+    /// When its monotonic clock says this.
+    pub(crate) fn moment_of(&self, monotonic: Duration) -> Moment {
+        self.started + monotonic.saturating_sub(self.monotonic_start).min(NEVER)
     }
 
     pub(crate) fn queued(&self, lane: Lane) -> usize {

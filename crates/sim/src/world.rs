@@ -179,7 +179,8 @@ impl World {
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
         let wall = self.true_time() + self.machines[replica.index()].wall_offset;
-        Clock { monotonic: self.now() - started, wall: Timestamp(wall.as_micros() as u64) }
+        let monotonic = self.machines[replica.index()].monotonic_start + (self.now() - started);
+        Clock { monotonic, wall: Timestamp(wall.as_micros() as u64) }
     }
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {

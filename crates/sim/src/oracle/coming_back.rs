@@ -1,7 +1,7 @@
 //! What a replica must remember, or have made harmless, before it is believed again.
 
 use kestrel_replica::TrustedBy;
-use kestrel_types::{BlockId, ReplicaId, Term};
+use kestrel_types::{BlockId, Promise, Record, ReplicaId, Term, codec};
 
 use crate::{
     Mark,
@@ -14,6 +14,7 @@ impl World {
     /// A replica that is trusted again must hold every final block that it ever vouched for.
     pub(super) fn check_return(&mut self, replica: ReplicaId, by: TrustedBy) -> Checked {
         self.process(replica).trusted = true;
+        let term = self.process(replica).sealed_in;
         let machine = &mut self.machines[replica.index()];
         match by {
             TrustedBy::Witness => self.marks.hit(Mark::TrustedByWitness),
@@ -27,6 +28,12 @@ impl World {
         if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
             // Either has made its earlier ballots worthless.
             machine.word.ballots.clear();
+            let is_spent = machine.word.spent.contains(&term);
+            ensure!(
+                is_spent,
+                ComingBack,
+                "replica {replica} is back with a ballot for term {term}"
+            );
         }
         match machine.regain_trust() {
             Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
@@ -59,7 +66,12 @@ impl World {
     pub(crate) fn check_start(&mut self, replica: ReplicaId) -> Checked {
         let status = self.status(replica).expect("it has just started");
         self.chain.check_final(replica, &status.final_header)?;
-        let machine = &self.machines[replica.index()];
+        let machine = &mut self.machines[replica.index()];
+        // A start writes this by itself, if it finds blocks of a term that it never entered.
+        let spent = Record::Promise(Promise { term: status.term, voted_for: Some(replica) });
+        if machine.disk.holds_durably(&codec::encode(&spent)) {
+            machine.word.spent.insert(status.term);
+        }
         if machine.is_intact() {
             let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
             ensure!(

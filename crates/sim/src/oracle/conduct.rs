@@ -1,6 +1,9 @@
 //! What replicas sign, promise and finalise.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
@@ -29,6 +32,8 @@ pub(crate) struct Word {
     pub(super) dropped: Vec<(BlockId, Term)>,
     /// Whom it backed in each election since its disk last went back.
     pub(super) ballots: BTreeMap<Term, ReplicaId>,
+    /// The terms in which it has ever written down that it has no ballot left.
+    pub(super) spent: BTreeSet<Term>,
     terms_led: Vec<Term>,
 }
 
@@ -103,6 +108,10 @@ impl World {
             Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
                 records.iter().try_for_each(|record| self.check_record(replica, record))?;
             }
+            Work::Log(LogWork::Job(LogJob::Trust(_))) => {
+                let process = self.process(replica);
+                process.sealed_in = process.term;
+            }
             Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(_))) => {
                 self.process(replica).transfer = Some(Transfer::Fetching);
                 self.ambush(replica);
@@ -164,6 +173,8 @@ impl World {
                     OneOrder,
                     "the term of {replica} fell from {before}"
                 );
+                let spent = promise.voted_for.map(|_| promise.term);
+                self.machines[replica.index()].word.spent.extend(spent);
             }
             Record::Block(block)
                 if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
@@ -261,7 +272,7 @@ impl World {
     pub(crate) fn check_status(&mut self, status: &Status) -> Checked {
         let (replica, tuning) = (status.id, self.scenario.tuning.clone());
         self.chain.check_final(replica, &status.final_header)?;
-        if let Some(at) = status.current_at.map(|at| self.process(replica).started + at) {
+        if let Some(at) = status.current_at.map(|at| self.process(replica).moment_of(at)) {
             let (has, told) = (status.final_header.height, self.answers.revealed_before(at));
             ensure!(
                 has >= told,
