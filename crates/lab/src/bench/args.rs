@@ -9,6 +9,7 @@ use kestrel_wan::Conditions;
 use super::{
     drawn::{Plan, Population, Stream},
     faults::Fault,
+    read_flood::Subject,
 };
 use crate::cluster::delays;
 
@@ -90,6 +91,12 @@ pub(super) struct LoadArgs {
     /// Make those reads linearizable, rather than as of the member's own token
     #[arg(long)]
     pub(super) linearizable_reads: bool,
+    /// The last member reads this from its own site's replica, as fast as it can
+    #[arg(long, value_name = "WHAT", conflicts_with = "trace")]
+    pub(super) read_flood: Option<Subject>,
+    /// How many of those reads it keeps in flight
+    #[arg(long, value_name = "CALLS", default_value_t = 4096)]
+    pub(super) read_flood_calls: usize,
     /// How many members, the busiest first, read their feeds meanwhile
     #[arg(long, default_value_t = 0)]
     pub(super) feeds: u64,

@@ -111,6 +111,7 @@ impl<'a> Findings<'a> {
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
             reads: observed.reads.clone(),
+            read_flood: observed.read_flood.clone(),
             feeds: observed.fed.clone(),
             problems: [&observed.problems, &audit.unreadable, &audit.wrongs.examples]
                 .into_iter()

@@ -18,6 +18,7 @@ mod findings;
 mod load;
 mod monitor;
 mod observe;
+mod read_flood;
 mod readers;
 mod record;
 mod replay;

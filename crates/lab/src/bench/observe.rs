@@ -18,6 +18,7 @@ use super::{
     feeds::{Fed, Feeds},
     load::{Load, Tally},
     monitor::{Costs, Monitor},
+    read_flood::{Flooded, ReadFlood},
     readers::{Readers, Reads},
     venue::Venue,
 };
@@ -34,6 +35,7 @@ pub(super) struct Observed {
     pub(super) stats: HashMap<MemberId, Stats>,
     pub(super) faults: Vec<Happened>,
     pub(super) reads: Option<Reads>,
+    pub(super) read_flood: Option<Flooded>,
     pub(super) fed: Option<Fed>,
     pub(super) costs: Option<Costs>,
     pub(super) history_bytes: Option<u64>,
@@ -54,6 +56,8 @@ pub(super) async fn observe<T: Default>(
         count => Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &load)),
     };
     OptionFuture::from(venue.cluster.as_deref().map(Cluster::ready)).await.transpose()?;
+    let flood = args.load.read_flood.map(|subject| ReadFlood::start(&args.load, subject, venue));
+    let flood = OptionFuture::from(flood).await.transpose()?;
     let start = start_time(args)?;
     load.start(start)?;
     let readers = match args.load.reads_per_second {
@@ -77,6 +81,7 @@ pub(super) async fn observe<T: Default>(
     };
 
     let (end_us, gave_up_us) = (tally.end_us(), tally.now_us());
+    let read_flood = flood.map(|flood| flood.finish(start.elapsed()));
     let costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
     let reads = OptionFuture::from(readers.map(|one| one.finish(patience))).await;
     let fed = OptionFuture::from(feeds.map(|one| one.finish(&load, patience))).await;
@@ -94,6 +99,7 @@ pub(super) async fn observe<T: Default>(
         stats,
         faults,
         reads,
+        read_flood,
         fed,
         costs,
         history_bytes,

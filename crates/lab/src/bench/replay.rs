@@ -6,6 +6,7 @@ use kestrel_types::{AccountId, Balance, ClientId, Effect, MemberId, Operation, P
 
 use super::{
     answers::{Packed, Verdict},
+    read_flood::GAPPED_CLIENT,
     traffic::{RowId, Traffic},
 };
 use crate::model::{Books, Payment};
@@ -66,6 +67,9 @@ impl Replay {
         let mut wrong = |why| wrongs.add(format_args!("{place:?}: {client:?} {request:?} {why}"));
         // The benchmark admits members that own no account before it starts.
         if client.member == MemberId::OPERATOR && matches!(request.operation, Operation::Admin(_)) {
+            return;
+        }
+        if client.number == GAPPED_CLIENT && matches!(request.operation, Operation::Release(_)) {
             return;
         }
         let Some(payment) = Payment::of(&request.operation) else { return wrong("was never sent") };

@@ -9,6 +9,7 @@ use super::{
     faults::Happened,
     feeds::Fed,
     monitor::Costs,
+    read_flood::Flooded,
     readers::Reads,
     waits::{Recovery, Waits},
 };
@@ -31,6 +32,8 @@ pub struct Report {
     pub(super) after_overload: Option<Recovery>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) reads: Option<Reads>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) read_flood: Option<Flooded>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) feeds: Option<Fed>,
     /// Wrong answers, errors that clients gave instead of answers, replicas that crashed.
@@ -153,6 +156,14 @@ impl Report {
             writeln!(
                 f,
                 "reads    {answered} of {offered}, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms"
+            )?;
+        }
+        if let Some(Flooded { site, answered_per_second: answered, refused_per_second: refused }) =
+            self.read_flood
+        {
+            writeln!(
+                f,
+                "flood    {answered:.0} reads/s answered, {refused:.0} refused, at site {site}"
             )?;
         }
         if let Some(Fed { entries, lag_p50_ms: p50, lag_p99_ms: p99, .. }) = self.feeds {

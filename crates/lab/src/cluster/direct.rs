@@ -100,11 +100,11 @@ impl Direct {
         Ok(self.ledger().feed(request).await?.into_inner())
     }
 
-    fn ledger(&self) -> LedgerClient<Channel> {
+    pub(crate) fn ledger(&self) -> LedgerClient<Channel> {
         LedgerClient::new(self.channel.clone())
     }
 
-    fn sign<T>(&self, message: T) -> tonic::Request<T> {
+    pub(crate) fn sign<T>(&self, message: T) -> tonic::Request<T> {
         let mut request = tonic::Request::new(message);
         request.metadata_mut().insert("authorization", self.bearer.clone());
         request
