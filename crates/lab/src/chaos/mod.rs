@@ -81,6 +81,8 @@ pub struct Report {
     diary: Vec<String>,
     examples: Vec<Violation>,
     faults: BTreeMap<Kind, u64>,
+    /// What power cuts took from the disks.
+    unsynced_bytes_lost: u64,
     /// Transfers that some attempt was told the outcome of.
     acknowledged: usize,
     attempts: usize,
@@ -101,7 +103,10 @@ pub fn run(args: &Args) -> Result<Report> {
 async fn strike_and_check(args: &Args) -> Result<Report> {
     let progress = Progress::start();
     progress.say("starting the cluster");
-    let cluster = Cluster::launch(spec(args)?).await?;
+    let cluster = Cluster::init(spec(args)?)?;
+    cluster.wire_power()?;
+    cluster.start_all()?;
+    cluster.ready().await?;
     let (mut rng, start) = (StdRng::seed_from_u64(args.seed), Instant::now());
     let phase = watch::Sender::new(Phase::Sending);
     let recorder = Arc::new(Recorder { start, calls: Default::default(), phase });
@@ -226,6 +231,7 @@ impl Report {
                 .flat_map(|alike| alike.iter().take(EXAMPLES_MAX))
                 .cloned()
                 .collect(),
+            unsynced_bytes_lost: nemesis.unsynced_bytes_lost,
             faults: nemesis.counts,
             acknowledged: decided.map(|(number, _)| number).collect::<BTreeSet<_>>().len(),
             attempts: attempts.clone().count(),

@@ -58,6 +58,8 @@ pub(super) enum Kind {
     RestartAll,
     /// All are killed at once, and all witnesses lost
     Blackout,
+    /// Disks stop syncing, and then the power fails: unsynced writes are lost or torn
+    PowerCut,
 }
 
 pub(super) struct Nemesis<'a> {
@@ -70,6 +72,7 @@ pub(super) struct Nemesis<'a> {
     gone_back: BTreeSet<ReplicaId>,
     copied: BTreeSet<ReplicaId>,
     pub(super) counts: BTreeMap<Kind, u64>,
+    pub(super) unsynced_bytes_lost: u64,
     /// What was done when, for whoever has to explain a violation.
     pub(super) diary: Vec<String>,
     /// Replicas that did not end well when asked to.
@@ -92,6 +95,7 @@ impl<'a> Nemesis<'a> {
             gone_back: BTreeSet::new(),
             copied: BTreeSet::new(),
             counts: BTreeMap::new(),
+            unsynced_bytes_lost: 0,
             diary: Vec::new(),
             bad_exits: Vec::new(),
         }
@@ -108,6 +112,7 @@ impl<'a> Nemesis<'a> {
             match kind {
                 Kind::Amnesia => self.amnesia().await?,
                 Kind::Hunt => self.hunt().await,
+                Kind::PowerCut => self.power_cut().await?,
                 _ => self.strike(kind).await?,
             }
             self.wait(50..1200).await;
@@ -158,7 +163,9 @@ impl<'a> Nemesis<'a> {
                 Kind::Wipe => cluster.wipe(id)?,
                 Kind::Restore => cluster.restore_disk(id)?,
                 Kind::Corrupt => self.corrupt(id)?,
-                Kind::Amnesia | Kind::Hunt => unreachable!("{kind:?} has a schedule of its own"),
+                Kind::Amnesia | Kind::Hunt | Kind::PowerCut => {
+                    unreachable!("{kind:?} has a schedule of its own")
+                }
             }
         }
         if kind.loses_data() {
@@ -227,6 +234,20 @@ impl<'a> Nemesis<'a> {
         }
     }
 
+    /// A sync takes less time than a vote's way, so only one that sticks shows who did not wait.
+    async fn power_cut(&mut self) -> Result<()> {
+        let victims = self.victims(Kind::PowerCut).await;
+        self.record(Kind::PowerCut, &victims);
+        victims.iter().try_for_each(|&id| self.cluster.jam_disk(id))?;
+        self.wait(0..600).await;
+        victims.iter().for_each(|&id| self.cluster.pause(id));
+        for id in victims {
+            let kept = |bytes| if self.rng.random() { 0 } else { self.rng.random_range(0..=bytes) };
+            self.unsynced_bytes_lost += self.cluster.cut_power(id, kept)?;
+        }
+        Ok(())
+    }
+
     /// Usually a minority, and half of the time the leader among them.
     async fn victims(&mut self, kind: Kind) -> Vec<ReplicaId> {
         let mut ids: Vec<_> = self.cluster.ids().collect();
@@ -239,6 +260,7 @@ impl<'a> Nemesis<'a> {
         }
         let count = match kind {
             Kind::RestartAll | Kind::Blackout | Kind::Tangle => ids.len(),
+            Kind::PowerCut if self.rng.random() => ids.len(),
             Kind::Term | Kind::Amnesia => 1,
             _ if self.rng.random_ratio(1, 8) => minority + 1,
             _ => self.rng.random_range(1..=minority.max(1)),

@@ -16,6 +16,7 @@
 mod direct;
 mod network;
 mod ports;
+mod power;
 mod process;
 mod sandbox;
 mod spec;
@@ -192,6 +193,7 @@ impl Cluster {
         }
         self.kill(id);
         let mut command = self.command("start", id)?;
+        self.plug_in(id, &mut command);
         let log = fs::File::options().create(true).append(true).open(self.log_path(id))?;
         self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
         let process = &mut self.replicas[id.index()].lock().process;

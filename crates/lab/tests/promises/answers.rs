@@ -36,6 +36,25 @@ async fn what_four_acknowledged_survives_the_loss_of_three_of_them() {
     assert_eq!(recorded.unwrap().decision, decision);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nothing_unsynced_is_acknowledged_and_a_power_cut_loses_only_that() {
+    let cluster = Cluster::init(spec()).unwrap();
+    cluster.wire_power().unwrap();
+    cluster.start_all().unwrap();
+    let leader = line(&cluster, cluster.ready().await.unwrap());
+    let alice = cluster.client(ALICE).unwrap();
+    let decision = settle(&alice, 1, 5).await;
+
+    cluster.ids().for_each(|id| cluster.jam_disk(id).unwrap());
+    assert_no_answer(leader.submit(1, &[request(2, 7)])).await;
+    let lost: u64 = cluster.ids().map(|id| cluster.cut_power(id, |_| 0).unwrap()).sum();
+    assert!(lost > 0, "the lab saw no unsynced write");
+    cluster.start_all().unwrap();
+    assert_paid(&cluster, &alice, 5).await;
+    assert_eq!(settle(&alice, 1, 5).await, decision);
+}
+
 #[tokio::test]
 async fn replicas_with_different_threads_agree_at_every_height_across_a_failover() {
     let cluster = Cluster::init(spec()).unwrap();

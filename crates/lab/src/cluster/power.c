@@ -1,0 +1,68 @@
+/* Preloaded into a replica by the lab, and by nothing else: see power.rs.
+ *
+ * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
+ * INODE, a hard link, and INODE.size, a symbolic link whose text is its size before the first of
+ * them. While that directory holds `stuck`, no sync begins.
+ */
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static int notes;
+static ssize_t (*real_pwrite64)(int, const void *, size_t, off64_t);
+static int (*real_fdatasync)(int), (*real_fsync)(int);
+
+__attribute__((constructor)) static void start(void) {
+    notes = open(getenv("KESTREL_LAB_POWER"), O_DIRECTORY | O_CLOEXEC);
+    real_pwrite64 = dlsym(RTLD_NEXT, "pwrite64");
+    real_fdatasync = dlsym(RTLD_NEXT, "fdatasync");
+    real_fsync = dlsym(RTLD_NEXT, "fsync");
+}
+
+struct note {
+    char file[32], size[32], size_text[32];
+};
+
+static struct note note_of(int descriptor) {
+    struct stat status = {0};
+    struct note note;
+    fstat(descriptor, &status);
+    sprintf(note.file, "%llu", (unsigned long long)status.st_ino);
+    sprintf(note.size, "%llu.size", (unsigned long long)status.st_ino);
+    sprintf(note.size_text, "%lld", (long long)status.st_size);
+    return note;
+}
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
+    struct note note = note_of(descriptor);
+    char path[32];
+    sprintf(path, "/proc/self/fd/%d", descriptor);
+    /* A file on another device cannot be linked. That is the witness, which is lost whole. */
+    int is_lossy = !(fcntl(descriptor, F_GETFL) & O_DSYNC);
+    if (is_lossy && linkat(AT_FDCWD, path, notes, note.file, AT_SYMLINK_FOLLOW) == 0) {
+        (void)!symlinkat(note.size_text, notes, note.size);
+    }
+    return real_pwrite64(descriptor, bytes, count, offset);
+}
+
+static int sync_with(int (*real_sync)(int), int descriptor) {
+    while (faccessat(notes, "stuck", F_OK, 0) == 0) {
+        usleep(1000);
+    }
+    int result = real_sync(descriptor);
+    if (result == 0) {
+        struct note note = note_of(descriptor);
+        unlinkat(notes, note.size, 0);
+        unlinkat(notes, note.file, 0);
+    }
+    return result;
+}
+
+int fdatasync(int descriptor) { return sync_with(real_fdatasync, descriptor); }
+
+int fsync(int descriptor) { return sync_with(real_fsync, descriptor); }
