@@ -39,7 +39,7 @@ pub(crate) fn submissions() -> Vec<Vec<u8>> {
 }
 
 /// Takes any signature on a header of the recording, and none on any other.
-struct Genuine;
+pub(crate) struct Genuine;
 
 impl Verifier for Genuine {
     fn replicas(&self) -> usize {

@@ -6,13 +6,8 @@ use crate::{host::Host, recording::RECORDING};
 
 /// Which file to replace, then its replacement. The replica boots and reads its history.
 pub(crate) fn boot(bytes: &[u8]) {
-    let Some((&nth, replacement)) = bytes.split_first() else { return };
     let disks = RECORDING.disks.each_ref().map(SimDisk::copy);
-    if let Some((disk, name, original)) = list(&disks).nth(nth.into()) {
-        let mut replacement = replacement.to_vec();
-        mend_checksums(&original, &mut replacement);
-        disk.replace(&name, &replacement).expect("the disk is well");
-    }
+    replace_one(&disks, bytes);
     let [disk, witness] = disks;
     if let Ok(host) = Host::boot(0, 2, disk, witness) {
         host.browse();
@@ -20,10 +15,22 @@ pub(crate) fn boot(bytes: &[u8]) {
 }
 
 pub(crate) fn files() -> Vec<Vec<u8>> {
-    (0..)
-        .zip(list(&RECORDING.disks))
-        .map(|(nth, (.., bytes))| [vec![nth], bytes].concat())
-        .collect()
+    seeds(&RECORDING.disks)
+}
+
+/// Replaces the file that the first byte names by the rest. Returns whether that changed it.
+pub(crate) fn replace_one(disks: &[SimDisk], bytes: &[u8]) -> bool {
+    let Some((&nth, replacement)) = bytes.split_first() else { return false };
+    let Some((disk, name, original)) = list(disks).nth(nth.into()) else { return false };
+    let mut replacement = replacement.to_vec();
+    mend_checksums(&original, &mut replacement);
+    disk.replace(&name, &replacement).expect("the disk is well");
+    replacement != original
+}
+
+/// For each file, the input that replaces it by itself.
+pub(crate) fn seeds(disks: &[SimDisk]) -> Vec<Vec<u8>> {
+    (0..).zip(list(disks)).map(|(nth, (.., bytes))| [vec![nth], bytes].concat()).collect()
 }
 
 fn list(disks: &[SimDisk]) -> impl Iterator<Item = (&SimDisk, String, Vec<u8>)> {

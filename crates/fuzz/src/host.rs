@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
+use kestrel_model::key;
 use kestrel_node::{Fatal, Node, Options, Schedule, Work, Worker};
 use kestrel_replica::{Clock, Config, Envelope, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions, SimDisk};
@@ -28,7 +29,7 @@ pub(crate) fn genesis() -> Ledger {
     let member = |id| GenesisMember {
         id: MemberId(id),
         name: "Bank".into(),
-        keys: vec![(KeyId(0), Digest([id as u8; 32]))],
+        keys: vec![(KeyId(0), key(MemberId(id), KeyId(0)).hash())],
     };
     let account = |id: u64| GenesisAccount {
         id: AccountId(id),

@@ -6,9 +6,12 @@
 //!
 //! `fuzz/` runs the targets under libFuzzer; this crate's test runs them on seeded mutations.
 
+mod api;
+mod backup;
 mod client;
 mod disk;
 mod host;
+mod link;
 mod peer;
 mod recording;
 
@@ -23,16 +26,20 @@ pub struct Target {
 }
 
 /// Every way in.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 13] = [
+    Target { name: "link", run: link::read, seeds: link::links },
     Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
     Target { name: "block", run: peer::block, seeds: peer::blocks },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunks },
     Target { name: "workers", run: peer::workers, seeds: peer::worker_messages },
     Target { name: "replica", run: peer::replica, seeds: peer::messages },
     Target { name: "disk", run: disk::boot, seeds: disk::files },
+    Target { name: "backup", run: backup::audit, seeds: backup::files },
+    Target { name: "api", run: api::call, seeds: api::calls },
     Target { name: "submit", run: client::submit, seeds: client::submissions },
     Target { name: "response", run: client::response, seeds: client::responses },
     Target { name: "text", run: client::text, seeds: client::texts },
+    Target { name: "config", run: api::config, seeds: api::configs },
 ];
 
 /// The target of this name.

@@ -46,13 +46,17 @@ macro_rules! targets {
 }
 
 targets! {
+    link: 20_000,
     envelope: 100_000,
     block: 10_000,
     chunk: 10_000,
     workers: 3_000,
     replica: 5_000,
     disk: 5_000,
+    backup: 3_000,
+    api: 5_000,
     submit: 20_000,
     response: 100_000,
     text: 50_000,
+    config: 5_000,
 }

@@ -39,6 +39,7 @@ pub use diagnosis::{Diagnosis, Health};
 pub use failure::Failure;
 pub use gateway::{Gateway, Submitted};
 pub use host::{DirectoryLock, write_secret};
-pub use process::run;
+pub use peers::Transcript;
+pub use process::{embed, run};
 pub use report::{Counters, Happening, LinkDown, Report};
 pub use tls::{Authority, Credentials};

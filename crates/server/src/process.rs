@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use axum::Router;
 use kestrel_node::{Fatal, Node, Options, Schedule};
 use kestrel_replica::Event;
 use kestrel_store::{HistoryOptions, RealDisk, Retention};
@@ -28,6 +29,7 @@ use crate::{
     service::SnapshotFiles,
     switchboard::{Epoch, Switchboard},
     threads,
+    tls::Tls,
 };
 
 /// Without a majority a replica cannot finish what it holds. Its clients will send that again.
@@ -64,11 +66,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         admin = %config.listen.admin,
         "started"
     );
-    let inbox = Arc::new(Inbox::default());
-    let peers = Peers::new(config.cluster, config.id, &config.peers, tls.clone(), inbox.clone());
-    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
-    let gateway =
-        Gateway::new(board.clone(), node.history.clone(), snapshot_files, Arc::new(config.keys()));
+    let (board, gateway) = connect(config, &node, snapshot_files, tls.clone(), epoch);
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
 
     threads::start(node, &board);
@@ -94,6 +92,32 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     clients.shutdown_background();
     chores.shutdown_background();
     Ok(stopped?)
+}
+
+/// Starts the only replica of a cluster with no ports, and returns its API once it serves. That is
+/// how the API is fuzzed.
+pub async fn embed(config: &Config) -> Result<Router, Failure> {
+    let (epoch, data) = (Epoch(Instant::now()), RealDisk::new(&config.data_dir)?);
+    let files = SnapshotFiles { data, genesis: config.genesis_file()? };
+    let witness = host::open_witness_dir(&config.witness_dir())?;
+    let node = boot(config, config.read_signing_key()?, &files, witness, epoch)?;
+    let (board, gateway) = connect(config, &node, files, Arc::new(config.read_tls()?), epoch);
+    threads::start(node, &board);
+    _ = gateway.status().wait_for(|status| status.serving).await;
+    Ok(crate::api::routes(gateway))
+}
+
+fn connect(
+    config: &Config,
+    node: &Node<RealDisk>,
+    files: SnapshotFiles,
+    tls: Arc<Tls>,
+    epoch: Epoch,
+) -> (Arc<Switchboard>, Gateway) {
+    let (inbox, status) = (Arc::new(Inbox::default()), node.replica.status(epoch.clock()));
+    let peers = Peers::new(config.cluster, config.id, &config.peers, tls, inbox.clone());
+    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
+    (board.clone(), Gateway::new(board, node.history.clone(), files, Arc::new(config.keys())))
 }
 
 fn cores() -> usize {

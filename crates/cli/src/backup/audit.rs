@@ -3,9 +3,9 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
+use kestrel_cli::{Backup, Verified};
 use serde_json::json;
 
-use super::verify::{Backup, Verified};
 use crate::{member::session::Cluster, output::show};
 
 #[derive(clap::Args)]

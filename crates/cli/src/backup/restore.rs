@@ -12,12 +12,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
 use kestrel_types::{Block, Body, ClusterId, Digest, Executed, FinalBlock, Header, ReplicaId};
 use serde_json::json;
 
-use super::verify::Backup;
 use crate::{
     init::{Sites, ensure_empty, found},
     layout::Layout,

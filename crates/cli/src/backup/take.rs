@@ -3,6 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
+use kestrel_cli::{Backup, progress};
 use kestrel_client::{Client, Error};
 use kestrel_store::{
     RealDisk,
@@ -13,7 +14,6 @@ use kestrel_store::{
 use kestrel_types::{Height, MemberId, codec};
 use serde_json::json;
 
-use super::{progress, verify::Backup};
 use crate::{init::ensure_empty, member::session::Connection};
 
 /// Replicas drop old snapshots, so a slow copy may have to start again with a newer one.

@@ -12,6 +12,7 @@ mod dial;
 mod outbox;
 #[cfg(test)]
 mod tests;
+mod transcript;
 mod wire;
 
 use std::{
@@ -28,6 +29,7 @@ use kestrel_types::{ClusterId, ReplicaId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
 
+pub use self::transcript::Transcript;
 use self::{outbox::Outbox, wire::Lane};
 use crate::{Report, inbox::Inbox, mailbox::Budget, tls::Tls};
 

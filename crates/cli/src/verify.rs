@@ -9,56 +9,71 @@ use std::{collections::BTreeMap, io, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Ledger, Options};
-use kestrel_store::{RealDisk, backup::Manifest, history::StoredBlock, snapshot};
-use kestrel_types::{Block, ClusterKeys, Digest, Executed, FinalBlock, Header, Height};
+use kestrel_store::{Disk, RealDisk, backup::Manifest, history::StoredBlock, snapshot};
+use kestrel_types::{
+    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Header, Height, Verifier,
+};
 use rayon::prelude::*;
 
-use super::progress;
+use crate::progress;
 
 /// How much of the history is checked at once.
 const BATCH_BYTES: usize = 4 << 20;
 
 /// A finished backup whose last header is certified. Nothing else in it has been checked.
-pub(super) struct Backup {
-    disk: RealDisk,
-    keys: ClusterKeys,
-    pub(super) manifest: Manifest,
+pub struct Backup<D = RealDisk> {
+    disk: D,
+    cluster: ClusterId,
+    verifier: Box<dyn Verifier>,
+    /// What it says that it holds.
+    pub manifest: Manifest,
 }
 
 /// What a sound backup comes to.
-pub(super) struct Verified {
+pub struct Verified {
     /// The state at its last header.
-    pub(super) ledger: Ledger,
-    pub(super) requests: u64,
-    pub(super) certificates: u64,
+    pub ledger: Ledger,
+    /// How many requests its history holds.
+    pub requests: u64,
+    /// How many certificates in it were checked.
+    pub certificates: u64,
 }
 
 impl Backup {
-    pub(super) fn open(dir: &Path, keys: ClusterKeys) -> Result<Self> {
+    /// The backup in this directory, of the cluster with these keys.
+    pub fn open(dir: &Path, keys: ClusterKeys) -> Result<Self> {
         ensure!(dir.is_dir(), "there is no backup in {}", dir.display());
-        let disk = RealDisk::new(dir)?;
+        Self::on(RealDisk::new(dir)?, keys.cluster, keys)
+    }
+}
+
+impl<D: Disk> Backup<D> {
+    /// The backup on any disk.
+    pub fn on(disk: D, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
         let manifest = Manifest::read(&disk).context("the backup is not sound")?;
-        let (found, expected) = (manifest.end.header.cluster.0, keys.cluster.0);
+        let (found, expected) = (manifest.end.header.cluster.0, cluster.0);
         ensure!(
             found == expected,
             "the backup is of cluster {found:.12}, and the profile of {expected:.12}"
         );
-        manifest.end.verify(&keys).context("the backup's last header is not certified")?;
+        manifest.end.verify(&verifier).context("the backup's last header is not certified")?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        Ok(Self { disk, keys, manifest })
+        Ok(Self { disk, cluster, verifier: Box::new(verifier), manifest })
     }
 
-    pub(super) fn oldest_snapshot(&self) -> Height {
+    /// Verifying from here executes the most.
+    pub fn oldest_snapshot(&self) -> Height {
         self.manifest.snapshots[0]
     }
 
-    pub(super) fn newest_snapshot(&self) -> Height {
+    /// Verifying from here is quickest.
+    pub fn newest_snapshot(&self) -> Height {
         self.manifest.snapshots[self.manifest.snapshots.len() - 1]
     }
 
     /// Checks everything, executing from the snapshot at `start`. Each block is handed to `keep` on
     /// the way, and is proven only if this returns without an error.
-    pub(super) fn verify(
+    pub fn verify(
         &self,
         start: Height,
         keep: impl FnMut(&FinalBlock) -> io::Result<()>,
@@ -110,7 +125,7 @@ impl Backup {
                 .contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
-                finality.verify(&self.keys).with_context(|| format!("snapshot {height}"))?;
+                finality.verify(&*self.verifier).with_context(|| format!("snapshot {height}"))?;
             }
             chain.pin(height, ledger.final_header().hash())?;
             chosen = (height == start).then_some(ledger).or(chosen);
@@ -120,7 +135,7 @@ impl Backup {
 
     /// A cluster that was restored inherits blocks that other keys signed. The chain proves those.
     fn is_ours(&self, header: &Header) -> bool {
-        header.cluster == self.keys.cluster
+        header.cluster == self.cluster
     }
 
     fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {
@@ -128,7 +143,7 @@ impl Backup {
         if let Some(certificate) =
             stored.certificate.as_ref().filter(|_| self.is_ours(&stored.header))
         {
-            certificate.verify(&self.keys).with_context(|| format!("block {height}"))?;
+            certificate.verify(&*self.verifier).with_context(|| format!("block {height}"))?;
         }
         let block = stored.check(stored.header.hash());
         block.with_context(|| format!("block {height} is not what its header commits to"))

@@ -1,0 +1,166 @@
+//! Calls to the public API, over HTTP and gRPC, and the file that configures its replica.
+//!
+//! The calls go to a real replica that is a cluster by itself. It keeps what earlier inputs did to
+//! it, so an input that fails may need those to fail again.
+
+use std::{env, fs, path::PathBuf, sync::LazyLock, time::Duration};
+
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    http::{Request, StatusCode, header::CONTENT_TYPE},
+};
+use kestrel_api::{json, pb};
+use kestrel_model::key;
+use kestrel_server::{Authority, Config, write_secret};
+use kestrel_store::RealDisk;
+use kestrel_types::{ClusterId, KeyId, MemberId, ReplicaId, SigningKey};
+use prost::Message;
+use tokio::{runtime::Runtime, time::timeout};
+use tower::ServiceExt;
+
+use crate::{host::genesis, recording::batches};
+
+const SIGNING_KEY: [u8; 32] = [1; 32];
+
+static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| start().expect("a replica starts"));
+
+fn settings() -> String {
+    let public_key = hex::encode(SigningKey::from_bytes(&SIGNING_KEY).verifying_key());
+    format!(
+        r#"id = 0
+        cluster = "{}"
+        public_keys = ["{public_key}"]
+        peers = ["a:1"]
+        signing_key = "signing.key"
+        genesis = "genesis"
+        data_dir = "data"
+        witness_dir = "witness"
+        listen = {{ peers = "0.0.0.0:1", clients = "0.0.0.0:2", admin = "127.0.0.1:3" }}
+        tls = {{ authorities = "ca.pem", certificate = "tls.pem", key = "tls.key" }}
+        execution = {{ threads = 1 }}
+        storage = {{ snapshot_interval_blocks = 500, retention_mib = 64 }}
+        tuning = {{ parcel_interval_us = 50, block_interval_us = 50, election_timeout_ms = 150 }}"#,
+        ClusterId::default().0
+    )
+}
+
+/// Beside the executable, since a replica's threads write until the process ends.
+fn scratch(name: &str) -> PathBuf {
+    env::current_exe().expect("it is running").with_extension(name)
+}
+
+fn start() -> anyhow::Result<(Runtime, Router)> {
+    let home = scratch("replica");
+    _ = fs::remove_dir_all(&home);
+    kestrel_node::save_snapshot(&RealDisk::new(&home)?, "genesis", &genesis().checkpoint(), None)?;
+    let authority = Authority::generate(ClusterId::default())?;
+    let issued = authority.issue(ReplicaId(0), Vec::new(), 10)?;
+    for (name, text) in [
+        ("replica.toml", settings()),
+        ("signing.key", hex::encode(SIGNING_KEY)),
+        ("ca.pem", authority.credentials()?.certificate),
+        ("tls.pem", issued.certificate),
+        ("tls.key", issued.key),
+    ] {
+        write_secret(&home.join(name), &text)?;
+    }
+    let config = Config::load(&home.join("replica.toml"), &[])?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let routes = runtime.block_on(kestrel_server::embed(&config))?;
+    Ok((runtime, routes))
+}
+
+/// The caller's member, the method and the target on one line, then the body.
+fn request(bytes: &[u8]) -> Option<Request<Body>> {
+    let (&member, bytes) = bytes.split_first()?;
+    let mut parts = bytes.splitn(2, |byte| *byte == b'\n');
+    let (method, target) = str::from_utf8(parts.next()?).ok()?.split_once(' ')?;
+    let bearer = format!("Bearer {}", key(MemberId(u64::from(member % 4)), KeyId(0)).reveal());
+    let mut request = Request::builder().method(method).uri(target).header("authorization", bearer);
+    let mut body = parts.next().unwrap_or_default().to_vec();
+    if !target.starts_with("/v1") {
+        request = request.header(CONTENT_TYPE, "application/grpc");
+    }
+    // With any other method, gRPC's own framing is the input's too.
+    if !target.starts_with("/v1") && method == "POST" {
+        body = [&[0], &(body.len() as u32).to_be_bytes()[..], &body].concat();
+    }
+    request.body(body.into()).ok()
+}
+
+/// Every call ends, none fails for a reason of the replica's own, and what comes back is well formed.
+pub(crate) fn call(bytes: &[u8]) {
+    let (Some(request), (runtime, routes)) = (request(bytes), &*API) else { return };
+    let path = request.uri().path().to_lowercase();
+    let (may_wait, is_head) =
+        (path.ends_with("feed") || path.ends_with("watch"), request.method() == "HEAD");
+    let patience = if may_wait { Duration::from_millis(2) } else { Duration::from_secs(60) };
+    let exchange = async {
+        let Ok(response) = routes.clone().oneshot(request).await;
+        let (head, body) = response.into_parts();
+        (head, to_bytes(body, usize::MAX).await.expect("a body is whole"))
+    };
+    let Ok((head, body)) = runtime.block_on(async { timeout(patience, exchange).await }) else {
+        return assert!(may_wait, "{path} hangs");
+    };
+    assert_ne!(head.status, StatusCode::INTERNAL_SERVER_ERROR);
+    let kind = head.headers.get(CONTENT_TYPE).filter(|_| !is_head);
+    match kind.map_or("", |kind| kind.to_str().expect("it is text")) {
+        kind if kind.ends_with("json") => _ = json::parse(&body).expect("it is JSON"),
+        kind if kind.starts_with("text/csv") => {
+            for row in csv::Reader::from_reader(&body[..]).records() {
+                let reference = &row.expect("each row has every column")[9];
+                assert!(!reference.starts_with(['=', '+', '-', '@']), "{reference} is a formula");
+            }
+        }
+        _ => {}
+    }
+}
+
+pub(crate) fn calls() -> Vec<Vec<u8>> {
+    let seed =
+        |member: u8, line: &str, body: &[u8]| [&[member], line.as_bytes(), b"\n", body].concat();
+    let grpc =
+        |member, call: &str, body: &[u8]| seed(member, &format!("POST /kestrel.v1.{call}"), body);
+    let transfer =
+        r#"{"client":"1","seq":"1","from":"1","to":"3","amount":"1","reference":"=\"a,\n"}"#;
+    let mut seeds = vec![seed(1, "POST /v1/transfers", transfer.as_bytes())];
+    for batch in batches() {
+        let (member, requests) = (batch.client.member.0 as u8, batch.requests.iter());
+        let batch =
+            pb::SubmitBatchRequest { client: 0, requests: requests.map(Into::into).collect() };
+        seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
+        seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));
+    }
+    seeds.extend(crate::client::submissions().iter().map(|it| grpc(1, "Ledger/Submit", it)));
+    seeds.extend(
+        GETS.split_whitespace()
+            .flat_map(|path| [0, 1].map(|member| seed(member, &format!("GET /v1/{path}"), &[]))),
+    );
+    // The first three fields of any message, as small numbers.
+    seeds.extend(RPCS.split_whitespace().map(|call| grpc(0, call, &[8, 1, 16, 2, 24, 1])));
+    seeds
+}
+
+const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&token=1 ping
+    accounts/1/statement?token=2&from_height=1&to_height=9&limit=2&cursor.height=2&cursor.index=1
+    accounts/1/statement.csv?token=9&from_time_us=1&to_time_us=9999999999999999&limit=3
+    holds/3?token=1 clients/0?token=1 clients/0/requests/2?token=9 receipts/3/0 header?height=2
+    feed?cursor.height=1&cursor.index=0 operator/log?from_height=1&to_height=9 operator/status
+    operator/balances?cursor=1&token=1";
+
+const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
+    Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
+    Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetStatus Operator/ReadLog
+    Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory";
+
+pub(crate) fn config(bytes: &[u8]) {
+    let path = scratch("toml");
+    fs::write(&path, bytes).expect("the build's directory is writable");
+    _ = Config::load(&path, &[]);
+}
+
+pub(crate) fn configs() -> Vec<Vec<u8>> {
+    vec![settings().into()]
+}

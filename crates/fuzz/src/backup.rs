@@ -1,0 +1,63 @@
+//! What `kestrel audit` and `kestrel restore` find in a backup.
+
+use std::sync::LazyLock;
+
+use kestrel_cli::Backup;
+use kestrel_store::{
+    Disk, SimDisk,
+    backup::{BlockWriter, Manifest},
+    snapshot,
+};
+use kestrel_types::{ClusterId, Executed, FinalBlock, Height};
+
+use crate::{client::Genuine, disk, host::Host, recording::RECORDING};
+
+static BACKUP: LazyLock<[SimDisk; 1]> = LazyLock::new(|| [take().expect("the disks are well")]);
+
+fn take() -> anyhow::Result<SimDisk> {
+    let [data, witness] = RECORDING.disks.each_ref().map(SimDisk::copy);
+    let (backup, snapshots) = (SimDisk::new(), snapshot::heights(&data)?);
+    for name in snapshots.iter().map(|height| snapshot::name(*height)) {
+        backup.replace(&name, &data.read(&name)?.unwrap_or_default())?;
+    }
+    let history = Host::boot(0, 2, data, witness)?.node.history;
+    let blocks: Result<Vec<_>, _> = history.stored(1..=history.newest().0).collect();
+    BlockWriter::create(&backup)?.append(&blocks?)?;
+    let end = history.finality(history.newest())?;
+    Manifest { snapshots, first: Height(1), end }.write(&backup)?;
+    Ok(backup)
+}
+
+/// Which file to replace, then its replacement. A backup that passes holds only what is true.
+pub(crate) fn audit(bytes: &[u8]) {
+    let disks = BACKUP.each_ref().map(SimDisk::copy);
+    let is_changed = disk::replace_one(&disks, bytes);
+    let ([disk], mut kept) = (disks, Vec::<FinalBlock>::new());
+    let verified = Backup::on(disk, ClusterId::default(), Genuine).and_then(|backup| {
+        let start = backup.oldest_snapshot();
+        let keep = |block: &FinalBlock| {
+            kept.push(block.clone());
+            Ok(())
+        };
+        Ok((start, backup.verify(start, keep)?.ledger))
+    });
+    let (start, ledger) = match verified {
+        Ok(verified) => verified,
+        Err(error) => return assert!(is_changed, "a sound backup failed: {error:#}"),
+    };
+    let truth = |height: Height| &*RECORDING.blocks[height.0 as usize - 1].executed;
+    assert_eq!(*ledger.final_header(), truth(ledger.final_header().height).header);
+    for block in kept {
+        let Executed { header, body, effects, openings, .. } = &*block.executed;
+        let truth = truth(header.height);
+        assert_eq!((header, effects), (&truth.header, &truth.effects));
+        assert!(body.requests().eq(truth.body.requests()));
+        // Only executing a block proves the balances that it found.
+        let are_true = openings.iter().all(|it| truth.openings.contains(it));
+        assert!(header.height <= start || (are_true && openings.len() == truth.openings.len()));
+    }
+}
+
+pub(crate) fn files() -> Vec<Vec<u8>> {
+    disk::seeds(&*BACKUP)
+}

@@ -1,0 +1,69 @@
+//! The bytes on a link between replicas, once TLS has opened them.
+
+use kestrel_replica::Standing;
+use kestrel_server::{Counters, Diagnosis, Happening, LinkDown, Report, Transcript};
+use kestrel_types::{Height, Provenance, ReplicaId, Term, Timestamp};
+
+use crate::recording::RECORDING;
+
+/// How many bytes arrive at a time, then the bytes. That makes no difference to what is read.
+pub(crate) fn read(bytes: &[u8]) {
+    let Some((&piece, bytes)) = bytes.split_first() else { return };
+    let transcript = Transcript::read(bytes, usize::from(piece) + 1);
+    assert!(transcript == Transcript::read(bytes, bytes.len() + 1));
+    let Some(Transcript { from, envelopes, reports }) = transcript else { return };
+    assert!(envelopes.iter().all(|envelope| envelope.route.from.replica == from));
+    let mut reports: Vec<_> = reports.into_iter().map(Some).collect();
+    reports.resize(3, None);
+    Diagnosis::of(&reports);
+}
+
+pub(crate) fn links() -> Vec<Vec<u8>> {
+    let from = ReplicaId(1);
+    let sent = RECORDING.envelopes.iter().filter(|it| it.route.from.replica == from);
+    let sent: Vec<_> = sent.cloned().collect();
+    let messages = sent.chunks(4).map(|some| (some.to_vec(), Vec::new()));
+    let all = messages.chain([(Vec::new(), [0, 1, 2].map(report).into())]);
+    let seed = |(envelopes, reports)| {
+        let transcript = Transcript { from, envelopes, reports };
+        let bytes = transcript.encode();
+        assert!(Transcript::read(&bytes, 8) == Some(transcript));
+        [vec![7], bytes].concat()
+    };
+    all.map(seed).collect()
+}
+
+/// Of a cluster with one replica in each kind of trouble.
+fn report(id: u8) -> Report {
+    let (standing, provenance) = match id {
+        0 => (Standing::Active, Provenance::Witnessed),
+        1 => (Standing::CatchingUp, Provenance::Unknown),
+        _ => (Standing::Suspect, Provenance::WentBack),
+    };
+    let (peer, at) = (ReplicaId(1), Timestamp(9));
+    Report {
+        id: ReplicaId(id),
+        at,
+        standing,
+        provenance,
+        serving: id == 0,
+        term: Term(2),
+        leader: Some(ReplicaId(0)),
+        ordered: Height(9),
+        executed: Height(8),
+        durable: Height(7),
+        final_height: Height(6),
+        final_digest: "00".into(),
+        requests_total: 5,
+        execute_wait_ms: 300.0,
+        durable_wait_ms: 1.5,
+        stuck_ms: 0,
+        wait_ms: Some([1.0, 2.0]),
+        history_missing_blocks: id.into(),
+        waiting_for: vec![peer],
+        links_down: vec![LinkDown { peer, address: "b:1".into(), why: "refused".into() }],
+        counters: Counters::default(),
+        happenings: [Happening { at, kind: "leader".into(), text: "Replica 0 leads.".into() }]
+            .into(),
+    }
+}
