@@ -21,7 +21,7 @@ prototypes that came before the first commit.
 |---|---|
 | [The executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. |
 | [The state digest](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. |
-| [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. |
+| [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 
 ## Storage
 

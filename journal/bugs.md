@@ -93,6 +93,7 @@ Each was first made a failing test.
 | The same member could keep the archive from appending for 1,024 block decodes at a time, and reads wait for appends. | A slice of searching was 32 turns of 32 steps. | It ends with the turn that brings it to 64 steps. |
 | One member, or a stolen key even after its revocation, could hold every connection of a replica. | A connection that had shown a good key counted against no bound but the port's. | A member has 1,024, and one more closes its oldest. |
 | One member could stop every replica's execution for a second at a time. | A block released all holds that had expired, and a member may have half a million. | [256 of each member's](neighbours.md) a block. |
+| One member's reads took the p99 of its site's transfers from 110 to 782 ms. | It could fill the execution worker's queue, with reads of 2.7 ms each. | [Turns, and a cheaper read](neighbours.md). |
 | A Python batch over 512 KiB was retried until its deadline, ended as `Unknown`, and had every replica marked unreachable for the client's other threads. | gRPC refuses it with no Kestrel problem attached, which the client took for a dead replica. | It is `Invalid` at once. |
 
 ## Found by a third reading, and by following the documents on a new machine

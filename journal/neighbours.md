@@ -28,3 +28,26 @@ used could lead someone to pay again under another.
 We first took 1,024, the number of holds that a member is assured of, guessing 1 ms. It was more than a beat, so blocks would have
 queued. **What remains:** the bound is for each member, so many members together can still make a long block, as after a long
 outage. And for those few blocks a read shows the sums as held.
+
+## A flood of reads
+
+Reads run on the execution worker, between blocks, and their calls share one thread with the transfers. All members together could
+queue 256 there. `kestrel-lab bench --accounts 300000 --seconds 8 --read-flood WHAT` keeps one member's reads in flight at its own
+site, at the peak load. Waits of that site's transfers, in ms, one run each, on 16 cores of their own:
+
+| The member reads | Calls in flight | Before: p50, p99 | Reads/s | After: p50, p99 | Reads/s |
+|---|---|---|---|---|---|
+| nothing | | 101, 110 | | | |
+| `request`, which is cheap | 4,096 | 117, 191 | 16,500 | 104, 125 | 11,400 |
+| `client`, with a thousand gaps | 4,096 | 119, **782** | 370 | 108, 129 | 5,900 |
+| `request` | 16,384 | 594, 1,407 | 1,400 | 463, **1,192** | 70 |
+
+Two things were wrong. One read "of microseconds" took 2.7 ms, because it searched every speculative block for each of a thousand
+ranges; it now passes over those blocks once. And one member could fill the whole queue; it now has 16 places, and its other reads
+wait their turn without costing anything. A limit on its *rate* would protect the others better, but no figure suits both 900
+members and three, and it would hold a member back on an idle replica.
+
+**Not fixed: the last row.** Past its quota of 8,192 calls a member is refused, a refusal costs the thread about as much as an
+answer, and this caller asks again at once, 43,000 times a second. Anyone who can reach the port can do as much without a key. It
+slows that gateway's members and not the cluster, but it takes a firewall, or `tuning.client_threads`, to stop it. Holding such calls
+costs 14 KB each, and hanging up only brings the same thousand calls on a new connection; neither was built.

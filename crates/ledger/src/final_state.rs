@@ -12,7 +12,7 @@ use crate::{
     digest::Forest,
     rows::{KeyRow, PositionRow, RangeRow},
     state::{ACCOUNTS, State},
-    storage::{AnyTable, Row, Table},
+    storage::{AnyTable, Row, Slot, Table},
 };
 
 /// A member.
@@ -165,10 +165,12 @@ impl<'a> FinalState<'a> {
     /// millions, and execution waits while they are read.
     pub fn used(&self, client: ClientId, count_max: usize) -> Vec<RangeInclusive<Seq>> {
         let ranges = &self.state.ranges;
-        let newest = ranges.slots().of(client).rev().filter_map(|(first, slot)| {
-            (ranges.final_row(slot)?.key() == (client, first)).then_some(slot)
-        });
-        let rows = ranges.final_rows(newest.take(count_max), |range| range.client == client);
+        let overwritten = ranges.overwritten();
+        let is_untouched =
+            |slot: &Slot| (*slot as usize) < ranges.final_len() && !overwritten.contains_key(slot);
+        let untouched = ranges.slots().of(client).rev().map(|(_, slot)| slot).filter(is_untouched);
+        let touched = overwritten.values().copied().filter(|range| range.client == client);
+        let rows = untouched.take(count_max).map(|slot| &ranges[slot]).chain(touched);
         let mut used: Vec<_> = rows.map(|range| Seq(range.first)..=Seq(range.last)).collect();
         used.sort_unstable_by_key(|range| *range.start());
         used.split_off(used.len().saturating_sub(count_max))

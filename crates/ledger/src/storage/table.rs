@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use hashbrown::HashMap;
 use kestrel_types::codec;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -153,6 +154,13 @@ impl<R: Row> Table<R> {
     pub(crate) fn final_row(&self, slot: Slot) -> Option<&R> {
         let overwritten = || self.undos.iter().find_map(|undo| undo.get(slot));
         ((slot as usize) < self.final_len()).then(|| overwritten().unwrap_or_else(|| &self[slot]))
+    }
+
+    /// The final row at each slot that a speculative block has touched. For more than a few slots,
+    /// this is cheaper than [`final_row`](Self::final_row), which searches every such block.
+    pub(crate) fn overwritten(&self) -> HashMap<Slot, &R> {
+        let newest_first = self.undos.iter().rev().flat_map(|undo| undo.entries());
+        newest_first.filter(|(slot, _)| (*slot as usize) < self.final_len()).collect()
     }
 
     /// The final rows at `slots`, in a table that never loses a final row.

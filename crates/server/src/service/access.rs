@@ -16,7 +16,7 @@ use kestrel_replica::Freshness;
 use kestrel_types::{Digest, Finality, Height, Identity, MemberId, MemberKey};
 use parking_lot::RwLock;
 
-use super::{Service, retryable, turned_away};
+use super::{Service, Use, retryable, turned_away};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -184,8 +184,11 @@ impl Service {
         key: &MemberKey,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let presented = key.clone();
+        // A stranger may name any member, and must not take its turns.
+        let member = self.known_keys.contains(key).then_some(key.identity.member);
+        let (turn, presented) = (self.quotas.wait_for(member, Use::Look).await, key.clone());
         let seen = self.gateway.inspect(move |state, finality| {
+            let _turn = turn;
             let caller = Caller(state.authenticate(&presented)?.member);
             Some(look(View { caller, state, finality }))
         });

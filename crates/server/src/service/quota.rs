@@ -23,6 +23,9 @@ pub(crate) enum Use {
     Batch,
     /// A read of the history, running or queued.
     History,
+    /// A look at the state. Blocks wait behind these, and other members behind their answers, so
+    /// there are few, and the rest wait their turn.
+    Look,
 }
 
 impl Use {
@@ -32,23 +35,35 @@ impl Use {
             Self::Stream => (128, "open streams"),
             Self::Batch => (512, "single batches in flight"),
             Self::History => (32, "history reads in flight"),
+            Self::Look => (16, "looks at the state"),
         }
     }
 }
 
 /// Holds only members that have shown a good key, so it is no larger than the ledger's own table.
 #[derive(Default)]
-pub(super) struct Quotas(Mutex<HashMap<(MemberId, Use), Arc<Semaphore>>>);
+pub(super) struct Quotas(Mutex<HashMap<(Holder, Use), Arc<Semaphore>>>);
+
+/// A member, or all strangers together.
+type Holder = Option<MemberId>;
 
 impl Quotas {
     pub(super) fn take(&self, member: MemberId, of: Use) -> Result<OwnedSemaphorePermit, Problem> {
         let (max, what) = of.bound();
-        let fresh = || Arc::new(Semaphore::new(max));
-        let quota = self.0.lock().entry((member, of)).or_insert_with(fresh).clone();
-        quota.try_acquire_owned().map_err(|_| {
+        self.of(Some(member), of).try_acquire_owned().map_err(|_| {
             let detail = format!("a member may have at most {max} {what} on one replica");
             retryable(ProblemCode::Overloaded, detail)
         })
+    }
+
+    /// Waits until the holder has one of its quota free.
+    pub(super) async fn wait_for(&self, holder: Holder, of: Use) -> OwnedSemaphorePermit {
+        self.of(holder, of).acquire_owned().await.expect("a quota is never closed")
+    }
+
+    fn of(&self, holder: Holder, of: Use) -> Arc<Semaphore> {
+        let fresh = || Arc::new(Semaphore::new(of.bound().0));
+        self.0.lock().entry((holder, of)).or_insert_with(fresh).clone()
     }
 }
 
