@@ -140,19 +140,17 @@ impl<D: Disk> Fetch<D> {
 
     /// Takes in a few of the chunks that an earlier life left.
     pub(super) fn recover(&mut self) -> io::Result<()> {
-        let Some(Download { sources, restore, draft, .. }) = &mut self.download else {
-            return Ok(());
-        };
+        let download = self.download.as_mut().filter(|it| it.draft.is_recovering());
+        let Some(Download { sources, restore, draft, .. }) = download else { return Ok(()) };
         for _ in 0..RECOVERED_AT_ONCE {
-            if draft.is_recovering()
-                && let Some((index, bytes)) = draft
-                    .recover(self.options.slice_bytes, |index, chunk| {
-                        restore.add(index as usize, chunk).is_ok()
-                    })?
-            {
-                sources.received(index, bytes);
-                self.give_up = self.waited + self.options.patience * STALLS_MAX;
-            }
+            let verify = |index, chunk: &[u8]| restore.add(index as usize, chunk).is_ok();
+            let Some((index, bytes)) = draft.recover(self.options.slice_bytes, verify)? else {
+                let chunks_missing = restore.missing().count();
+                tracing::info!(chunks_missing, "took up a snapshot that was partly fetched");
+                break;
+            };
+            sources.received(index, bytes);
+            self.give_up = self.waited + self.options.patience * STALLS_MAX;
         }
         Ok(())
     }
