@@ -115,7 +115,14 @@ fn connect(
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
     let (inbox, status) = (Arc::new(Inbox::default()), node.replica.status(epoch.clock()));
-    let peers = Peers::new(config.cluster, config.id, &config.peers, tls, inbox.clone());
+    let peers = Peers::new(
+        config.cluster,
+        config.id,
+        &config.peers,
+        config.link_mbit(),
+        tls,
+        inbox.clone(),
+    );
     let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
     (board.clone(), Gateway::new(board, node.history.clone(), files, Arc::new(config.keys())))
 }

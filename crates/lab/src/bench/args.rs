@@ -120,7 +120,7 @@ pub(super) struct ClusterArgs {
     /// A random extra of up to this much on each one-way delay
     #[arg(long, value_name = "MS", default_value = "0", value_parser = milliseconds)]
     jitter_ms: Duration,
-    /// Cap what each site sends to the others
+    /// Cap what each site sends to the others, and tell the replicas so
     #[arg(long, value_name = "MBIT/S")]
     link_mbit: Option<u32>,
     /// `ordered` executes only after commit; `serial` finishes one block before it starts the next
@@ -247,6 +247,7 @@ impl ClusterArgs {
         let mut settings = vec![format!("tuning.pipeline={}", self.pipeline)];
         settings.extend(self.slowdown_ns.map(|ns| format!("execution.slowdown_ns={ns}")));
         settings.extend(self.retention_mib.map(|mib| format!("storage.retention_mib={mib}")));
+        settings.extend(self.link_mbit.map(|mbit| format!("tuning.link_mbit={mbit}")));
         settings.extend_from_slice(&self.settings);
         settings
     }

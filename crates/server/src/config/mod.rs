@@ -127,6 +127,7 @@ struct Timers {
     election_timeout_ms: Option<u32>,
     place_leader: Option<bool>,
     client_threads: Option<NonZeroUsize>,
+    link_mbit: Option<u32>,
 }
 
 /// How a replica logs, to standard error.
@@ -253,6 +254,10 @@ impl Config {
     /// One is cheapest: it is often still awake when the next message comes.
     pub(crate) fn client_threads(&self) -> usize {
         self.tuning.client_threads.map_or(1, NonZeroUsize::get)
+    }
+
+    pub(crate) fn link_mbit(&self) -> u32 {
+        self.tuning.link_mbit.unwrap_or(1000)
     }
 
     pub(crate) fn tuning(&self) -> Tuning {

@@ -14,6 +14,7 @@ use tokio_rustls::client::TlsStream;
 use super::{
     HANDSHAKE_MAX, Peers,
     outbox::Outbox,
+    trickle::Trickle,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
 use crate::{tcp, tls::peer_name};
@@ -66,9 +67,10 @@ impl Peers {
             self.inbox.tell(Event::Reconnected(id), None);
         }
         let (reader, writer) = tokio::io::split(stream);
+        let trickle = (lane == Lane::Bulk).then_some(&self.trickle);
         let Err(broken) = tokio::select! {
             biased;
-            ended = write_messages(outbox, writer) => ended,
+            ended = write_messages(outbox, trickle, writer) => ended,
             ended = self.read_reports(id, reader) => ended,
         };
         outbox.close();
@@ -110,6 +112,7 @@ impl Peers {
 
 async fn write_messages(
     outbox: &Outbox,
+    trickle: Option<&Trickle>,
     mut writer: impl AsyncWrite + Unpin,
 ) -> Result<Infallible, Broken> {
     loop {
@@ -118,6 +121,9 @@ async fn write_messages(
             wire::put_frame(&mut empty, |_| {});
             empty
         });
-        wire::write(&mut writer, &frames).await?;
+        match trickle {
+            Some(trickle) => trickle.write(&mut writer, &frames).await?,
+            None => wire::write(&mut writer, &frames).await?,
+        }
     }
 }

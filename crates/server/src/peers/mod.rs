@@ -13,6 +13,7 @@ mod outbox;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod trickle;
 mod wire;
 
 use std::{
@@ -30,7 +31,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
 
 pub use self::transcript::Transcript;
-use self::{outbox::Outbox, wire::Lane};
+use self::{outbox::Outbox, trickle::Trickle, wire::Lane};
 use crate::{Report, inbox::Inbox, mailbox::Budget, tls::Tls};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
@@ -48,6 +49,7 @@ pub(crate) struct Peers {
     unhandled: [Budget; Lane::ALL.len()],
     /// By id. The replica's own entry is used only for its report.
     peers: Vec<Peer>,
+    trickle: Trickle,
     turned_away: AtomicU64,
 }
 
@@ -81,13 +83,15 @@ impl Peers {
         cluster: ClusterId,
         id: ReplicaId,
         addresses: &[String],
+        link_mbit: u32,
         tls: Arc<Tls>,
         inbox: Arc<Inbox>,
     ) -> Self {
         let peer = |address: &String| Peer { address: address.clone(), ..Peer::default() };
         let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
-        Self { cluster, id, tls, inbox, unhandled, peers, turned_away: AtomicU64::new(0) }
+        let trickle = Trickle::new(link_mbit);
+        Self { cluster, id, tls, inbox, unhandled, peers, trickle, turned_away: AtomicU64::new(0) }
     }
 
     /// Keeps every link up, for ever. Anyone can make a replica spend CPU on a handshake, so those

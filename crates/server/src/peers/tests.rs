@@ -37,7 +37,14 @@ impl Rig {
         let tls = Tls::new(CLUSTER, ReplicaId(certified_as), &trusted.concat(), &own).unwrap();
         let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
-        Arc::new(Peers::new(CLUSTER, ReplicaId(id), &addresses, Arc::new(tls), Arc::default()))
+        Arc::new(Peers::new(
+            CLUSTER,
+            ReplicaId(id),
+            &addresses,
+            1000,
+            Arc::new(tls),
+            Arc::default(),
+        ))
     }
 
     fn run(&self, id: u8) -> Arc<Peers> {

@@ -1,0 +1,71 @@
+//! The pace of the bulk lanes.
+//!
+//! A lane of its own keeps a vote from waiting behind a snapshot in a socket, but not in the queue of
+//! the site's uplink, which TCP fills if it is let. So all bulk together gets half of the link.
+
+use std::{io, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::AsyncWrite,
+    time::{Instant, sleep_until},
+};
+
+use super::wire;
+
+/// Any slower, and a peer would give up on a pull or a window of chunks before it had come.
+const BYTES_PER_MS_MIN: usize = 6250;
+/// Timers are this coarse, so a slice may go this much sooner to make up for the last.
+const SLACK: Duration = Duration::from_millis(2);
+
+pub(super) struct Trickle {
+    bytes_per_ms: usize,
+    /// When all that has been written is paid for.
+    paid_at: Mutex<Instant>,
+}
+
+impl Trickle {
+    pub(super) fn new(link_mbit: u32) -> Self {
+        let bytes_per_ms = (link_mbit as usize * 1000 / 8 / 2).max(BYTES_PER_MS_MIN);
+        Self { bytes_per_ms, paid_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Writes a millisecond's worth at a time, in turn with the other links.
+    pub(super) async fn write(
+        &self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        for slice in bytes.chunks(self.bytes_per_ms) {
+            let turn = self.take_turn(Instant::now(), slice.len());
+            if turn > Instant::now() {
+                sleep_until(turn).await;
+            }
+            wire::write(writer, slice).await?;
+        }
+        Ok(())
+    }
+
+    /// When this many bytes may be written.
+    fn take_turn(&self, now: Instant, bytes: usize) -> Instant {
+        let mut paid_at = self.paid_at.lock();
+        let turn = (*paid_at + SLACK).max(now) - SLACK;
+        *paid_at = turn + Duration::from_millis(bytes as u64) / self.bytes_per_ms as u32;
+        turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_takes_half_of_the_link_and_saves_nothing_up() {
+        let trickle = Trickle::new(1000);
+        for idle_s in [1, 100] {
+            let now = Instant::now() + Duration::from_secs(idle_s);
+            let last = (0..=1000).map(|_| trickle.take_turn(now, 62_500)).last();
+            assert_eq!(last, Some(now + Duration::from_secs(1) - SLACK));
+        }
+    }
+}
