@@ -74,6 +74,23 @@ moves by at most 250 ms between two turns of the worker.
 In `kestrel-lab catchup --blocks 20000` (one run, load average over 100), 2.4 s passed from noticing the gap to the
 installed snapshot, and 2.4 s more for the 4,493 blocks after it.
 
+## On a narrow link
+
+**The problem.** Bulk has a connection of its own, and we took that to mean that no vote waits behind it. But a site has one uplink.
+A source is asked for 4 MiB at once, which at 200 Mbit/s is 170 ms in front of its votes and its members' parcels, and the
+nearest source is the very gateway that the absent replica's members are using.
+
+| `catchup --blocks 15000`, one run each, shared machine | Worst site's p99, ms: meanwhile | while it was down | Caught up in |
+|---|---|---|---|
+| Links of 1 Gbit/s, bulk at full speed | 186 | 180 | 7.6 s |
+| 200 Mbit/s, the same | 361 | 174 | 7.3 s |
+| **200 Mbit/s, bulk at half of the link** | 186 | 180 | 7.6 s |
+
+We considered a window that follows the delay, which needs no setting. It would have had to be built three times, for chunks, pulls
+and old history, and a pull's one message of 4 MiB would still leave in a burst. One pace at the sender covers all three. Half is
+enough at any load: the leader sends six copies, so one copy of the log takes at most a sixth of a link, and a pull can run three times
+as fast. The price is a setting, `tuning.link_mbit`, which the lab gives as an operator would.
+
 ## What boot loads
 
 Usually the newest snapshot. But the history syncs lazily, and a blackout leaves all replicas with the same snapshot and
