@@ -109,3 +109,16 @@ snapshot worker. All of them may be lost, so each mailbox now takes 64 MiB or 1,
 rest. Having workers acknowledge them to the replica would have brought the bound into the simulator, at the price of a new event, and
 of a cap on a fetch's speed. The third was worse: every 15 s execution sent the snapshot worker another checkpoint, and each keeps the
 old value of every row that changes while it lives. None is now sent while another is alive.
+
+## Three slow or dead replicas
+
+Replicas 0, 1 and 6 for a minute at peak, one run each on a shared machine. A slow one runs for 10 ms in every 100.
+
+| | The other four: MiB at most | The three | Worst site's p99 once steady, ms (floor 163) | Leaders |
+|---|---|---|---|---|
+| Dead | 477 to 496 | | 173 | 3 |
+| Slow, before the bounds above and the [fetch's own clock](snapshots.md) | 491 to 540 | 927 to 1,537 | 199 | 3, 2, 4, 3 |
+| Slow | 496 to 514 | 1,162 to 1,292 | 175 | 3 |
+
+The brake never went on. A slow replica holds two ledgers while it fetches a snapshot. Its own members waited up to 1.6 s in the first two
+seconds, until it said that it was not serving. It says so at 256 blocks behind, which is half a second at peak but several when the beat is slow.
