@@ -55,7 +55,7 @@ impl Shared {
             options,
             bearer,
             token,
-            inbox: Mutex::default(),
+            inbox: Mutex::new(Inbox::new(options.deadline)),
             doubted: AtomicU8::new(0),
             overloads: AtomicU64::new(0),
             failovers: AtomicU64::new(0),
@@ -193,11 +193,15 @@ impl Driver {
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
         self.route.heard(now, id, !response.not_serving);
+        if response.settling {
+            self.route.settling(now, id);
+        }
         if response.pong {
             self.route.ponged(now, id);
         }
+        let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
+        self.route.expect_gaps(id, pace);
         if self.route.current() == Some(id) {
-            let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
             self.shared.pace_us_max.fetch_max(pace.as_micros() as u64, Ordering::Relaxed);
             self.linger.pace = pace;
         }

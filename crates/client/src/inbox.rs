@@ -12,8 +12,9 @@ use kestrel_types::{BATCH_REQUESTS_MAX, Request};
 
 use crate::{Completion, Error};
 
-/// A draft takes requests for this long, which bounds how early its last one's deadline falls.
-const DRAFT_OPEN_FOR: Duration = Duration::from_millis(50);
+/// A draft takes requests for this fraction of the deadline, which bounds how early its last one's
+/// falls. So those that pile up behind a full window leave in few batches.
+const DRAFT_OPEN_DIVISOR: u32 = 32;
 /// How many of the newest drafts are searched for one of the same sender.
 const DRAFTS_SEARCHED: usize = 32;
 
@@ -40,8 +41,8 @@ impl Draft {
 }
 
 /// Unsent drafts, oldest first.
-#[derive(Default)]
 pub(crate) struct Inbox {
+    draft_open_for: Duration,
     drafts: VecDeque<Draft>,
     requests: usize,
     /// The driver lingers, and will look when it has done, so it need not be told of a request.
@@ -51,6 +52,11 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    pub(crate) fn new(deadline: Duration) -> Self {
+        let (draft_open_for, drafts) = (deadline / DRAFT_OPEN_DIVISOR, VecDeque::new());
+        Self { draft_open_for, drafts, requests: 0, watched: false, usual_requests: 0 }
+    }
+
     /// How many requests wait.
     pub(crate) fn len(&self) -> usize {
         self.requests
@@ -63,7 +69,8 @@ impl Inbox {
             .find(|draft| draft.client == client && Arc::ptr_eq(&draft.sink, sink));
         match newest {
             Some(draft)
-                if draft.tags.len() < BATCH_REQUESTS_MAX && now < draft.begun + DRAFT_OPEN_FOR =>
+                if draft.tags.len() < BATCH_REQUESTS_MAX
+                    && now < draft.begun + self.draft_open_for =>
             {
                 draft.requests.push(request);
                 draft.tags.push(tag);

@@ -10,7 +10,7 @@ pub struct Options {
     pub deadline: Duration,
     /// The least time between two sends while requests keep coming faster than this, so that they
     /// share batches. Sparser requests leave at once. A replica that is busy with many members asks
-    /// for a longer time, up to 30 ms, and gets it.
+    /// for up to 30 ms, and one that is overloaded for up to 250, and gets it.
     pub linger: Duration,
     /// The most requests that are sent and unanswered at once.
     pub in_flight_max: usize,

@@ -21,7 +21,8 @@ use crate::{
 pub(crate) const BATCHES_MAX: usize = kestrel_api::STREAM_BATCHES_MAX / 2;
 /// The pause before requests that got a retryable answer are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// After an overload the window grows by one request for every so many answered.
+/// After an overload the window grows by one request for every so many answered. Once it
+/// is half as large again, the overload is taken to be over, and it grows by one for each.
 const WINDOW_GROWTH_DIVISOR: usize = 4;
 
 struct Batch {
@@ -47,6 +48,8 @@ pub(crate) struct Outbox {
     in_flight: [usize; REPLICAS_MAX],
     /// The most requests in flight. An overload cuts it to what the gateway did take.
     window: usize,
+    /// What the last overload cut it to.
+    window_cut: usize,
     /// Nothing is sent before this, because a gateway asked for the wait.
     held_until: Option<Instant>,
     /// No batch's deadline is earlier.
@@ -65,6 +68,7 @@ impl Outbox {
             requests: 0,
             in_flight: [0; REPLICAS_MAX],
             window: options.in_flight_max,
+            window_cut: 0,
             held_until: None,
             expires_at: None,
             completions: Vec::new(),
@@ -189,6 +193,7 @@ impl Outbox {
             self.waiting.insert(id);
             self.held_until = self.held_until.max(Some(until));
             self.window = self.window.min(self.in_flight.iter().sum());
+            self.window_cut = self.window;
         }
     }
 
@@ -230,7 +235,8 @@ impl Outbox {
         acknowledge: impl FnOnce(Height),
     ) {
         let Some(Batch { mut draft, .. }) = self.remove(id) else { return };
-        let growth = answers.len().div_ceil(WINDOW_GROWTH_DIVISOR);
+        let is_wary = self.window <= self.window_cut * 3 / 2;
+        let growth = answers.len().div_ceil(if is_wary { WINDOW_GROWTH_DIVISOR } else { 1 });
         self.window = (self.window + growth).min(self.options.in_flight_max);
         let (mut highest, mut retried, mut obstacle) = (Height(0), 0, None);
         for (index, &answer) in answers.iter().enumerate() {

@@ -31,7 +31,7 @@ const HANG_UP_MIN: Duration = Duration::from_secs(5);
 /// The next gets twice as long, up to this. When a crowd of handshakes slows them all, giving each
 /// up on time and starting again would keep the crowd as large for ever.
 const HANG_UP_MAX: Duration = Duration::from_secs(30);
-/// A replica that sends keep-alives but no answer for this long is passed over.
+/// A replica that sends keep-alives but no answer to anybody for this long is passed over.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(1);
 const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
@@ -383,6 +383,18 @@ impl Route {
         replica.answered_at = now;
     }
 
+    /// The replica may leave this long between its keep-alives.
+    pub(crate) fn expect_gaps(&mut self, id: ReplicaId, gap: Duration) {
+        let replica = self.replica(id);
+        replica.gap_peak = replica.gap_peak.max(gap);
+    }
+
+    /// The replica answers others. Under overload a turn can be seconds away, and to go elsewhere
+    /// would only have the cluster do the same work twice.
+    pub(crate) fn settling(&mut self, now: Instant, id: ReplicaId) {
+        self.replica(id).answered_at = now;
+    }
+
     /// The replica cannot help just now, though it serves. Another is preferred for a while.
     pub(crate) fn pass_over(&mut self, now: Instant, id: ReplicaId) {
         self.replica(id).probation_until = Some(now + PROBATION);
@@ -419,7 +431,8 @@ impl Route {
     fn stranded_at(&self, now: Instant) -> Option<Instant> {
         let mut usable = self.all().filter(|(_, replica)| replica.is_usable());
         let Some((_, last)) = usable.next() else { return Some(now) };
-        let missed_at = last.quiet_since + last.round_trip() + KEEP_ALIVE * 3 / 2;
+        let missed_at =
+            last.quiet_since + last.round_trip() + KEEP_ALIVE.max(last.gap_peak) * 3 / 2;
         (usable.next().is_none() && last.owes()).then_some(missed_at)
     }
 

@@ -1,99 +1,72 @@
-//! Admit: which batches enter the pipeline now, which wait, and which are refused.
+//! Admit: which batches the gateway takes, and in which lane they go to the leader.
 //!
-//! The pipeline is first in, first out, so whatever queues inside it delays every member. The
-//! gateway therefore lets in only the window that the `throttle` allows, and keeps the excess here,
-//! in a queue for each member. A *light* member, one with under three quarters as much in
-//! flight as the heaviest member of the cluster, is not held back at all. Under overload the
-//! heaviest are cut down first, then the next, until the load fits.
+//! A gateway keeps no queue. What the cluster cannot take yet waits at the leader, which alone
+//! knows at once how much that is. The gateway only decides two things about a batch:
 //!
-//! In an outage nothing leaves the pipeline, and hundreds of light members would fill it with
-//! megabytes that must all be sent again to each new leader. So they too are bounded, together.
+//! - **Whether it is refused.** The gateway has a budget, and a member may hold a multiple of what
+//!   is left of it. So one member can use most of it, the heaviest are refused first, and there is
+//!   always room for a light one.
+//! - **Its [`Lane`].** Members with little in flight share a lane that the leader never holds up.
+//!   The others get one each, and take turns in what capacity is left.
+//!
+//! A batch counts until it is answered, which for a repeat is some time after it is final. So a
+//! storm of retries is refused here, before it has cost an execution.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_types::{BATCH_REQUESTS_MAX, MemberId};
+use kestrel_types::MemberId;
 
-use crate::{Command, Replica, Reply, Retry, Standing, Submission};
+use crate::{CallId, Command, Lane, Replica, Reply, Retry, Standing, Submission, Tuning};
 
 /// What a batch costs in bookkeeping, so that tiny ones are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
-/// How long a refused member is told to wait: about half a round trip through the pipeline.
+/// The least that a refused member is told to wait: about half a round trip through the pipeline.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(60);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(1);
+/// Far above peak, the budget is this much time's worth of all that the cluster settles.
+const BUDGET_TIME: Duration = Duration::from_millis(150);
+/// What one member may hold shrinks in proportion once the queue is longer than this.
+const QUEUE_BEARABLE: Duration = Duration::from_millis(500);
+/// A member may hold this many times what is left of the budget,
+const SHARE_OF_FREE: u64 = 4;
+/// and this fraction of the tuning's budget in any case.
+const SHARE_MIN_DIVISOR: u64 = 256;
+/// While nothing queues, a member is light up to this fraction of the budget.
+const LIGHT_DIVISOR: u64 = 32;
 
 /// The batches that a gateway holds, from their arrival until they are answered.
 pub(crate) struct Admission {
-    /// Only members that have something queued or in flight.
-    members: BTreeMap<MemberId, Member>,
-    /// The members whose queues are not empty, in the order of their turns.
-    turns: BTreeSet<Turn>,
-    turns_given: u64,
-    in_flight_requests: u64,
-    /// Those of them that light members sent past a full window.
-    extra_requests: u64,
+    /// The requests of each member that has any.
+    members: BTreeMap<MemberId, u64>,
+    requests: u64,
     bytes: usize,
-    bytes_max: usize,
+    /// The batches that are final, and wait for the history's word on their repeats.
+    resolving: BTreeMap<CallId, Submission>,
+    limits: Limits,
 }
 
-#[derive(Default)]
-struct Member {
-    queue: VecDeque<Submission>,
-    queued_requests: u64,
-    in_flight_requests: u64,
-    /// How many turns had been given before its latest.
-    turn_number: u64,
-}
-
-/// The member with the least in flight goes first, and of equals the one that has waited longest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
-    in_flight_requests: u64,
-    number: u64,
-    member: MemberId,
-}
-
-/// How much may be in flight.
 #[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    /// Through this gateway in all, light members apart.
-    pub(crate) window_requests: u64,
-    /// For a member to count as light.
-    pub(crate) light_requests: u64,
-    /// For all light members together, beyond the window.
-    pub(crate) extra_requests: u64,
-}
-
-impl Member {
-    fn turn(&self, member: MemberId) -> Turn {
-        Turn { in_flight_requests: self.in_flight_requests, number: self.turn_number, member }
-    }
+struct Limits {
+    bytes: usize,
+    budget_requests: u64,
+    share_requests_max: u64,
+    share_requests_min: u64,
+    light_requests: u64,
+    retry_after: Duration,
 }
 
 impl Replica {
     pub(crate) fn on_submit(&mut self, submission: Submission) {
-        let call = submission.call;
-        let taken = self.open_to_members();
-        match taken.and_then(|()| self.admission.offer(submission, self.throttle.limits())) {
-            Ok(admitted) => self.forwarder.extend(admitted),
-            Err(retry) => self.out.push(Command::Reply(Reply::Retry(call, retry))),
+        match self.open_to_members().and_then(|()| self.admission.offer(&submission)) {
+            Ok(lane) => self.forwarder.push(lane, submission),
+            Err(retry) => self.out.push(Command::Reply(Reply::Retry(submission.call, retry))),
         }
     }
 
-    /// Lets in what has been waiting for room.
-    pub(crate) fn admit(&mut self) {
-        let limits = self.throttle.limits();
-        self.forwarder.extend(std::iter::from_fn(|| self.admission.next_in_turn(limits)));
-    }
-
-    /// Tells the throttle the network's floor and the cluster's heaviest member. Runs at every pulse.
+    /// Fits the limits to the cluster's pace and its queues. Runs at every pulse.
     pub(crate) fn review_admission(&mut self) {
-        let theirs = self.peers.live(self.now()).map(|(_, pulse)| pulse.heaviest_requests);
-        let heaviest = theirs.fold(self.admission.heaviest_requests(), u64::max);
-        let floor = self.leader().and_then(|leader| self.map().wait_at(self.id(), leader));
-        let floor = floor.map(|floor| floor + self.beat.block_interval);
-        self.throttle.survey(floor, heaviest, self.chain.execute_wait.get());
+        let queued = self.leaders_queue_wait().max(self.throttle.executor_wait(&self.chain));
+        self.admission.limits = Limits::new(&self.tuning, self.beat.rate, queued);
     }
 
     pub(crate) fn open_to_members(&self) -> Result<(), Retry> {
@@ -105,117 +78,79 @@ impl Replica {
     }
 }
 
-impl Admission {
-    pub(crate) fn new(bytes_max: usize) -> Self {
-        let (members, turns) = Default::default();
+impl Limits {
+    /// For a cluster that settles `rate` requests a second, and has a queue of length `queued`.
+    fn new(tuning: &Tuning, rate: u64, queued: Duration) -> Self {
+        let budget = tuning.gateway_requests.max(rate * BUDGET_TIME.as_millis() as u64 / 1000);
+        let shrunk = |requests: u64, bearable: Duration| {
+            (requests as f64 * bearable.div_duration_f64(queued).min(1.0)).ceil() as u64
+        };
         Self {
-            members,
-            turns,
-            turns_given: 0,
-            in_flight_requests: 0,
-            extra_requests: 0,
-            bytes: 0,
-            bytes_max,
+            bytes: tuning.gateway_bytes_max,
+            budget_requests: budget,
+            share_requests_max: shrunk(budget / 4 * 3, QUEUE_BEARABLE),
+            share_requests_min: (tuning.gateway_requests / SHARE_MIN_DIVISOR).max(1),
+            // Light members together can be more than the cluster takes, so any queue lowers the bar.
+            light_requests: shrunk(budget / LIGHT_DIVISOR, tuning.queueing_allowance),
+            retry_after: (queued / 2).clamp(RETRY_AFTER, RETRY_AFTER_MAX),
         }
     }
+}
 
-    /// Returns the batch if it may go at once, and nothing if it was queued.
-    fn offer(&mut self, batch: Submission, limits: Limits) -> Result<Option<Submission>, Retry> {
+impl Admission {
+    pub(crate) fn new(tuning: &Tuning) -> Self {
+        let (members, resolving) = Default::default();
+        let limits = Limits::new(tuning, 0, Duration::ZERO);
+        Self { members, requests: 0, bytes: 0, resolving, limits }
+    }
+
+    fn offer(&mut self, batch: &Submission) -> Result<Lane, Retry> {
+        let held = self.members.get(&batch.member).copied().unwrap_or(0);
+        let is_modest = held < self.limits.share_requests_min;
+        // Requests can be large. Half of the memory is kept for members that hold few of them.
+        let bytes_max = if is_modest { self.limits.bytes } else { self.limits.bytes / 2 };
+        if held >= self.share_requests() || self.bytes >= bytes_max {
+            return Err(Retry::Overloaded(self.limits.retry_after));
+        }
         let requests = u64::from(batch.requests);
-        let held = self.members.get(&batch.member);
-        let (queued, in_flight) =
-            held.map_or((0, 0), |m| (m.queued_requests, m.in_flight_requests));
-        let light = self.is_light(in_flight + requests, limits);
-        let room = self.turns.is_empty() && self.in_flight_requests < limits.window_requests;
-        let goes = queued == 0 && (light || room);
-
-        // Queues may fill only half the memory, and each holds about one round trip's worth.
-        let bytes_max = if goes { self.bytes_max } else { self.bytes_max / 2 };
-        if self.bytes >= bytes_max || queued >= in_flight.max(BATCH_REQUESTS_MAX as u64) {
-            return Err(Retry::Overloaded(RETRY_AFTER));
-        }
-        self.bytes += cost(&batch);
-        if goes {
-            return Ok(Some(self.let_in(batch, limits)));
-        }
-        let member = self.members.entry(batch.member).or_default();
-        let (id, is_first) = (batch.member, member.queue.is_empty());
-        member.queued_requests += requests;
-        member.queue.push_back(batch);
-        if is_first {
-            self.give_turn(id);
-        }
-        Ok(None)
+        self.members.insert(batch.member, held + requests);
+        self.requests += requests;
+        self.bytes += cost(batch);
+        let is_light = held + requests <= self.limits.light_requests;
+        Ok(if is_light { Lane::Shared } else { Lane::Own(batch.member) })
     }
 
-    /// Whether a member may have this much in flight even though the window is full.
-    fn is_light(&self, requests: u64, limits: Limits) -> bool {
-        requests <= limits.light_requests && self.extra_requests < limits.extra_requests
-    }
-
-    fn let_in(&mut self, batch: Submission, limits: Limits) -> Submission {
-        let requests = u64::from(batch.requests);
-        let is_extra = self.in_flight_requests >= limits.window_requests;
-        self.members.entry(batch.member).or_default().in_flight_requests += requests;
-        self.in_flight_requests += requests;
-        self.extra_requests += if is_extra { requests } else { 0 };
-        Submission { is_extra, ..batch }
-    }
-
-    fn give_turn(&mut self, id: MemberId) {
-        let member = self.members.get_mut(&id).expect("it has a queue");
-        member.turn_number = self.turns_given;
-        self.turns_given += 1;
-        self.turns.insert(member.turn(id));
-    }
-
-    /// The next queued batch that may go: that of the waiting member with the least in flight.
-    fn next_in_turn(&mut self, limits: Limits) -> Option<Submission> {
-        let Turn { in_flight_requests, member: id, .. } = *self.turns.first()?;
-        let requests = u64::from(self.members[&id].queue.front()?.requests);
-        let light = self.is_light(in_flight_requests + requests, limits);
-        if !light && self.in_flight_requests >= limits.window_requests {
-            return None;
-        }
-        self.turns.pop_first();
-        let member = self.members.get_mut(&id)?;
-        let (batch, has_more) = (member.queue.pop_front()?, !member.queue.is_empty());
-        member.queued_requests -= requests;
-        let batch = self.let_in(batch, limits);
-        if has_more {
-            self.give_turn(id);
-        }
-        Some(batch)
-    }
-
-    /// Frees what an admitted batch held, now that it is final.
+    /// Frees what a batch held, now that it is answered.
     pub(crate) fn release(&mut self, batch: &Submission) {
         let requests = u64::from(batch.requests);
+        self.requests -= requests;
         self.bytes -= cost(batch);
-        self.in_flight_requests -= requests;
-        self.extra_requests -= if batch.is_extra { requests } else { 0 };
-        if let Some(member) = self.members.get_mut(&batch.member) {
-            let turn = member.turn(batch.member);
-            member.in_flight_requests -= requests;
-            if !member.queue.is_empty() {
-                self.turns.remove(&turn);
-                self.turns.insert(member.turn(batch.member));
-            } else if member.in_flight_requests == 0 {
-                self.members.remove(&batch.member);
-            }
+        match self.members.get_mut(&batch.member) {
+            Some(held) if *held > requests => *held -= requests,
+            _ => _ = self.members.remove(&batch.member),
         }
+    }
+
+    /// Goes on counting a final batch until [`Self::release_resolved`].
+    pub(crate) fn keep_until_resolved(&mut self, batch: Submission) {
+        self.resolving.insert(batch.call, batch);
+    }
+
+    pub(crate) fn release_resolved(&mut self, call: CallId) {
+        let batch = self.resolving.remove(&call).expect("a batch is resolved once");
+        self.release(&batch);
+    }
+
+    /// A member that holds this many requests is refused.
+    pub(crate) fn share_requests(&self) -> u64 {
+        let free = self.limits.budget_requests.saturating_sub(self.requests);
+        (SHARE_OF_FREE * free)
+            .min(self.limits.share_requests_max)
+            .max(self.limits.share_requests_min)
     }
 
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    pub(crate) fn in_flight_requests(&self) -> u64 {
-        self.in_flight_requests
-    }
-
-    pub(crate) fn heaviest_requests(&self) -> u64 {
-        self.members.values().map(|member| member.in_flight_requests).max().unwrap_or(0)
     }
 }
 
@@ -228,30 +163,43 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::CallId;
 
-    const LIMITS: Limits = Limits { window_requests: 100, light_requests: 50, extra_requests: 200 };
+    fn batch(member: u64, requests: u32) -> Submission {
+        Submission { call: CallId(0), member: MemberId(member), requests, bytes: Bytes::new() }
+    }
 
-    fn offer(admission: &mut Admission, member: u64, requests: u32) -> Option<Submission> {
-        let (call, member, bytes) = (CallId(0), MemberId(member), Bytes::new());
-        let batch = Submission { call, member, requests, bytes, is_extra: false };
-        admission.offer(batch, LIMITS).unwrap()
+    /// Offers batches of 1,000 until one is refused, and returns how many were not.
+    fn flood(admission: &mut Admission, member: u64) -> usize {
+        std::iter::from_fn(|| admission.offer(&batch(member, 1000)).ok()).count()
     }
 
     #[test]
-    fn light_members_pass_a_full_window_but_not_without_bound() {
-        let mut admission = Admission::new(1 << 20);
-        let flood = offer(&mut admission, 0, 1000).unwrap();
-        assert!(offer(&mut admission, 0, 10).is_none());
-        let passed = Vec::from_iter((1..=900).filter_map(|id| offer(&mut admission, id, 10)));
-        assert_eq!(passed.len(), 20);
+    fn each_flood_leaves_room_for_a_lighter_member() {
+        let mut admission = Admission::new(&Tuning::default());
+        assert_eq!([1, 2, 3, 4].map(|member| flood(&mut admission, member)), [50, 13, 3, 1]);
+        assert_eq!(admission.offer(&batch(5, 200)), Ok(Lane::Shared));
+        assert_eq!(admission.offer(&batch(5, 200)), Ok(Lane::Shared));
+        assert!(admission.offer(&batch(5, 200)).is_err());
 
-        // Those that waited longest follow as others leave, and the flood waits for the window.
-        admission.release(&passed[0]);
-        assert_eq!(admission.next_in_turn(LIMITS).unwrap().member, MemberId(21));
-        assert!(admission.next_in_turn(LIMITS).is_none());
-        admission.release(&flood);
-        admission.release(&passed[1]);
-        assert_eq!(admission.next_in_turn(LIMITS).unwrap().member, MemberId(0));
+        (0..50).for_each(|_| admission.release(&batch(1, 1000)));
+        assert_eq!(admission.offer(&batch(2, 1000)), Ok(Lane::Own(MemberId(2))));
+    }
+
+    #[test]
+    fn a_queue_lowers_the_bar_for_the_shared_lane() {
+        for (queued_ms, light_requests) in [(0, 2048), (20, 2048), (80, 512), (2560, 16)] {
+            let limits = Limits::new(&Tuning::default(), 0, Duration::from_millis(queued_ms));
+            assert_eq!(limits.light_requests, light_requests);
+        }
+    }
+
+    #[test]
+    fn a_repeat_counts_until_the_history_has_answered_it() {
+        let mut admission = Admission::new(&Tuning { gateway_requests: 10, ..Tuning::default() });
+        admission.offer(&batch(1, 10)).unwrap();
+        admission.keep_until_resolved(batch(1, 10));
+        assert!(admission.offer(&batch(1, 10)).is_err());
+        admission.release_resolved(CallId(0));
+        assert!(admission.offer(&batch(1, 10)).is_ok());
     }
 }

@@ -40,6 +40,7 @@ impl Replica {
     pub(crate) fn answer(&mut self, block: &FinalBlock) {
         let (executed, now) = (&block.executed, self.now());
         let height = executed.header.height;
+        self.throttle.on_final(executed.block.bytes.len());
         for (ticket, first) in &executed.body.tickets {
             self.cutter.forget(ticket);
             if !self.forwarder.issued(ticket) {
@@ -47,18 +48,33 @@ impl Replica {
             }
             self.reads.pass_barrier(ticket.number, height, now);
             self.on_barrier_final();
-            let Some(parcel) = self.forwarder.finish(ticket.number) else { continue };
-            if let Some(trip) = parcel.trip(now) {
-                self.throttle.observe(now, trip);
-            }
             let mut index = *first;
-            for batch in parcel.batches {
-                self.admission.release(&batch);
+            for batch in self.forwarder.finish(ticket.number) {
                 let place = Place { height, index };
                 index += batch.requests;
                 let effects = &executed.effects[place.index as usize..index as usize];
-                self.out.push(answer_batch(batch, place, effects));
+                self.answer_batch(batch, place, effects);
             }
+        }
+    }
+
+    /// Replies to a batch, unless it holds a repeat: only the history knows how that one ended.
+    fn answer_batch(&mut self, batch: Submission, first: Place, effects: &[Effect]) {
+        let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
+            Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
+            Effect::OverBound => Some(Answer::OverBound),
+            Effect::KeyRevoked => Some(Answer::KeyRevoked),
+            Effect::Duplicate => None,
+        });
+        let call = batch.call;
+        if let Some(answers) = answers.collect() {
+            self.admission.release(&batch);
+            self.out.push(Command::Reply(Reply::Answered(call, answers)));
+        } else {
+            let job =
+                Unresolved { call, batch: batch.bytes.clone(), first, effects: effects.into() };
+            self.admission.keep_until_resolved(batch);
+            self.out.push(Command::Archive(ArchiveJob::Resolve(job)));
         }
     }
 
@@ -106,23 +122,6 @@ impl Replica {
         }
         let expired = self.reads.for_height.extract_if(.., |_, expires_at| *expires_at <= now);
         self.out.extend(expired.map(|((_, call), _)| stalled(call)));
-    }
-}
-
-/// The reply to a batch, unless it holds a repeat: only the history knows how that one ended.
-fn answer_batch(batch: Submission, first: Place, effects: &[Effect]) -> Command {
-    let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
-        Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
-        Effect::OverBound => Some(Answer::OverBound),
-        Effect::KeyRevoked => Some(Answer::KeyRevoked),
-        Effect::Duplicate => None,
-    });
-    match answers.collect() {
-        Some(answers) => Command::Reply(Reply::Answered(batch.call, answers)),
-        None => {
-            let (call, batch, effects) = (batch.call, batch.bytes, effects.to_vec());
-            Command::Archive(ArchiveJob::Resolve(Unresolved { call, batch, first, effects }))
-        }
     }
 }
 

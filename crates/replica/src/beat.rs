@@ -6,7 +6,7 @@
 //! - The gateway with the longest floor *sets the beat*: it seals one parcel a beat, and the leader
 //!   cuts a block the moment that parcel arrives. So its transfers are batched once, and only
 //!   those of the other sites, which have time to spare, are batched twice.
-//! - The beat slows only far above peak load, where CPU is what limits the wait. Large blocks share
+//! - The beat slows only far above peak load or under overload, where CPU is what limits the wait. Large blocks share
 //!   signatures, syncs and the upper levels of the state's tree.
 
 use std::time::Duration;
@@ -19,6 +19,8 @@ use crate::{Replica, Tuning};
 const STRETCH_FROM_RATE: u64 = 125_000;
 /// But no further than this many times the tuning's interval.
 const STRETCH_MAX: u32 = 10;
+/// It also slows while the leader's queue is longer than this many beats.
+const QUEUE_BEATS: u32 = 12;
 
 pub(crate) struct Beat {
     pub(crate) block_interval: Duration,
@@ -27,6 +29,8 @@ pub(crate) struct Beat {
     pub(crate) setter: Option<ReplicaId>,
     /// Requests that become final in a second, smoothed over a few pulses.
     pub(crate) rate: u64,
+    /// At the leader, smoothed over a second, so that a burst hardly counts.
+    queue_wait: Duration,
     /// How many were final when that was last measured.
     counted: (Duration, u64),
 }
@@ -37,7 +41,9 @@ impl Replica {
         self.beat.count(self.now(), self.chain.final_header().requests_total);
         let (map, base) = (self.map(), self.tuning.block_interval);
         let percent = (100 * self.beat.rate / STRETCH_FROM_RATE).min(100 * u64::from(STRETCH_MAX));
-        let block_interval = base.max(base * percent as u32 / 100);
+        self.beat.queue_wait = (self.beat.queue_wait * 31 + self.leaders_queue_wait()) / 32;
+        let overloaded = (self.beat.queue_wait / QUEUE_BEATS).min(base * STRETCH_MAX);
+        let block_interval = base.max(base * percent as u32 / 100).max(overloaded);
 
         // In whole milliseconds, so that all replicas break a near tie the same way.
         let floor_ms = |gateway| Some(map.wait_at(gateway, self.leader()?)?.as_millis() as u64);
@@ -60,8 +66,14 @@ impl Beat {
             parcel_interval: tuning.parcel_interval,
             setter: None,
             rate: 0,
+            queue_wait: Duration::ZERO,
             counted: (now, requests_total),
         }
+    }
+
+    /// How many blocks are cut now in the time that `blocks` would take at the usual beat.
+    pub(crate) fn blocks_in_time_of(&self, blocks: u64, tuning: &Tuning) -> u64 {
+        (blocks as f64 * tuning.block_interval.div_duration_f64(self.block_interval)).ceil() as u64
     }
 
     fn count(&mut self, now: Duration, requests_total: u64) {

@@ -2,7 +2,7 @@
 //!
 //! In a saturated cluster a replica that is as fast as the rest never closes a gap, and the cluster
 //! stays one failure nearer to a stall. So the leader cuts blocks more slowly than that replica
-//! replays them. The gateways' throttles see a queue like any other, and the heaviest members wait.
+//! replays them. Parcels then queue in their lanes, and the heaviest members wait.
 //!
 //! A replica that is simply slow must not set everybody's pace. So one that fell behind while it was
 //! in touch must first show that it can keep up again. And the brake never takes away more than half

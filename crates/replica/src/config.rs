@@ -83,11 +83,12 @@ pub struct Tuning {
     pub retained_bytes_max: usize,
     /// A replica that is this many blocks behind asks for a snapshot first.
     pub snapshot_gap_blocks: u64,
-    /// What a gateway holds for its clients, queued or in flight.
+    /// What a gateway holds for its clients.
     pub gateway_bytes_max: usize,
-    /// The requests that a gateway lets into an idle cluster at once.
-    pub burst_requests: u64,
-    /// The queueing delay at which gateways start to hold the heaviest members back.
+    /// The requests that a gateway holds before it refuses all but the lightest members. It holds
+    /// more far above peak load.
+    pub gateway_requests: u64,
+    /// How much work the leader lets heavy members queue before execution.
     pub queueing_allowance: Duration,
 }
 
@@ -108,8 +109,8 @@ impl Default for Tuning {
             retained_bytes_max: 24 * MIB,
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
-            burst_requests: 16 * 1024,
-            queueing_allowance: Duration::from_millis(50),
+            gateway_requests: 64 * 1024,
+            queueing_allowance: Duration::from_millis(20),
         }
     }
 }

@@ -1,19 +1,16 @@
 //! Cut: the leader gathers parcels into blocks.
 //!
-//! It cuts a block as soon as it has a parcel, but no more often than the `beat`, and none
-//! while the window of blocks that are ordered but not final is full. That window is the only way
-//! in which ordering waits for execution. A new leader's empty block comes from Raft itself and so
-//! bypasses it: a window full of inherited blocks becomes final only through that one.
+//! It cuts a block as soon as a parcel may go, but no more often than the `beat`. Parcels wait in
+//! `lanes`, and those of heavy members go only as the `throttle` allows. None goes while the window
+//! of blocks that are ordered but not final is full. A new leader's empty block comes from Raft
+//! itself and so bypasses that: a window full of inherited blocks becomes final only through it.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kestrel_types::{Block, Parcel, ReplicaId, Term, Ticket, Timestamp, quorum};
 
-use crate::{Pipeline, Replica, order::Order};
+use crate::{Lane, Pipeline, Replica, lanes::Lanes, order::Order};
 
 /// How far a block's time may lie from that of a majority's clocks.
 const SKEW_US_MAX: u64 = 1_000_000;
@@ -21,8 +18,7 @@ const SKEW_US_MAX: u64 = 1_000_000;
 pub(crate) struct Cutter {
     /// The term for which the parcels were sent. Gateways send them again for another.
     term: Term,
-    queue: VecDeque<Parcel>,
-    queue_bytes: usize,
+    lanes: Lanes,
     /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
     taken: BTreeSet<Ticket>,
     cut_at: Duration,
@@ -42,13 +38,16 @@ enum Heard {
 }
 
 impl Replica {
-    pub(crate) fn on_parcel(&mut self, from: ReplicaId, parcel: Parcel) {
+    pub(crate) fn on_parcel(&mut self, from: ReplicaId, lane: Lane, parcel: Parcel) {
         let Some((term, leader)) = self.order.as_ref().and_then(Order::leader_or_choice) else {
             return;
         };
         if leader == self.id() && parcel.ticket.replica == from {
             self.cutter.enter(term);
-            self.cutter.take(parcel, 2 * self.tuning.gateway_bytes_max);
+            let has_room = self.cutter.lanes.bytes() < 2 * self.tuning.gateway_bytes_max;
+            if has_room && self.cutter.taken.insert(parcel.ticket) {
+                self.cutter.lanes.push(self.now(), lane, parcel);
+            }
             if self.beat.setter == Some(from) {
                 self.cutter.setter = Heard::Now;
             }
@@ -61,7 +60,8 @@ impl Replica {
         }
         while self.block_due().is_some_and(|due| due <= self.now()) {
             let bytes_max = self.brake.block_bytes_max(self.tuning.block_bytes_max);
-            let bytes = self.cutter.cut(self.now(), self.block_time(), bytes_max);
+            let parcels = self.cutter.lanes.take(bytes_max, self.room_for_heavy());
+            let bytes = self.cutter.pack(self.now(), self.block_time(), &parcels);
             self.brake.charge(self.now(), bytes.len());
             self.order.as_mut().expect("only a leader has a block due").propose(bytes);
             self.order();
@@ -71,17 +71,24 @@ impl Replica {
     pub(crate) fn block_due(&self) -> Option<Duration> {
         let may_cut =
             self.leads_durably() && !self.elector.is_handing_over() && self.window_has_room();
-        if !may_cut || self.cutter.queue.is_empty() {
+        let (cutter, interval) = (&self.cutter, self.beat.block_interval);
+        let (lanes, room) = (&cutter.lanes, self.room_for_heavy());
+        let ready_bytes = lanes.shared_bytes() + lanes.own_bytes().min(room);
+        if !may_cut || ready_bytes == 0 {
             return None;
         }
-        let (cutter, interval) = (&self.cutter, self.beat.block_interval);
         let wait = match cutter.setter {
-            _ if cutter.queue_bytes >= self.tuning.block_bytes_max => Duration::ZERO,
+            _ if ready_bytes >= self.tuning.block_bytes_max => Duration::ZERO,
             Heard::Now => interval / 2,
             Heard::InLastBlock => interval * 3 / 2,
             Heard::NotLately => interval,
         };
         Some(self.brake.due().max(cutter.cut_at + wait))
+    }
+
+    /// How long heavy members' parcels wait here for a block.
+    pub(crate) fn queue_wait(&self) -> Duration {
+        self.cutter.lanes.longest_wait(self.now())
     }
 
     /// The leader's clock, kept close to the time that a majority of clocks have reached. The
@@ -116,8 +123,7 @@ impl Cutter {
     pub(crate) fn new(entropy: [u8; 32]) -> Self {
         Self {
             term: Term(0),
-            queue: VecDeque::new(),
-            queue_bytes: 0,
+            lanes: Lanes::default(),
             taken: BTreeSet::new(),
             cut_at: Duration::ZERO,
             setter: Heard::NotLately,
@@ -137,30 +143,11 @@ impl Cutter {
         }
     }
 
-    fn take(&mut self, parcel: Parcel, queue_bytes_max: usize) {
-        if self.queue_bytes < queue_bytes_max && self.taken.insert(parcel.ticket) {
-            self.queue_bytes += size(&parcel);
-            self.queue.push_back(parcel);
-        }
-    }
-
-    fn cut(&mut self, now: Duration, time: Timestamp, bytes_max: usize) -> Bytes {
-        let (mut parcels, mut bytes) = (Vec::new(), 0);
-        while bytes < bytes_max
-            && let Some(parcel) = self.queue.pop_front()
-        {
-            bytes += size(&parcel);
-            parcels.push(parcel);
-        }
-        self.queue_bytes -= bytes;
+    fn pack(&mut self, now: Duration, time: Timestamp, parcels: &[Parcel]) -> Bytes {
         self.cut_at = now;
         self.setter = if self.setter == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         self.blocks_cut += 1;
         let salt = blake3::keyed_hash(&self.entropy, &self.blocks_cut.to_le_bytes());
-        Block::pack(time, salt.as_bytes(), &parcels)
+        Block::pack(time, salt.as_bytes(), parcels)
     }
-}
-
-fn size(parcel: &Parcel) -> usize {
-    size_of::<Ticket>() + parcel.bytes.len()
 }

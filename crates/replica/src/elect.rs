@@ -157,7 +157,7 @@ impl Replica {
     /// Measures how well this replica keeps up. `lateness` is how late the pulse is.
     pub(crate) fn take_own_measure(&mut self, lateness: Duration) {
         let now = self.now();
-        let executing = now - self.chain.executing_since().unwrap_or(now);
+        let executing = now - self.chain.executing().map(|(since, _)| since).unwrap_or(now);
         let lag = lateness.max(executing).max(self.writer.lag(now));
         // A backlog at any worker, the archive too, stops a leader from cutting blocks.
         let lag = if self.is_backlogged() { Duration::MAX } else { lag };

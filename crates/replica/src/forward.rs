@@ -8,9 +8,9 @@ use std::{
 };
 
 use bytes::BytesMut;
-use kestrel_types::{Parcel, ReplicaId, Term, Ticket};
+use kestrel_types::{BATCH_REQUESTS_MAX, Parcel, ReplicaId, Term, Ticket};
 
-use crate::{Endpoint, Message, Notice, Replica, Submission, throttle::Trip};
+use crate::{Endpoint, Lane, Message, Notice, Replica, Submission};
 
 /// A parcel that is not final this long after it was last sent, plus twice what blocks have lately
 /// taken, is sent again.
@@ -18,10 +18,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(700);
 
 pub(crate) struct Forwarder {
     me: Endpoint,
-    /// Admitted, and waiting for the next parcel.
-    unsealed: VecDeque<Submission>,
-    /// Whether to seal the next parcel even if it is empty.
-    barrier_wanted: bool,
+    /// Admitted, and waiting for the next parcel. A lane with no batch asks for a bare barrier.
+    unsealed: BTreeMap<Lane, VecDeque<Submission>>,
     sealed_at: Duration,
     next_number: u64,
     /// Sealed and not yet final, by number.
@@ -30,20 +28,12 @@ pub(crate) struct Forwarder {
     target: Option<(Term, ReplicaId)>,
 }
 
-pub(crate) struct InFlight {
+struct InFlight {
+    lane: Lane,
     parcel: Parcel,
     /// The parcel's batches, in its order.
-    pub(crate) batches: Vec<Submission>,
+    batches: Vec<Submission>,
     sent_at: Duration,
-    /// What the gateway had in flight when the parcel left. `None` once it has been sent again.
-    load_requests: Option<u64>,
-}
-
-impl InFlight {
-    /// The trip of a parcel that is final now, unless it was sent twice and so says nothing.
-    pub(crate) fn trip(&self, now: Duration) -> Option<Trip> {
-        Some(Trip { wait: now - self.sent_at, load_requests: self.load_requests? })
-    }
 }
 
 impl Replica {
@@ -52,14 +42,12 @@ impl Replica {
         let target = self.parcel_target();
         if target.is_some() && target != self.forwarder.target {
             self.forwarder.target = target;
-            self.resend(Duration::ZERO);
+            self.resend(|_| Duration::ZERO);
         }
         if self.parcel_due().is_some_and(|due| due <= self.now()) {
             let (now, bytes_max) = (self.now(), self.tuning.block_bytes_max / 4);
-            while self.forwarder.has_unsealed() {
-                let parcel =
-                    self.forwarder.seal(now, bytes_max, self.admission.in_flight_requests());
-                self.dispatch(parcel);
+            while let Some((lane, parcel)) = self.forwarder.seal(now, bytes_max) {
+                self.dispatch(lane, parcel);
             }
         }
     }
@@ -74,12 +62,20 @@ impl Replica {
     pub(crate) fn on_reconnected(&mut self, peer: ReplicaId) {
         self.pulse_soon();
         if self.forwarder.target.is_some_and(|(_, target)| target == peer) {
-            self.resend(Duration::ZERO);
+            self.resend(|_| Duration::ZERO);
         }
     }
 
     pub(crate) fn resend_overdue(&mut self) {
-        self.resend(RESEND_AFTER + 2 * self.chain.final_wait.get());
+        let (shared, queued) =
+            (RESEND_AFTER + 2 * self.chain.final_wait.get(), self.leaders_queue_wait());
+        self.resend(|lane| if lane == Lane::Shared { shared } else { shared + 2 * queued });
+    }
+
+    /// How long heavy members' parcels wait for a block, by the leader's last word.
+    pub(crate) fn leaders_queue_wait(&self) -> Duration {
+        let theirs = self.leader().and_then(|leader| self.peers.live_pulse(leader, self.now()));
+        theirs.map_or_else(|| self.queue_wait(), |pulse| pulse.queue_wait)
     }
 
     /// The leader or, during an election, the candidate that this replica voted for: parcels that
@@ -91,25 +87,29 @@ impl Replica {
         }
     }
 
-    /// Sends again each parcel that was last sent at least `age` ago.
-    fn resend(&mut self, age: Duration) {
+    /// Sends again each parcel that was last sent at least its lane's `age` ago.
+    fn resend(&mut self, age: impl Fn(Lane) -> Duration) {
         let now = self.now();
+        let is_due = |held: &InFlight| held.sent_at + age(held.lane) <= now;
+        if !self.forwarder.in_flight.values().any(is_due) {
+            return;
+        }
         self.forwarder.drop_superseded_barriers(now);
         let mut parcels = Vec::new();
-        for held in self.forwarder.in_flight.values_mut().filter(|held| held.sent_at + age <= now) {
-            (held.sent_at, held.load_requests) = (now, None);
-            parcels.push(held.parcel.clone());
+        for held in self.forwarder.in_flight.values_mut().filter(|held| is_due(held)) {
+            held.sent_at = now;
+            parcels.push((held.lane, held.parcel.clone()));
         }
         if !parcels.is_empty() {
             self.notice(Notice::Resent { parcels: parcels.len() as u64 });
-            parcels.into_iter().for_each(|parcel| self.dispatch(parcel));
+            parcels.into_iter().for_each(|(lane, parcel)| self.dispatch(lane, parcel));
         }
     }
 
-    fn dispatch(&mut self, parcel: Parcel) {
+    fn dispatch(&mut self, lane: Lane, parcel: Parcel) {
         match self.forwarder.target {
-            Some((_, target)) if target == self.id() => self.on_parcel(target, parcel),
-            Some((_, target)) => self.send(target, Message::Forward(parcel)),
+            Some((_, target)) if target == self.id() => self.on_parcel(target, lane, parcel),
+            Some((_, target)) => self.send(target, Message::Forward(lane, parcel)),
             None => {}
         }
     }
@@ -119,8 +119,7 @@ impl Forwarder {
     pub(crate) fn new(me: Endpoint) -> Self {
         Self {
             me,
-            unsealed: VecDeque::new(),
-            barrier_wanted: false,
+            unsealed: BTreeMap::new(),
             sealed_at: Duration::ZERO,
             next_number: 0,
             in_flight: BTreeMap::new(),
@@ -128,14 +127,14 @@ impl Forwarder {
         }
     }
 
-    pub(crate) fn extend(&mut self, admitted: impl IntoIterator<Item = Submission>) {
-        self.unsealed.extend(admitted);
+    pub(crate) fn push(&mut self, lane: Lane, batch: Submission) {
+        self.unsealed.entry(lane).or_default().push_back(batch);
     }
 
     /// Makes sure that another parcel goes out, and returns its number. That parcel and all later
     /// ones are first sent after this call, so any of them is a barrier for the caller.
     pub(crate) fn barrier(&mut self) -> u64 {
-        self.barrier_wanted = true;
+        self.unsealed.entry(Lane::Shared).or_default();
         self.next_number
     }
 
@@ -148,33 +147,38 @@ impl Forwarder {
         (ticket.replica, ticket.incarnation) == (self.me.replica, self.me.incarnation)
     }
 
-    /// Lets go of a parcel that is final. A second copy of it finds nothing.
-    pub(crate) fn finish(&mut self, number: u64) -> Option<InFlight> {
-        self.in_flight.remove(&number)
+    /// Lets go of a parcel that is final, and returns its batches. A second copy finds none.
+    pub(crate) fn finish(&mut self, number: u64) -> Vec<Submission> {
+        self.in_flight.remove(&number).map(|held| held.batches).unwrap_or_default()
     }
 
     fn has_unsealed(&self) -> bool {
-        self.barrier_wanted || !self.unsealed.is_empty()
+        !self.unsealed.is_empty()
     }
 
-    fn seal(&mut self, now: Duration, bytes_max: usize, load_requests: u64) -> Parcel {
-        let (mut bytes, mut batches) = (BytesMut::new(), Vec::new());
-        while let Some(batch) = self.unsealed.pop_front() {
+    /// The next parcel. It holds about one full batch at most, since lanes take turns by parcels.
+    fn seal(&mut self, now: Duration, bytes_max: usize) -> Option<(Lane, Parcel)> {
+        let mut first = self.unsealed.first_entry()?;
+        let (lane, mut bytes, mut batches) = (*first.key(), BytesMut::new(), Vec::new());
+        let mut requests = 0;
+        while let Some(batch) = first.get_mut().pop_front() {
             bytes.extend_from_slice(&batch.bytes);
+            requests += batch.requests as usize;
             batches.push(batch);
-            if bytes.len() >= bytes_max {
+            if bytes.len() >= bytes_max || requests >= BATCH_REQUESTS_MAX / 2 {
                 break;
             }
+        }
+        if first.get().is_empty() {
+            first.remove();
         }
         let Endpoint { replica, incarnation } = self.me;
         let ticket = Ticket { replica, incarnation, number: self.next_number };
         let parcel = Parcel { ticket, bytes: bytes.freeze() };
-        let load_requests = Some(load_requests);
-        let held = InFlight { parcel: parcel.clone(), batches, sent_at: now, load_requests };
+        let held = InFlight { lane, parcel: parcel.clone(), batches, sent_at: now };
         self.in_flight.insert(ticket.number, held);
-        self.next_number += 1;
-        (self.barrier_wanted, self.sealed_at) = (false, now);
-        parcel
+        (self.next_number, self.sealed_at) = (ticket.number + 1, now);
+        Some((lane, parcel))
     }
 
     /// A bare barrier is not worth sending again while a later parcel does its job. This bounds

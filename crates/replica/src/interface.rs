@@ -34,15 +34,13 @@ pub struct Submission {
     pub(crate) member: MemberId,
     pub(crate) requests: u32,
     pub(crate) bytes: Bytes,
-    /// Whether it was let in past a full window, because its member is light.
-    pub(crate) is_extra: bool,
 }
 
 impl Submission {
     /// Encodes `batch`, whose key and bounds the caller has checked.
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, requests) = (batch.client.member, batch.requests.len() as u32);
-        Self { call, member, requests, bytes: codec::encode(batch).into(), is_extra: false }
+        Self { call, member, requests, bytes: codec::encode(batch).into() }
     }
 
     /// The length of the encoded batch, in bytes.
@@ -79,6 +77,8 @@ pub enum Event {
     Synced(WriteId),
     /// A block has been executed.
     Executed(Arc<Executed>),
+    /// The batch of an [`ArchiveJob::Resolve`] has had its reply.
+    Resolved(CallId),
     /// The history can be read up to this height.
     Archived(Height),
     /// The end of a [`SnapshotJob::Fetch`]: the verified snapshot that is now on disk, if any peer

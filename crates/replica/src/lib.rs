@@ -5,7 +5,7 @@
 //!
 //! | Module | Where | What happens |
 //! |---|---|---|
-//! | `admit` | gateway | its batch is let in, queued or refused, fairly among members |
+//! | `admit` | gateway | its batch is let in or refused, fairly among members |
 //! | `forward` | gateway | it goes to the leader in a parcel, again and again until it is final |
 //! | `cut` | leader | parcels become a block |
 //! | `order` | all | Raft appends the block to every log |
@@ -13,8 +13,8 @@
 //! | `certify` | all | votes on its header meet in a certificate |
 //! | `answer` | gateway | the client hears the outcome |
 //!
-//! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `throttle`
-//! (how much to admit), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
+//! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `lanes`
+//! and `throttle` (who waits under overload), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
 //! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back), `recency` (how old
 //! the state may be). `replica` holds the parts and calls them in turn.
 
@@ -30,6 +30,7 @@ mod cut;
 mod elect;
 mod forward;
 mod interface;
+mod lanes;
 mod message;
 mod order;
 mod peers;

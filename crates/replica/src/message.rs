@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Height, Incarnation, Parcel, ReplicaId, Term, Timestamp, Vote,
+    Block, BlockId, Certificate, Height, Incarnation, MemberId, Parcel, ReplicaId, Term, Timestamp,
+    Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +64,7 @@ pub enum Message {
     /// From all to all, on a timer.
     Pulse(Box<Pulse>),
     /// From a gateway to the leader.
-    Forward(Parcel),
+    Forward(Lane, Parcel),
     /// Raft's own traffic.
     Raft(RaftMessage),
     /// From all to all, for each block.
@@ -134,8 +135,19 @@ pub struct Pulse {
     pub lag: Duration,
     /// Whether it has lately been much slower than the others, and so should not lead.
     pub sluggish: bool,
-    /// The most requests that any one member has in flight through it.
-    pub heaviest_requests: u64,
+    /// How long heavy members' parcels wait there for a block, if it leads.
+    pub queue_wait: Duration,
+    /// How many bytes of blocks its executor gets through in a second of work.
+    pub execution_pace: u64,
+}
+
+/// Where a parcel queues at the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// With those of all light members, and with bare barriers.
+    Shared,
+    /// Behind the earlier ones of this heavy member, whose batches are all that it holds.
+    Own(MemberId),
 }
 
 /// A run of final blocks out of a replica's history.

@@ -91,7 +91,8 @@ impl Replica {
             round_trips: self.peers.round_trips(),
             lag: self.elector.lag(),
             sluggish: self.elector.is_sluggish(now),
-            heaviest_requests: self.admission.heaviest_requests(),
+            queue_wait: self.queue_wait(),
+            execution_pace: self.throttle.execution_pace(),
         };
         for id in self.peers.others() {
             let peer = &mut self.peers.peers[id.index()];

@@ -45,7 +45,8 @@ impl Replica {
             records.iter().all(|it| matches!(it, Record::Block(_) | Record::Certificate(_)))
         };
         let pending = Some(&self.writer.pending).filter(|pending| !pending.is_empty())?;
-        let executing_since = self.chain.executing_since().filter(|_| only_blocks(pending));
+        let executing_since =
+            self.chain.executing().map(|(since, _)| since).filter(|_| only_blocks(pending));
         Some(executing_since.map_or(Duration::ZERO, |since| since + HEADER_WAIT_MAX))
     }
 

@@ -68,7 +68,7 @@ impl Replica {
             provenance,
             clock,
             promise,
-            admission: Admission::new(tuning.gateway_bytes_max),
+            admission: Admission::new(&tuning),
             forwarder: Forwarder::new(me),
             cutter: Cutter::new(entropy),
             order: None,
@@ -79,7 +79,7 @@ impl Replica {
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
             unarchived: Unarchived::default(),
-            throttle: Throttle::new(&tuning),
+            throttle: Throttle::new(now),
             beat: Beat::new(&tuning, now, final_header.requests_total),
             brake: Brake::default(),
             elector: Elector::new(now),
@@ -110,6 +110,7 @@ impl Replica {
             Event::Reconnected(peer) => self.on_reconnected(peer),
             Event::Synced(write) => self.on_synced(write),
             Event::Executed(executed) => self.on_executed(executed),
+            Event::Resolved(call) => self.admission.release_resolved(call),
             Event::Archived(height) => self.on_archived(height),
             Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
             Event::Vouch => self.on_vouch(),
@@ -129,7 +130,6 @@ impl Replica {
             self.rejoin();
             self.catch_up();
             self.elect();
-            self.admit();
             self.forward();
             self.cut();
             self.order();
@@ -161,7 +161,7 @@ impl Replica {
         match message {
             Message::Hello(_) | Message::Welcome(_) => {}
             Message::Pulse(pulse) => self.on_pulse(from, *pulse),
-            Message::Forward(parcel) => self.on_parcel(from, parcel),
+            Message::Forward(lane, parcel) => self.on_parcel(from, lane, parcel),
             Message::Raft(message) => self.on_raft(from, message),
             Message::Vote(vote) => self.certifier.count(from, vote),
             Message::FinalBlocks(blocks) => self.on_final_blocks(from, blocks),
@@ -193,6 +193,7 @@ impl Replica {
         self.review_beat();
         self.review_progress();
         self.review_brake();
+        self.review_throttle();
         self.review_admission();
         self.resend_overdue();
         self.expire_reads();

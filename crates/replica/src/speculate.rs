@@ -19,6 +19,8 @@ pub(crate) struct Chain {
     bytes: usize,
     /// Given to the execution worker.
     dispatched: Height,
+    /// Of the blocks that it has been given and has not reported.
+    unexecuted_bytes: usize,
     executed: Height,
     /// Block and header are both synced.
     durable: Height,
@@ -34,6 +36,8 @@ pub(crate) struct Chain {
 struct Slot {
     block: Block,
     arrived_at: Duration,
+    /// Later than that only in the pipelines that do not speculate.
+    dispatched_at: Duration,
     /// The speculative result, and the write that holds its header. The block was written before.
     result: Option<(Arc<Executed>, WriteId)>,
 }
@@ -61,10 +65,9 @@ impl Replica {
             _ => self.chain.end().height,
         };
         while self.chain.dispatched < until
-            && let Some(slot) = self.chain.slot(self.chain.dispatched.next())
+            && let Some(block) = self.chain.dispatch(self.now())
         {
-            self.out.push(Command::Execute(ExecutionJob::Execute(slot.block.clone())));
-            self.chain.dispatched = slot.block.id.height;
+            self.out.push(Command::Execute(ExecutionJob::Execute(block)));
         }
     }
 
@@ -80,6 +83,8 @@ impl Replica {
         slot.result = Some((executed, write));
         chain.execute_wait.add(now - slot.arrived_at);
         chain.executed = id.height;
+        chain.unexecuted_bytes -= slot.block.bytes.len();
+        self.throttle.on_executed(now, slot.dispatched_at, slot.block.bytes.len());
     }
 }
 
@@ -91,6 +96,7 @@ impl Chain {
             slots: VecDeque::new(),
             bytes: 0,
             dispatched: height,
+            unexecuted_bytes: 0,
             executed: height,
             durable: height,
             offered: height,
@@ -118,6 +124,10 @@ impl Chain {
     /// The blocks that execution has been given and has not reported.
     pub(crate) fn unexecuted_blocks(&self) -> u64 {
         self.dispatched.above(self.executed)
+    }
+
+    pub(crate) fn unexecuted_bytes(&self) -> usize {
+        self.unexecuted_bytes
     }
 
     pub(crate) fn durable(&self) -> Height {
@@ -155,10 +165,10 @@ impl Chain {
         self.slot(height)?.result.as_ref().map(|(executed, _)| &executed.header)
     }
 
-    /// When the block that execution is working on arrived.
-    pub(crate) fn executing_since(&self) -> Option<Duration> {
+    /// When execution was given the block that it is working on, and that block's size.
+    pub(crate) fn executing(&self) -> Option<(Duration, usize)> {
         let slot = self.slot(self.executed.next()).filter(|_| self.dispatched > self.executed);
-        slot.map(|slot| slot.arrived_at)
+        slot.map(|slot| (slot.dispatched_at, slot.block.bytes.len()))
     }
 
     pub(crate) fn on_synced(&mut self, synced: WriteId, now: Duration) {
@@ -195,10 +205,18 @@ impl Chain {
         self.slots.get(height.0.checked_sub(self.final_height().next().0)? as usize)
     }
 
+    /// The next block that execution has not been given.
+    fn dispatch(&mut self, now: Duration) -> Option<Block> {
+        let slot = self.slots.get_mut(self.dispatched.above(self.final_header.height) as usize)?;
+        (slot.dispatched_at, self.dispatched) = (now, slot.block.id.height);
+        self.unexecuted_bytes += slot.block.bytes.len();
+        Some(slot.block.clone())
+    }
+
     fn push(&mut self, block: Block, now: Duration) {
         assert_eq!(block.id.height, self.end().height.next(), "the log has no gaps");
         self.bytes += block.bytes.len();
-        self.slots.push_back(Slot { block, arrived_at: now, result: None });
+        self.slots.push_back(Slot { block, arrived_at: now, dispatched_at: now, result: None });
         self.grown_at = now;
     }
 
@@ -207,6 +225,9 @@ impl Chain {
         assert!(height >= self.final_height(), "a final block is never replaced");
         while let Some(slot) = self.slots.pop_back_if(|slot| slot.block.id.height > height) {
             self.bytes -= slot.block.bytes.len();
+            if slot.block.id.height <= self.dispatched && slot.result.is_none() {
+                self.unexecuted_bytes -= slot.block.bytes.len();
+            }
         }
         let undone = self.dispatched.above(height);
         for mark in [&mut self.dispatched, &mut self.executed, &mut self.durable, &mut self.offered]

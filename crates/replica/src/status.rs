@@ -66,11 +66,13 @@ pub struct Status {
     pub durable_wait: Duration,
     /// Recent time from a block's arrival until it is final.
     pub final_wait: Duration,
+    /// How long heavy members' batches wait at the leader for their turn.
+    pub queue_wait: Duration,
     /// What its gateway holds for clients.
     pub gateway_bytes: usize,
     /// What is ordered but not final.
     pub window_bytes: usize,
-    /// How many requests its gateway lets into the pipeline before it holds heavy members back.
+    /// How many requests a member may have in flight through its gateway just now.
     pub gateway_window_requests: u64,
     /// The replicas that its roll call would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
@@ -125,9 +127,10 @@ impl Replica {
             execute_wait: self.chain.execute_wait.get(),
             durable_wait: self.chain.durable_wait.get(),
             final_wait: self.chain.final_wait.get(),
+            queue_wait: self.leaders_queue_wait(),
             gateway_bytes: self.admission.bytes(),
             window_bytes: self.chain.bytes(),
-            gateway_window_requests: self.throttle.limits().window_requests,
+            gateway_window_requests: self.admission.share_requests(),
             waiting_for: if standing == Standing::Suspect { self.absent() } else { Vec::new() },
             peers: self.peers.others().map(peer).collect(),
         }
@@ -139,7 +142,8 @@ impl Replica {
             && !self.halted
             && self.peers.trusted(now) + 1 >= quorum(self.peers.replicas())
             && self.elector.led_at.is_some_and(|at| now - at < LEADERLESS_MAX)
-            && behind <= self.tuning.window_blocks_max / 4
+            && behind
+                <= self.beat.blocks_in_time_of(self.tuning.window_blocks_max / 4, &self.tuning)
     }
 }
 

@@ -1,180 +1,132 @@
-//! How much a gateway lets into the pipeline: congestion control by delay.
+//! How much of the heavy members' traffic the leader lets into the pipeline.
 //!
-//! The network sets a floor under a parcel's wait. Whatever it waits beyond that, it spends in some
-//! queue: at the leader, before execution, at a disk. The gateway need not know which. Twice in each
-//! round trip it takes what was in flight when a parcel left, scales that by the wait it aims for
-//! over the wait that the parcel saw, and makes it the window (Little's law). Scaling the window
-//! itself would overshoot, since every parcel of a long queue brings the same old news.
+//! The pipeline is first in, first out, so whatever queues inside it delays every member. The leader
+//! therefore keeps the excess in its `lanes`, and lets in only what passes two tests:
+//!
+//! - Its own executor has no more than a few blocks' time of work. That is the usual bottleneck, and
+//!   the leader sees it with no delay, so even the start of a flood builds no queue.
+//! - What is ordered but not final is no more than has lately become final in a little over a round
+//!   trip (Little's law). That catches the rest: slower followers, disks and links.
+//!
+//! Every replica keeps these measures, so a new leader starts with them.
 
 use std::time::Duration;
 
-use crate::{Pipeline, Tuning, admit::Limits};
+use kestrel_types::quorum;
 
-/// The window never closes further, so that the gateway keeps measuring.
-const WINDOW_REQUESTS_MIN: u64 = 256;
-/// Added in every round, so that gateways that compete converge on equal windows.
-const WINDOW_REQUESTS_STEP: u64 = 32;
-/// A member with so little in flight is light whatever the others do.
-const LIGHT_REQUESTS_MIN: u64 = 4;
-/// After this many rounds in which holding back has not helped, the delay is no queue of ours.
-const ROUNDS_BEFORE_REBASE: u32 = 4;
-/// The queue that one member's flood starts with is gone within this many rounds.
-const ROUNDS_BEFORE_RATIONING: u32 = 20;
+use crate::{Replica, speculate::Chain};
+
+/// A block may take this many allowances to become final, beyond the network's floor.
+const SLACK_ALLOWANCES: f64 = 2.5;
+/// A delay that is no queue, as of slow disks, narrows the window no further than this, provided that
+/// a majority could execute it in time.
+const WINDOW_BYTES_MIN: usize = 256 << 10;
+/// A queue longer than this many allowances stretches the allowance: larger blocks are cheaper.
+const QUEUE_ALLOWANCES: u32 = 64;
+const STRETCH_MAX: u32 = 5;
+const HASTE_MAX: f64 = 2.0;
 
 pub(crate) struct Throttle {
-    allowance: Duration,
-    burst_requests: u64,
-    window_requests: u64,
-    heaviest_requests: u64,
-    /// Binds only when the light members together are more than the cluster can take.
-    light_requests_max: u64,
-    /// Rounds in a row that took over twice the aim.
-    swamped_rounds: u32,
-    /// What the network and the leader's beat cost this gateway's parcels.
-    floor: Duration,
-    /// Delay above the floor that remains when nothing queues, as with slow disks.
-    base: Duration,
-    /// Whether blocks queue before execution here, which leaves no doubt about what the delay is.
-    executor_lags: bool,
-    /// The trips of this round.
-    trips: Vec<Trip>,
-    round_ends: Duration,
-    congestion: Option<Congestion>,
+    /// Of the executor while it works, over the last few blocks.
+    execution: Pace,
+    /// Since when it has worked on the block that it will report next.
+    executed_at: Duration,
+    /// Of finality, over the last few pulses.
+    finality: Pace,
+    final_bytes: usize,
+    reviewed_at: Duration,
+    window_bytes: usize,
 }
 
-/// A run of rounds that took longer than the aim.
-struct Congestion {
-    /// The trip with the most in flight.
-    peak: Trip,
-    /// Rounds in a row in which the wait did not answer to holding back.
-    futile_rounds: u32,
+/// Bytes over time, in which each sample counts a quarter less than the next.
+#[derive(Default)]
+struct Pace {
+    bytes: f64,
+    seconds: f64,
 }
 
-/// How a parcel that was sent only once fared.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Trip {
-    /// From sending to finality.
-    pub(crate) wait: Duration,
-    /// What its gateway had in flight when it left.
-    pub(crate) load_requests: u64,
+impl Replica {
+    /// How many bytes the next block may take from the members' own lanes.
+    pub(crate) fn room_for_heavy(&self) -> usize {
+        let backlog_max = self.throttle.execution.bytes_in(self.allowance()).max(1);
+        let backlog = self.throttle.executor_backlog_bytes(self.now(), &self.chain);
+        // Waiting for half to be free keeps blocks large, which is when they are cheapest.
+        let executor = if backlog <= backlog_max / 2 { backlog_max - backlog } else { 0 };
+        executor.min(self.throttle.window_bytes.saturating_sub(self.chain.bytes()))
+    }
+
+    /// Runs at every pulse.
+    pub(crate) fn review_throttle(&mut self) {
+        let floor = self.map().wait_at(self.id(), self.id()).unwrap_or_default();
+        let trip = floor + self.allowance().mul_f64(SLACK_ALLOWANCES);
+        // With no queue in sight the window opens faster.
+        let haste = trip.div_duration_f64(self.chain.final_wait.get()).clamp(1.0, HASTE_MAX);
+        let theirs = self.peers.live(self.now()).map(|(_, pulse)| pulse.execution_pace);
+        let mut paces = Vec::from_iter(theirs.chain([self.throttle.execution_pace()]));
+        paces.sort_unstable();
+        let pace = paces.into_iter().nth_back(quorum(self.peers.replicas()) - 1).unwrap_or(0);
+        let bytes_min = WINDOW_BYTES_MIN.min((pace as f64 * trip.as_secs_f64()) as usize).max(1);
+
+        let (now, throttle) = (self.now(), &mut self.throttle);
+        throttle.finality.add(throttle.final_bytes, now - throttle.reviewed_at);
+        (throttle.final_bytes, throttle.reviewed_at) = (0, now);
+        throttle.window_bytes = throttle.finality.bytes_in(trip.mul_f64(haste)).max(bytes_min);
+    }
+
+    fn allowance(&self) -> Duration {
+        let usual = self.tuning.queueing_allowance;
+        (self.queue_wait() / QUEUE_ALLOWANCES).clamp(usual, STRETCH_MAX * usual)
+    }
 }
 
 impl Throttle {
-    pub(crate) fn new(tuning: &Tuning) -> Self {
-        // The floor is speculation's. Waiting for the commit, and for the last block, is no queue.
-        let by_design = Duration::from_millis(match tuning.pipeline {
-            Pipeline::Speculative => 0,
-            Pipeline::Ordered => 100,
-            Pipeline::Serial => 300,
-        });
+    pub(crate) fn new(now: Duration) -> Self {
         Self {
-            allowance: tuning.queueing_allowance + by_design,
-            burst_requests: tuning.burst_requests,
-            window_requests: tuning.burst_requests,
-            heaviest_requests: 0,
-            light_requests_max: u64::MAX,
-            swamped_rounds: 0,
-            floor: Duration::ZERO,
-            base: Duration::ZERO,
-            executor_lags: false,
-            trips: Vec::new(),
-            round_ends: Duration::ZERO,
-            congestion: None,
+            execution: Pace::default(),
+            executed_at: now,
+            finality: Pace::default(),
+            final_bytes: 0,
+            reviewed_at: now,
+            window_bytes: WINDOW_BYTES_MIN,
         }
     }
 
-    pub(crate) fn limits(&self) -> Limits {
-        let light_requests = (self.heaviest_requests / 4 * 3).min(self.light_requests_max);
-        let light_requests = light_requests.max(LIGHT_REQUESTS_MIN);
-        let extra_requests = self.window_requests.max(self.burst_requests);
-        Limits { window_requests: self.window_requests, light_requests, extra_requests }
+    pub(crate) fn on_executed(&mut self, now: Duration, dispatched_at: Duration, bytes: usize) {
+        self.execution.add(bytes, now - dispatched_at.max(self.executed_at));
+        self.executed_at = now;
     }
 
-    /// Takes note of the floor, if known, of the heaviest member at any gateway, and of how long
-    /// blocks wait for execution here.
-    pub(crate) fn survey(
-        &mut self,
-        floor: Option<Duration>,
-        heaviest_requests: u64,
-        execute_wait: Duration,
-    ) {
-        self.executor_lags = execute_wait > self.allowance / 2;
-        self.floor = floor.unwrap_or(self.floor);
-        self.heaviest_requests = heaviest_requests;
+    pub(crate) fn on_final(&mut self, bytes: usize) {
+        self.final_bytes += bytes;
     }
 
-    pub(crate) fn observe(&mut self, now: Duration, trip: Trip) {
-        // With no queue in sight the window opens fast.
-        if self.is_clear(trip) {
-            self.window_requests = self.window_requests.max(2 * trip.load_requests);
-        }
-        self.trips.push(trip);
-        if now >= self.round_ends {
-            // The first parcel of a clump always finds the queue empty, so the least wait misleads.
-            let middle = self.trips.len() / 2;
-            let median = *self.trips.select_nth_unstable(middle).1;
-            self.trips.clear();
-            self.round_ends = now + median.wait.min(self.aim()) / 2;
-            self.adjust(median);
-            self.adjust_light(median.wait);
-        }
+    /// What the executor has been given, less what it should have done of the block in hand.
+    fn executor_backlog_bytes(&self, now: Duration, chain: &Chain) -> usize {
+        let done = chain.executing().map_or(0, |(dispatched_at, bytes)| {
+            self.execution.bytes_in(now - dispatched_at.max(self.executed_at)).min(bytes)
+        });
+        chain.unexecuted_bytes() - done
     }
 
-    fn aim(&self) -> Duration {
-        self.floor + self.base + self.allowance
+    /// How long this replica's executor needs for what it has been given.
+    pub(crate) fn executor_wait(&self, chain: &Chain) -> Duration {
+        Duration::from_secs_f64(chain.unexecuted_bytes() as f64 / self.execution_pace() as f64)
     }
 
-    fn is_clear(&self, trip: Trip) -> bool {
-        trip.wait < self.floor + self.base + self.allowance / 3
+    /// In bytes a second, and never zero.
+    pub(crate) fn execution_pace(&self) -> u64 {
+        self.execution.bytes_in(Duration::from_secs(1)).max(1) as u64
+    }
+}
+
+impl Pace {
+    fn add(&mut self, bytes: usize, time: Duration) {
+        self.bytes = self.bytes * 0.75 + bytes as f64;
+        self.seconds = self.seconds * 0.75 + time.as_secs_f64();
     }
 
-    /// Lowers the bar for light members if holding back the heavy ones has long been in vain. The
-    /// heaviest member is no measure then: it has a whole batch in flight, however small its share.
-    fn adjust_light(&mut self, wait: Duration) {
-        let swamped = wait > 2 * self.aim();
-        self.swamped_rounds = if swamped { self.swamped_rounds.saturating_add(1) } else { 0 };
-        let bar = self.light_requests_max;
-        if self.swamped_rounds > ROUNDS_BEFORE_RATIONING {
-            self.light_requests_max = self.limits().light_requests * 3 / 4;
-        } else if wait <= self.aim() {
-            self.light_requests_max = bar.saturating_add(bar / 8 + 1);
-        }
-    }
-
-    fn adjust(&mut self, trip: Trip) {
-        let Trip { wait, load_requests } = trip;
-        let excess = wait.saturating_sub(self.floor);
-        // A base that is really a queue would stay for as long as the overload keeps it filled.
-        let doubted = if self.executor_lags { self.base / 8 } else { Duration::ZERO };
-        self.base = excess.min(self.base - doubted);
-        let percent = (100 * self.aim().as_micros() / wait.as_micros().max(1)).min(200) as u64;
-        let fitting = load_requests * percent / 100 + WINDOW_REQUESTS_STEP;
-        if wait <= self.aim() {
-            self.congestion = None;
-            // A window that is not in use drifts back to the burst, from either side.
-            let window = self.window_requests;
-            let unused = self.burst_requests.clamp(window - window / 8, window + window / 8);
-            self.window_requests = fitting.max(if self.is_clear(trip) { unused } else { window });
-            return;
-        }
-        // One late round may be a hiccup, which holding back would only prolong.
-        let Some(Congestion { peak, futile_rounds }) = &mut self.congestion else {
-            self.congestion = Some(Congestion { peak: trip, futile_rounds: 0 });
-            return;
-        };
-        self.window_requests = WINDOW_REQUESTS_MIN.max(fitting);
-        let eased = load_requests <= peak.load_requests * 3 / 4;
-        let closed = load_requests <= 2 * WINDOW_REQUESTS_MIN;
-        // Light members alone can keep the load where it is, however far the window closes.
-        let stuck = fitting < load_requests * 19 / 20 && wait.abs_diff(peak.wait) < wait / 20;
-        let unanswered = closed || (eased && wait >= peak.wait * 9 / 10) || stuck;
-        let futile = unanswered && !self.executor_lags;
-        *futile_rounds = if futile { *futile_rounds + 1 } else { 0 };
-        if *futile_rounds >= ROUNDS_BEFORE_REBASE {
-            (self.base, self.window_requests) =
-                (excess, self.window_requests.max(peak.load_requests));
-        } else if load_requests > peak.load_requests {
-            *peak = trip;
-        }
+    /// Zero before the first sample, and without limit if the samples took no time.
+    fn bytes_in(&self, time: Duration) -> usize {
+        (self.bytes / self.seconds * time.as_secs_f64()) as usize
     }
 }

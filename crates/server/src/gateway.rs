@@ -105,6 +105,11 @@ impl Gateway {
         self.board.epoch.instant(self.board.status.borrow().current_at?)
     }
 
+    /// How long heavy members' batches wait at the leader just now.
+    pub fn queue_wait(&self) -> Duration {
+        self.board.status.borrow().queue_wait
+    }
+
     /// How far the history can be read, renewed as soon as that moves.
     pub fn archived(&self) -> watch::Receiver<Height> {
         self.board.archived.subscribe()

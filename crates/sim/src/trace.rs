@@ -68,7 +68,7 @@ fn message(message: &Message) -> String {
             let (standing, leads, height) = (pulse.standing, pulse.leads, pulse.final_height);
             format!("Pulse {standing:?} leads {leads:?} final {height} {vote:?} {certified:?}")
         }
-        Message::Forward(parcel) => format!("Forward {}", parcel.ticket.number),
+        Message::Forward(_, parcel) => format!("Forward {}", parcel.ticket.number),
         Message::Vote(vote) => format!("Vote {}", name(vote.claim.block)),
         Message::Raft(raft) => match &raft.kind {
             RaftKind::Append { parent, blocks, .. } => {

@@ -26,7 +26,7 @@ impl Bench {
         let log = done.clone();
         Self {
             now: Instant::now(),
-            inbox: Inbox::default(),
+            inbox: Inbox::new(Options::default().deadline),
             outbox: Outbox::new(Options { in_flight_max, ..Options::default() }),
             sink: Arc::new(move |completions| log.lock().extend_from_slice(completions)),
             done,

@@ -6,16 +6,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kestrel_replica::{Reply, Unresolved};
+use kestrel_replica::{Event, Reply, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Search, Unavailable},
 };
-use kestrel_types::{Answer, Batch, Effect, MemberId, Place, codec};
+use kestrel_types::{Answer, Batch, Effect, Height, MemberId, Place, codec};
 
 use crate::Work;
 
-/// The steps that one batch may take before the next has its turn.
+/// The steps that one batch may take before the next has its turn. One that ends in the same block
+/// as the last is free: in a storm of retries the block would leave the cache between two turns.
 const TURN_STEPS: usize = 32;
 /// The steps between two looks at the worker's queue. Each may read and decode a block.
 const SLICE_STEPS: usize = 64;
@@ -28,6 +29,8 @@ const REQUEST_BYTES: usize = 128;
 /// The batches that wait for the history's word.
 #[derive(Default)]
 pub(super) struct Resolver {
+    /// Those that have counted towards the turn of the first member in `turns`.
+    turn_steps: usize,
     /// Only members that have a batch waiting.
     queues: BTreeMap<MemberId, Queue>,
     /// The same members, in the order of their turns.
@@ -47,19 +50,22 @@ struct Pending {
     answers: Vec<Answer>,
     /// For the first request that has no answer yet.
     search: Option<Search>,
+    /// Where the last search ended.
+    last_block: Option<Height>,
 }
 
 impl Resolver {
     pub(super) fn push(&mut self, unresolved: Unresolved, out: &mut dyn FnMut(Work)) {
         let batch: Batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
-        let mut pending = Pending { unresolved, batch, answers: Vec::new(), search: None };
+        let mut pending =
+            Pending { unresolved, batch, answers: Vec::new(), search: None, last_block: None };
         let member = pending.batch.client.member;
         let held = self.queues.get(&member).map_or(0, |queue| queue.bytes);
         if self.bytes + held >= WAITING_BYTES_MAX {
             while !pending.answer_up_to_a_repeat() {
                 pending.answers.push(Answer::HistoryMissing);
             }
-            return out(pending.reply());
+            return pending.reply(out);
         }
         let queue = self.queues.entry(member).or_default();
         self.turns.extend(queue.batches.is_empty().then_some(member));
@@ -74,19 +80,22 @@ impl Resolver {
         history: &HistoryReader<D>,
         out: &mut dyn FnMut(Work),
     ) -> bool {
-        let mut steps = 0;
-        while steps < SLICE_STEPS
-            && let Some(member) = self.turns.pop_front()
-        {
+        for _ in 0..SLICE_STEPS {
+            let Some(&member) = self.turns.front() else { break };
             let queue = self.queues.get_mut(&member).expect("only a queue has a turn");
-            let mut pending = queue.batches.pop_front().expect("no queue is empty");
-            if pending.take_turn(history, &mut steps) {
-                queue.bytes -= pending.bytes();
-                self.bytes -= pending.bytes();
-                out(pending.reply());
+            let pending = queue.batches.front_mut().expect("no queue is empty");
+            self.turn_steps += usize::from(!pending.step(history));
+            if let Some(done) = queue.batches.pop_front_if(Pending::answer_up_to_a_repeat) {
+                queue.bytes -= done.bytes();
+                self.bytes -= done.bytes();
+                done.reply(out);
+            } else if self.turn_steps < TURN_STEPS {
+                continue;
             } else {
-                queue.batches.push_back(pending);
+                queue.batches.rotate_left(1);
             }
+            self.turn_steps = 0;
+            self.turns.pop_front();
             if queue.batches.is_empty() {
                 self.queues.remove(&member);
             } else {
@@ -103,28 +112,25 @@ impl Pending {
         2 * self.unresolved.batch.len() + REQUEST_BYTES * self.batch.requests.len()
     }
 
-    /// Counts the steps that it takes, and says whether every request now has its answer.
-    fn take_turn<D: Disk>(&mut self, history: &HistoryReader<D>, steps: &mut usize) -> bool {
-        for _ in 0..TURN_STEPS {
-            if self.answer_up_to_a_repeat() {
-                return true;
-            }
-            *steps += 1;
-            let request = &self.batch.requests[self.answers.len()];
-            let start =
-                || Search::new(self.batch.client, request.seq, self.unresolved.first.height);
-            let Some(found) = self.search.get_or_insert_with(start).step(history) else { continue };
-            self.search = None;
-            self.answers.push(match found {
-                Ok(Some(first)) if first.operation == request.operation => {
-                    Answer::Final(first.outcome, first.place)
-                }
-                Ok(Some(_)) => Answer::Conflict,
-                Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
-                Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
-            });
+    /// Takes one step in the search for the next repeat, and says whether that step was free.
+    fn step<D: Disk>(&mut self, history: &HistoryReader<D>) -> bool {
+        if self.answer_up_to_a_repeat() {
+            return true;
         }
-        false
+        let request = &self.batch.requests[self.answers.len()];
+        let start = || Search::new(self.batch.client, request.seq, self.unresolved.first.height);
+        let Some(found) = self.search.get_or_insert_with(start).step(history) else { return false };
+        let block = found.iter().flatten().map(|first| first.place.height).next();
+        self.search = None;
+        self.answers.push(match found {
+            Ok(Some(first)) if first.operation == request.operation => {
+                Answer::Final(first.outcome, first.place)
+            }
+            Ok(Some(_)) => Answer::Conflict,
+            Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
+            Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
+        });
+        std::mem::replace(&mut self.last_block, block) == block && block.is_some()
     }
 
     /// Answers the requests that need no search, and says whether none is left.
@@ -142,7 +148,8 @@ impl Pending {
         true
     }
 
-    fn reply(self) -> Work {
-        Work::Reply(Reply::Answered(self.unresolved.call, self.answers))
+    fn reply(self, out: &mut dyn FnMut(Work)) {
+        out(Work::Reply(Reply::Answered(self.unresolved.call, self.answers)));
+        out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }
 }

@@ -406,3 +406,52 @@ fn a_long_flood_does_not_teach_the_gateways_that_its_queue_is_normal() {
     let light = |call: &stage::Call| call.made_at >= since && (10..FLOODER).contains(&call.member);
     assert_within(worst_wait(&mut stage, light), 0..=250);
 }
+
+#[test]
+fn the_others_wait_little_from_the_first_moment_of_a_flood() {
+    const FLOODER: u64 = 99;
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    stage.run(1000 * MS, trickle);
+    stage.run(5000 * MS, |stage| {
+        trickle(stage);
+        stage.submit(6, FLOODER, 1000);
+    });
+    assert_within(worst_wait(&mut stage, |call| call.member != FLOODER), 0..=220);
+}
+
+#[test]
+fn a_flood_is_held_back_for_a_slow_majority_even_if_the_leader_is_fast() {
+    const FLOODER: u64 = 99;
+    let mut stage = Stage::new(&Tuning::default());
+    [1, 2, 4, 5].into_iter().for_each(|site| stage.sites[site].request_time = MS / 50);
+    stage.run(1000 * MS, trickle);
+    let start = stage.now;
+    stage.run(5000 * MS, |stage| {
+        trickle(stage);
+        stage.submit(6, FLOODER, 1000);
+    });
+    let others = |call: &stage::Call| call.member != FLOODER;
+    assert_within(worst_wait(&mut stage, others), 0..=700);
+    assert_within(
+        worst_wait(&mut stage, |it| others(it) && it.made_at > start + 1500 * MS),
+        0..=250,
+    );
+}
+
+#[test]
+fn two_members_that_flood_at_different_sites_get_equal_shares() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    stage.run(6000 * MS, |stage| {
+        stage.submit(3, 1, 1000);
+        stage.submit(6, 2, 50);
+    });
+    let since = stage.now - 4000 * MS;
+    let lately = |call: &&stage::Call| call.wait().is_some_and(|wait| call.made_at + wait >= since);
+    let [near, far] = [1, 2].map(|member| {
+        let own = stage.calls.iter().filter(lately).filter(|call| call.member == member);
+        own.map(|call| call.requests).sum::<u64>() / 4
+    });
+    assert!(near.min(far) >= 23_500, "{near} and {far} a second");
+}

@@ -101,7 +101,9 @@ impl Gauges {
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
         let window = status.gateway_window_requests as f64;
-        let help = "What the gateway lets into the pipeline before it holds heavy members back.";
+        let help = "How long heavy members' batches wait at the leader for their turn.";
+        page.gauge("queue_wait_seconds", help, status.queue_wait.as_secs_f64())?;
+        let help = "What a member may have in flight through this gateway before it is refused.";
         page.gauge("gateway_window_requests", help, window)
     }
 

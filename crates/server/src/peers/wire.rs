@@ -20,7 +20,7 @@ use tokio::{
 };
 
 const MAGIC: [u8; 8] = *b"KESTREL\0";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const LENGTH_BYTES: usize = 4;
 
 /// Each end sends something at least this often.

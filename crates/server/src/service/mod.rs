@@ -29,7 +29,7 @@ mod status;
 mod submit;
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
@@ -60,6 +60,8 @@ pub(crate) struct Service {
     known_keys: KnownKeys,
     quotas: Quotas,
     pace: Mutex<Pace>,
+    /// Counts the batches that have been answered on any stream.
+    answered: AtomicU64,
     lookout: Arc<Lookout>,
     live_feeds: LiveFeeds,
     strangers: Semaphore,
@@ -76,6 +78,7 @@ impl Service {
             known_keys: KnownKeys::default(),
             quotas: Quotas::default(),
             pace: Mutex::new(Pace::new(Instant::now())),
+            answered: AtomicU64::new(0),
             strangers: Semaphore::new(STRANGERS_MAX),
             history_threads: Arc::new(Semaphore::new(HISTORY_THREADS_MAX)),
         })

@@ -5,6 +5,9 @@
 //! So the gateway works out how many messages it *would* get if nobody waited, and asks for a pause
 //! that grows with that. The figure does not depend on the pause, so the two cannot chase each
 //! other. Each member counts only up to a bound, so one that floods cannot slow the rest.
+//!
+//! Under overload a member whose batches wait for seconds loses little by a longer pause still, and
+//! the cluster has no CPU to spare for its messages.
 
 use std::{
     collections::HashMap,
@@ -22,6 +25,14 @@ const MEMBER_MESSAGES_PER_SECOND_MAX: f64 = 2000.0;
 const FREE_MESSAGES_PER_SECOND: f64 = 12_000.0;
 /// What each message a second beyond that adds to the pause.
 const PAUSE_PER_EXCESS: Duration = Duration::from_nanos(500);
+const CROWD_PAUSE_MAX: Duration = Duration::from_millis(30);
+/// A wait up to this long is worth keeping short.
+const WAIT_PRIZED: Duration = Duration::from_millis(250);
+
+/// The pause for a member whose batches spend this long in the queues of an overloaded cluster.
+pub(super) fn pause_when_queued(wait: Duration) -> Duration {
+    (wait.saturating_sub(WAIT_PRIZED) / 4).min(PACE_MAX)
+}
 
 pub(super) struct Pace {
     since: Instant,
@@ -46,7 +57,7 @@ impl Pace {
             let rates = self.requests.drain().map(|(_, sent)| sent as f64 / period.as_secs_f64());
             let demand: f64 = rates.map(|rate| rate.min(MEMBER_MESSAGES_PER_SECOND_MAX)).sum();
             let excess = (demand - FREE_MESSAGES_PER_SECOND).max(0.0);
-            (self.since, self.pause) = (now, PAUSE_PER_EXCESS.mul_f64(excess).min(PACE_MAX));
+            (self.since, self.pause) = (now, PAUSE_PER_EXCESS.mul_f64(excess).min(CROWD_PAUSE_MAX));
         }
         self.pause
     }
@@ -64,7 +75,7 @@ mod tests {
             (100, 100, Duration::ZERO),
             (1, 1_000_000, Duration::ZERO),
             (100, 200, Duration::from_millis(4)),
-            (1000, 1000, PACE_MAX),
+            (1000, 1000, CROWD_PAUSE_MAX),
             (0, 0, Duration::ZERO),
         ] {
             (0..members).for_each(|member| pace.count(MemberId(member), rate_each));

@@ -4,7 +4,11 @@
 //! polls it for the next response also drives its reading. So a client that stops reading stops
 //! being read, and what it can leave unread is bounded by what it had in flight.
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::{Stream, StreamExt};
 use kestrel_api::{
@@ -16,7 +20,9 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, lookout::Pass, retryable, turned_away};
+use super::{
+    Service, access::bad_key, lookout::Pass, pace::pause_when_queued, retryable, turned_away,
+};
 use crate::gateway::Submitted;
 
 /// How long a batch outside a stream waits for a majority.
@@ -115,6 +121,10 @@ impl Service {
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
             serving,
+            last_wait: Duration::ZERO,
+            moved_at: Instant::now(),
+            pause: Duration::ZERO,
+            answered: self.answered.load(Relaxed),
             pass,
             service: self.clone(),
         })
@@ -134,7 +144,15 @@ pub(crate) struct Session<I> {
     finished: mpsc::UnboundedReceiver<Finished>,
     /// Runs from the last response, or from when something became owed.
     keep_alive: Pin<Box<Sleep>>,
+    /// How long the last batch to be answered had waited.
+    last_wait: Duration,
+    /// When that was, or when something became owed.
+    moved_at: Instant,
+    /// The last that was asked for.
+    pause: Duration,
     serving: watch::Receiver<bool>,
+    /// The service's count at the last response.
+    answered: u64,
     pass: Pass,
 }
 
@@ -149,6 +167,7 @@ struct Owed {
 struct Finished {
     id: u64,
     requests: usize,
+    taken_at: Instant,
     result: Result<Submitted, Invalid>,
 }
 
@@ -184,14 +203,17 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
             self.ending = Some(Err(Invalid("a message holds at most 16384 batches").into()));
             return;
         }
+        let taken_at = Instant::now();
         if self.owed.batches == 0 {
-            self.keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
+            self.moved_at = taken_at;
+            self.keep_alive.as_mut().reset(taken_at + KEEP_ALIVE.max(self.pause));
         }
         let requests = batches.iter().map(|batch| batch.requests.len()).sum();
         self.service.pace.lock().count(self.identity.member, requests);
         for pb::Batch { id, client, requests } in batches {
             let (done, count) = (self.done.clone(), requests.len());
-            let finish = move |result| _ = done.send(Finished { id, requests: count, result });
+            let finish =
+                move |result| _ = done.send(Finished { id, requests: count, taken_at, result });
             self.owed.batches += 1;
             self.owed.requests += count;
             match batch(self.identity, client, requests) {
@@ -206,30 +228,39 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
         /// Keeps a response to a few hundred KiB.
         const ANSWERS_MAX: usize = 8192;
 
-        let mut response = self.response();
+        let (now, mut replies) = (Instant::now(), Vec::new());
         let (mut next, mut answers) = (Some(first), 0);
-        while let Some(Finished { id, requests, result }) = next {
+        while let Some(Finished { id, requests, taken_at, result }) = next {
             self.owed.batches -= 1;
             self.owed.requests -= requests;
             answers += requests.max(1);
             let mut reply = pb::BatchReply { id, ..Default::default() };
             match result {
-                Ok(Ok(answers)) => reply.answers = answers.into_iter().map(Into::into).collect(),
+                Ok(Ok(answers)) => {
+                    self.service.answered.fetch_add(1, Relaxed);
+                    (self.last_wait, self.moved_at) = (now - taken_at, now);
+                    reply.answers = answers.into_iter().map(Into::into).collect();
+                }
                 Ok(Err(retry)) => reply.problem = Some(turned_away(retry).into()),
                 Err(invalid) => reply.problem = Some(Problem::from(invalid).into()),
             }
-            response.replies.push(reply);
+            replies.push(reply);
             next = if answers < ANSWERS_MAX { self.finished.try_recv().ok() } else { None };
         }
-        response
+        pb::SubmitResponse { replies, ..self.response() }
     }
 
     fn response(&mut self) -> pb::SubmitResponse {
         let now = Instant::now();
-        self.keep_alive.as_mut().reset(now + KEEP_ALIVE);
+        let own_wait = self.last_wait.max(now - self.moved_at);
+        let queued = own_wait.min(self.service.gateway.queue_wait());
+        self.pause = self.service.pace.lock().pause(now.into_std()).max(pause_when_queued(queued));
+        self.keep_alive.as_mut().reset(now + KEEP_ALIVE.max(self.pause));
+        let before = std::mem::replace(&mut self.answered, self.service.answered.load(Relaxed));
         pb::SubmitResponse {
+            settling: self.answered > before,
             not_serving: !*self.serving.borrow_and_update(),
-            pace_us: self.service.pace.lock().pause(now.into_std()).as_micros() as u32,
+            pace_us: self.pause.as_micros() as u32,
             ..Default::default()
         }
     }
