@@ -116,7 +116,7 @@ impl Names {
         let (mut next, mut seqs) = (Seq(first.ok_or(LogbookError::Foreign)?), HashMap::new());
         for name in lines {
             seqs.insert(name.into(), next);
-            next.0 += 1;
+            next = Seq(next.0.checked_add(1).ok_or(LogbookError::Foreign)?);
         }
         if next < unused {
             return Err(LogbookError::Behind);
@@ -180,5 +180,7 @@ mod tests {
         let other = Names::open(&path, "member 1 client 70", Seq(1));
         assert!(matches!(other, Err(LogbookError::Foreign)));
         assert!(Names::open(&path, OWNER, Seq(2)).is_ok());
+        fs::write(&path, format!("kestrel logbook v1 {OWNER} first {}\na\n", u64::MAX)).unwrap();
+        assert!(matches!(Names::open(&path, OWNER, Seq(2)), Err(LogbookError::Foreign)));
     }
 }
