@@ -7,8 +7,8 @@ use std::{env, fs, path::PathBuf, sync::LazyLock, time::Duration};
 
 use axum::{
     Router,
-    body::{Body, to_bytes},
-    http::{Request, StatusCode, header::CONTENT_TYPE},
+    body::{Body, Bytes, to_bytes},
+    http::{Request, StatusCode, header::CONTENT_TYPE, response::Parts},
 };
 use kestrel_api::{json, pb};
 use kestrel_model::key;
@@ -89,23 +89,27 @@ fn request(bytes: &[u8]) -> Option<Request<Body>> {
     request.body(body.into()).ok()
 }
 
-/// Every call ends, none fails for a reason of the replica's own, and what comes back is well formed.
-pub(crate) fn call(bytes: &[u8]) {
-    let (Some(request), (runtime, routes)) = (request(bytes), &*API) else { return };
+/// The response, unless the input is no request, or one that waits for news.
+fn exchange(bytes: &[u8]) -> Option<(Parts, Bytes)> {
+    let (request, (runtime, routes)) = (request(bytes)?, &*API);
     let path = request.uri().path().to_lowercase();
-    let (may_wait, is_head) =
-        (path.ends_with("feed") || path.ends_with("watch"), request.method() == "HEAD");
+    let may_wait = path.ends_with("feed") || path.ends_with("watch");
     let patience = if may_wait { Duration::from_millis(2) } else { Duration::from_secs(60) };
     let exchange = async {
         let Ok(response) = routes.clone().oneshot(request).await;
         let (head, body) = response.into_parts();
         (head, to_bytes(body, usize::MAX).await.expect("a body is whole"))
     };
-    let Ok((head, body)) = runtime.block_on(async { timeout(patience, exchange).await }) else {
-        return assert!(may_wait, "{path} hangs");
-    };
+    let response = runtime.block_on(async { timeout(patience, exchange).await }).ok();
+    assert!(response.is_some() || may_wait, "{path} hangs");
+    response
+}
+
+/// Every call ends, none fails for a reason of the replica's own, and what comes back is well formed.
+pub(crate) fn call(bytes: &[u8]) {
+    let Some((head, body)) = exchange(bytes) else { return };
     assert_ne!(head.status, StatusCode::INTERNAL_SERVER_ERROR);
-    let kind = head.headers.get(CONTENT_TYPE).filter(|_| !is_head);
+    let kind = head.headers.get(CONTENT_TYPE).filter(|_| !bytes[1..].starts_with(b"HEAD "));
     match kind.map_or("", |kind| kind.to_str().expect("it is text")) {
         kind if kind.ends_with("json") => _ = json::parse(&body).expect("it is JSON"),
         kind if kind.starts_with("text/csv") => {
@@ -146,7 +150,7 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
 const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&token=1 ping
     accounts/1/statement?token=2&from_height=1&to_height=9&limit=2&cursor.height=2&cursor.index=1
     accounts/1/statement.csv?token=9&from_time_us=1&to_time_us=9999999999999999&limit=3
-    holds/3?token=1 clients/0?token=1 clients/0/requests/2?token=9 receipts/3/0 header?height=2
+    holds/3?token=9 clients/0?token=1 clients/0/requests/2?token=9 receipts/3/0 header?height=2
     feed?cursor.height=1&cursor.index=0 operator/log?from_height=1&to_height=9 operator/status
     operator/balances?cursor=1&token=1";
 
@@ -163,4 +167,24 @@ pub(crate) fn config(bytes: &[u8]) {
 
 pub(crate) fn configs() -> Vec<Vec<u8>> {
     vec![settings().into()]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Mutations of a seed that is turned away at the door would test only the door.
+    #[test]
+    fn the_seeds_are_answered() {
+        for seed in calls().iter().filter(|seed| seed[1..].starts_with(b"POST /v1")) {
+            assert_eq!(exchange(seed).unwrap().0.status, StatusCode::OK);
+        }
+        for path in GETS.split_whitespace().filter(|path| !path.starts_with("feed")) {
+            let get = |member| exchange(format!("{member}GET /v1/{path}").as_bytes()).unwrap();
+            assert!(
+                ['\0', '\x01'].map(get).iter().any(|(head, _)| head.status.is_success()),
+                "{path}"
+            );
+        }
+    }
 }

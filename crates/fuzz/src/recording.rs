@@ -33,7 +33,7 @@ pub(crate) fn batches() -> Vec<Batch> {
     let (account, member, key) = (AccountId(9), MemberId(3), KeyId(1));
     let (amount, currency) = (Amount(5), Currency::EUR);
     let transfer = || Transfer::new(AccountId(1), AccountId(3), amount);
-    let hold = |id| Operation::Hold(Hold { id, transfer: transfer(), lifetime_ms: 9999 }.into());
+    let hold = |id| Operation::Hold(Hold { id, transfer: transfer(), lifetime_ms: 999_999 }.into());
     let payments = [
         Operation::Transfer(Transfer { reference: Some("invoice 7".into()), ..transfer() }),
         Operation::Linked([transfer(), Transfer::new(AccountId(2), AccountId(4), amount)].into()),
