@@ -25,15 +25,28 @@ single gRPC calls to any replica, with no delay, and partitions never part membe
 | | all, 90 | 102 | Replicas stop as diverged |
 | Votes for an older term (Figure 8) | all, 90 | **0** | |
 | | `hunt`, 90 | 7,350 | An acknowledged transfer is not in the log |
-| Vote before fsync | all, 90 | **0** | |
+| Vote before fsync | all but `power-cut`, 90 | **0** | |
+| | all, 90, seeds 1 and 2 | 12,194 and 8,449 | An acknowledged transfer is not in the log |
 
 I expected random kills, restores and partitions to find the old disk. They did not: it does harm only if a bare
 majority acknowledged something, one of it forgets, and the rest of it is away. `amnesia` stages that, and `hunt` cuts
 off leader after leader. Both were added after the misses; the first four rows are from before. Figure 8 still needs
 `--faults hunt`, which is worth running apart.
 
-A vote before fsync is out of its reach: killing a process loses nothing that the kernel has been given. That takes
-the simulator's disk, or a real loss of power.
+**Losing unsynced writes.** Killing a process loses nothing that the kernel has been given, so a vote before fsync was out of
+reach at first.
+
+| A disk that forgets, by | |
+|---|---|
+| A switch in the store | It would be in the binary that holds money. |
+| FUSE, or device-mapper | The most faithful, but needs privileges that a test suite does not have. |
+| Stopping the log's thread with `ptrace` | Shows who does not wait for a write, but not a sync that was left out. |
+| **A library that the lab preloads** | 70 lines of C around `pwrite` and `fdatasync`. The binary is the shipped one. |
+
+Only the last was built (`lab/src/cluster/power.rs`). It notes each file's size before its first unsynced write, and after the kill
+the lab cuts the file to somewhere between that and its end. `power-cut` also makes syncs stick for up to 0.6 s first, since a sync
+otherwise ends long before a vote arrives anywhere. It loses only what was appended: renames, and writes inside a file, are left to
+the simulator.
 
 **What it found.** The first run of `hunt` on the unplanted binary, meant only as a control, never finished: retries
 had made the history's search quadratic ([bugs](bugs.md)). The simulator could not see that, since a search costs it no

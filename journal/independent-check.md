@@ -30,8 +30,8 @@ requests in 116,000 to 145,000 calls, and every promise held. Before that it fou
 It saw no lost, repeated, stale or speculative answer, and got in nowhere.
 
 Three things are allowed by the documents but may surprise. A refused request can name an account that does not exist yet,
-and whoever opens it later can fetch that receipt. A replica that is cut off goes on serving token reads to a key whose
-revocation it has not seen, though nothing from after the revocation. `GetStatus` on an empty replica rejects a good key
+and whoever opens it later can fetch that receipt. A replica that is cut off went on serving token reads to a key whose
+revocation it had not seen, which is [now bounded](revocation.md). `GetStatus` on an empty replica rejects a good key
 that is newer than the genesis.
 
 ## That it can fail

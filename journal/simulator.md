@@ -70,8 +70,18 @@ by their outcomes alone. Of twelve smaller ones, six were missed at first, and e
 | a message for an earlier life | late messages were seconds late at most, and came at random moments | *ghosts*: old answers are delivered again just as a new question is put |
 | a roll call that raises no term | harm needs two lost disks and a block in flight | the fence is checked directly |
 | a snapshot that drops the tail | replicas fetched snapshots only when far behind | some scenarios fetch at the slightest lag |
+| a message from an earlier life | what does harm is an old *pulse*: its clock is ahead, so all of the new life's look stale, but only for as long as the old life had lasted, a few seconds here | each life's monotonic clock starts anywhere in a day |
+| a barrier that leaves a ballot to give | no schedule can turn it into harm: see below | the rule is checked directly |
 
-Two are still missed. It cannot see data races or anything about real time and memory: a lane runs atomically, and messages
+The fifth took longest, because we looked for a forgotten promise, and the barrier and the roll call fence those twice over. The
+guard is there for liveness, and the simulator's lives were too short to show it.
+
+The sixth we believe harmless. A replica that returns by a barrier holds a block of the barrier's term, and so refuses every
+candidate of that term, whose log is older. A candidate of a later term that it backed in its old life lacks the barrier, which a
+majority of the others signed before they left that term, and so cannot win. The guard stays, and what the simulator checks is only
+that it is there.
+
+It cannot see data races or anything about real time and memory: a lane runs atomically, and messages
 have no size. That is why it missed the retry livelock that chaos found, whose cause was CPU time.
 
 ## A hundred thousand seeds
