@@ -138,3 +138,18 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 | The worst site's p99 was 180 to 192 ms, with a spike every ten seconds. | The machines' default was BBR, which then cuts its window to four packets for 200 ms. | Replicas ask for CUBIC on their sockets (`server/src/tcp.rs`). |
 | A restart with 100 million accounts took 50 s. | Besides loading, it replayed 54,000 small blocks on one thread, because each was too small to share. | A long run of them is shared by stage. |
 | After `chaos --seed 105 --seconds 90 --faults hunt` on one 8-core VM, 6,956 requests were still unanswered two minutes after the last fault. | Blocks that follow an outage are large and nearly all repeats, and only a few fitted the history's cache. Each retry decoded a whole block, timed out, and came again: the archive threads took 73% of the machine. | Retries have their own cache, of a block's first attempts alone. The same seed recovers in 0.9 s. `retries_read_a_block_of_repeats_once_even_if_few_such_blocks_fit_the_cache` fails if retries use the cache of whole blocks again. |
+
+| After `chaos --seed 105 --seconds 90 --faults hunt` on one 8-core VM, 6,956 requests were still unanswered two minutes after the last fault. | Blocks that follow an outage are large and nearly all repeats, and only a few fitted the history's cache. Each retry decoded a whole block, timed out, and came again: the archive threads took 73% of the machine. | Retries have their own cache, of a block's first attempts alone. The same seed recovers in 0.9 s. Only that chaos run tests it. |
+
+## Found by reviewing the leader's lanes
+
+None lost or changed an answer. The figures are in virtual time, from [the scenarios](../crates/replica/tests/scenarios/lanes.rs)
+that failed first.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A flood of links of 16 made the others wait 747 ms. | A link counted as one request, so 32,000 transfers at each gateway passed as light. | It counts once for each transfer: 244 ms. |
+| One member that flooded every gateway had the others' parcels dropped. | The leader's queue had one bound for all lanes, below what seven gateways hold together. | A lane may be as long as what is left, so the longest is full first. |
+| A leader that had stepped down, or a candidate that had lost, reported a queue that grew for ever. Whenever it missed a leader's pulse it shrank its members' shares and slowed its beat. | It kept its lanes until the term changed. | It keeps them only while it leads or may win. |
+| A linearizable read whose barrier was lost waited behind a flood. | The barrier was not sent again if any later parcel was out, even one in a heavy member's lane. | Only a later one in the shared lane replaces it. |
+| A pulse with an absurd wait would have overflowed a sum. | It was believed as it came. | It is believed up to a minute. |

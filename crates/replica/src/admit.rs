@@ -112,7 +112,7 @@ impl Admission {
         if held >= self.share_requests() || self.bytes >= bytes_max {
             return Err(Retry::Overloaded(self.limits.retry_after));
         }
-        let requests = u64::from(batch.requests);
+        let requests = batch.weight;
         self.members.insert(batch.member, held + requests);
         self.requests += requests;
         self.bytes += cost(batch);
@@ -122,7 +122,7 @@ impl Admission {
 
     /// Frees what a batch held, now that it is answered.
     pub(crate) fn release(&mut self, batch: &Submission) {
-        let requests = u64::from(batch.requests);
+        let requests = batch.weight;
         self.requests -= requests;
         self.bytes -= cost(batch);
         match self.members.get_mut(&batch.member) {
@@ -165,7 +165,8 @@ mod tests {
     use super::*;
 
     fn batch(member: u64, requests: u32) -> Submission {
-        Submission { call: CallId(0), member: MemberId(member), requests, bytes: Bytes::new() }
+        let (call, member) = (CallId(0), MemberId(member));
+        Submission { call, member, requests, weight: requests.into(), bytes: Bytes::new() }
     }
 
     /// Offers batches of 1,000 until one is refused, and returns how many were not.

@@ -16,8 +16,8 @@ use crate::{Lane, Pipeline, Replica, lanes::Lanes, order::Order};
 const SKEW_US_MAX: u64 = 1_000_000;
 
 pub(crate) struct Cutter {
-    /// The term for which the parcels were sent. Gateways send them again for another.
-    term: Term,
+    /// The term that this replica leads or stands for. Gateways send parcels again for another.
+    term: Option<Term>,
     lanes: Lanes,
     /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
     taken: BTreeSet<Ticket>,
@@ -39,12 +39,9 @@ enum Heard {
 
 impl Replica {
     pub(crate) fn on_parcel(&mut self, from: ReplicaId, lane: Lane, parcel: Parcel) {
-        let Some((term, leader)) = self.order.as_ref().and_then(Order::leader_or_choice) else {
-            return;
-        };
-        if leader == self.id() && parcel.ticket.replica == from {
-            self.cutter.enter(term);
-            let has_room = self.cutter.lanes.bytes() < 2 * self.tuning.gateway_bytes_max;
+        self.cutter.enter(self.own_term());
+        if self.cutter.term.is_some() && parcel.ticket.replica == from {
+            let has_room = self.cutter.lanes.has_room(lane, 2 * self.tuning.gateway_bytes_max);
             if has_room && self.cutter.taken.insert(parcel.ticket) {
                 self.cutter.lanes.push(self.now(), lane, parcel);
             }
@@ -55,9 +52,7 @@ impl Replica {
     }
 
     pub(crate) fn cut(&mut self) {
-        if let Some(order) = &self.order {
-            self.cutter.enter(order.term());
-        }
+        self.cutter.enter(self.own_term());
         while self.block_due().is_some_and(|due| due <= self.now()) {
             let bytes_max = self.brake.block_bytes_max(self.tuning.block_bytes_max);
             let parcels = self.cutter.lanes.take(bytes_max, self.room_for_heavy());
@@ -91,6 +86,12 @@ impl Replica {
         self.cutter.lanes.longest_wait(self.now())
     }
 
+    /// The present term, while this replica leads it or may yet win it.
+    fn own_term(&self) -> Option<Term> {
+        let (term, leader) = self.order.as_ref().and_then(Order::leader_or_choice)?;
+        (leader == self.id()).then_some(term)
+    }
+
     /// The leader's clock, kept close to the time that a majority of clocks have reached. The
     /// ledger's time never goes back, so one block from next year would expire every hold, put all
     /// history past retention, and then stop time for a year. Zero takes the parent's time.
@@ -122,7 +123,7 @@ impl Replica {
 impl Cutter {
     pub(crate) fn new(entropy: [u8; 32]) -> Self {
         Self {
-            term: Term(0),
+            term: None,
             lanes: Lanes::default(),
             taken: BTreeSet::new(),
             cut_at: Duration::ZERO,
@@ -137,7 +138,7 @@ impl Cutter {
         self.taken.remove(ticket);
     }
 
-    fn enter(&mut self, term: Term) {
+    fn enter(&mut self, term: Option<Term>) {
         if term != self.term {
             *self = Self { term, blocks_cut: self.blocks_cut, ..Self::new(self.entropy) };
         }

@@ -15,6 +15,8 @@ use crate::{Endpoint, Lane, Message, Notice, Replica, Submission};
 /// A parcel that is not final this long after it was last sent, plus twice what blocks have lately
 /// taken, is sent again.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
+/// A leader's word on its queue is believed up to this.
+const QUEUE_WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) struct Forwarder {
     me: Endpoint,
@@ -75,7 +77,7 @@ impl Replica {
     /// How long heavy members' parcels wait for a block, by the leader's last word.
     pub(crate) fn leaders_queue_wait(&self) -> Duration {
         let theirs = self.leader().and_then(|leader| self.peers.live_pulse(leader, self.now()));
-        theirs.map_or_else(|| self.queue_wait(), |pulse| pulse.queue_wait)
+        theirs.map_or_else(|| self.queue_wait(), |pulse| pulse.queue_wait.min(QUEUE_WAIT_MAX))
     }
 
     /// The leader or, during an election, the candidate that this replica voted for: parcels that
@@ -163,7 +165,7 @@ impl Forwarder {
         let mut requests = 0;
         while let Some(batch) = first.get_mut().pop_front() {
             bytes.extend_from_slice(&batch.bytes);
-            requests += batch.requests as usize;
+            requests += batch.weight as usize;
             batches.push(batch);
             if bytes.len() >= bytes_max || requests >= BATCH_REQUESTS_MAX / 2 {
                 break;
@@ -181,10 +183,11 @@ impl Forwarder {
         Some((lane, parcel))
     }
 
-    /// A bare barrier is not worth sending again while a later parcel does its job. This bounds
-    /// what reads leave behind during a stall.
+    /// A bare barrier is not worth sending again while a later parcel does its job as soon, which
+    /// one in a member's own lane may not. This bounds what reads leave behind during a stall.
     fn drop_superseded_barriers(&mut self, now: Duration) {
-        let Some((&newest, _)) = self.in_flight.last_key_value() else { return };
+        let newest = self.in_flight.iter().rfind(|(_, held)| held.lane == Lane::Shared);
+        let Some((&newest, _)) = newest else { return };
         self.in_flight.retain(|&number, held| {
             number == newest || !held.batches.is_empty() || now < held.sent_at + RESEND_AFTER
         });

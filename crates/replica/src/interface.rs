@@ -33,6 +33,8 @@ pub struct Submission {
     pub(crate) call: CallId,
     pub(crate) member: MemberId,
     pub(crate) requests: u32,
+    /// The requests that it counts as against any limit: a link counts once for each transfer.
+    pub(crate) weight: u64,
     pub(crate) bytes: Bytes,
 }
 
@@ -40,7 +42,8 @@ impl Submission {
     /// Encodes `batch`, whose key and bounds the caller has checked.
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, requests) = (batch.client.member, batch.requests.len() as u32);
-        Self { call, member, requests, bytes: codec::encode(batch).into() }
+        let weights = batch.requests.iter().map(|it| it.operation.transfers().len().max(1) as u64);
+        Self { call, member, requests, weight: weights.sum(), bytes: codec::encode(batch).into() }
     }
 
     /// The length of the encoded batch, in bytes.

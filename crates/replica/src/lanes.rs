@@ -33,6 +33,17 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
+    /// A lane may be as long as what is left of `bytes_max`, so the longest is the first to be full.
+    pub(crate) fn has_room(&self, lane: Lane, bytes_max: usize) -> bool {
+        let length = match lane {
+            Lane::Shared => self.shared_bytes,
+            Lane::Own(member) => {
+                self.last_stamps.get(&member).map_or(0, |last| last - self.served) as usize
+            }
+        };
+        length + self.bytes() < bytes_max
+    }
+
     pub(crate) fn push(&mut self, now: Duration, lane: Lane, parcel: Parcel) {
         match lane {
             Lane::Shared => {
@@ -75,7 +86,7 @@ impl Lanes {
         parcels
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.shared_bytes + self.own_bytes
     }
 

@@ -1,6 +1,7 @@
 //! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
 //! same on any machine. Safety under random faults is the simulator's business.
 
+mod lanes;
 mod stage;
 
 use std::time::Duration;

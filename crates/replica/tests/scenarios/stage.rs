@@ -47,6 +47,10 @@ pub(crate) struct Call {
     pub(crate) reply: Option<(Reply, Duration)>,
 }
 
+pub(crate) fn transfer() -> Transfer {
+    Transfer::new(AccountId(1), AccountId(2), Amount(1))
+}
+
 struct Credulous;
 
 impl Verifier for Credulous {
@@ -80,8 +84,18 @@ impl Stage {
     }
 
     pub(crate) fn submit(&mut self, site: usize, member: u64, requests: u64) -> usize {
-        let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(1));
-        let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer) };
+        self.submit_all(site, member, requests, Operation::Transfer(transfer()))
+    }
+
+    /// Submits a batch of this many requests for the same operation.
+    pub(crate) fn submit_all(
+        &mut self,
+        site: usize,
+        member: u64,
+        requests: u64,
+        operation: Operation,
+    ) -> usize {
+        let request = Request { seq: Seq(0), operation };
         let client = ClientId { member: MemberId(member), number: 0 };
         let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
         self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
@@ -163,7 +177,8 @@ impl Stage {
             }
             Command::Execute(ExecutionJob::Execute(block)) => {
                 let executed = site.execute(block);
-                let cost = site.request_time * executed.effects.len() as u32;
+                let legs = executed.body.requests().map(|(_, it)| it.operation.transfers().len());
+                let cost = site.request_time * legs.sum::<usize>() as u32;
                 site.executor_free_at = site.executor_free_at.max(now) + cost;
                 let at = site.executor_free_at;
                 self.schedule(at, id, Event::Executed(Arc::new(executed)));
