@@ -133,7 +133,7 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 | Symptom | Cause | Fix |
 |---|---|---|
 | With only replicas 0, 4, 5 and 6 in touch at peak, nobody was elected in 15 s and 16 terms. | A voter sends its parcels along with its vote. They came to 8 MB, the ballot waited behind them on a link that had been idle, and the candidate timed out. Each new term sent them again. Late pulses also made sound leaders step down. | Pulses, heartbeats and ballots have a connection of their own (`a_ballot_passes_a_link_that_is_jammed`). |
-| After a blackout, the lead changed seven times in 7 s. | Light members were never held back, so in an outage hundreds of them filled the pipeline. Each new leader got it all at once, lagged, and handed over. | What they put in flight together is bounded (`light_members_pass_a_full_window_but_not_without_bound`). |
+| After a blackout, the lead changed seven times in 7 s. | Light members were never held back, so in an outage hundreds of them filled the pipeline. Each new leader got it all at once, lagged, and handed over. | What they put in flight together is bounded, now by the gateway's budget. |
 | The loss of three stalled the rest for 3.8 s, and a returning follower left Raft again up to five times. | raft-rs repeats a probe at every heartbeat until it is answered, and each was up to 1 MiB. It also resent what the follower had just pulled. | A probe carries one block, an append at most 64 KiB; a follower that returns is probed afresh, and waits two more round trips before it gives up. |
 | The worst site's p99 was 180 to 192 ms, with a spike every ten seconds. | The machines' default was BBR, which then cuts its window to four packets for 200 ms. | Replicas ask for CUBIC on their sockets (`server/src/tcp.rs`). |
 | A restart with 100 million accounts took 50 s. | Besides loading, it replayed 54,000 small blocks on one thread, because each was too small to share. | A long run of them is shared by stage. |

@@ -6,8 +6,8 @@
 //! - The gateway with the longest floor *sets the beat*: it seals one parcel a beat, and the leader
 //!   cuts a block the moment that parcel arrives. So its transfers are batched once, and only
 //!   those of the other sites, which have time to spare, are batched twice.
-//! - The beat slows only far above peak load or under overload, where CPU is what limits the wait. Large blocks share
-//!   signatures, syncs and the upper levels of the state's tree.
+//! - The beat slows only far above peak load or under overload, where CPU is what limits the wait.
+//!   Large blocks share signatures, syncs and the upper levels of the state's tree.
 
 use std::time::Duration;
 

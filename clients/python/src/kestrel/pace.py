@@ -15,7 +15,7 @@ from . import errors
 from .v1.ledger_pb2 import SubmitBatchResponse
 from .v1.operation_pb2 import Answer, Request
 
-PACE_MAX_S = 0.03
+PACE_MAX_S = 0.25
 BATCH_REQUESTS_MAX = 1024
 
 Send = Callable[[Sequence[Request]], SubmitBatchResponse]
