@@ -139,7 +139,6 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 | A restart with 100 million accounts took 50 s. | Besides loading, it replayed 54,000 small blocks on one thread, because each was too small to share. | A long run of them is shared by stage. |
 | After `chaos --seed 105 --seconds 90 --faults hunt` on one 8-core VM, 6,956 requests were still unanswered two minutes after the last fault. | Blocks that follow an outage are large and nearly all repeats, and only a few fitted the history's cache. Each retry decoded a whole block, timed out, and came again: the archive threads took 73% of the machine. | Retries have their own cache, of a block's first attempts alone. The same seed recovers in 0.9 s. `retries_read_a_block_of_repeats_once_even_if_few_such_blocks_fit_the_cache` fails if retries use the cache of whole blocks again. |
 
-| After `chaos --seed 105 --seconds 90 --faults hunt` on one 8-core VM, 6,956 requests were still unanswered two minutes after the last fault. | Blocks that follow an outage are large and nearly all repeats, and only a few fitted the history's cache. Each retry decoded a whole block, timed out, and came again: the archive threads took 73% of the machine. | Retries have their own cache, of a block's first attempts alone. The same seed recovers in 0.9 s. Only that chaos run tests it. |
 
 ## Found by reviewing the leader's lanes
 
