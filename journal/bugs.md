@@ -133,7 +133,7 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 | Symptom | Cause | Fix |
 |---|---|---|
 | With only replicas 0, 4, 5 and 6 in touch at peak, nobody was elected in 15 s and 16 terms. | A voter sends its parcels along with its vote. They came to 8 MB, the ballot waited behind them on a link that had been idle, and the candidate timed out. Each new term sent them again. Late pulses also made sound leaders step down. | Pulses, heartbeats and ballots have a connection of their own (`a_ballot_passes_a_link_that_is_jammed`). |
-| After a blackout, the lead changed seven times in 7 s. | Light members were never held back, so in an outage hundreds of them filled the pipeline. Each new leader got it all at once, lagged, and handed over. | What they put in flight together is bounded, now by the gateway's budget. |
+| After a blackout, the lead changed seven times in 7 s. | Light members were never held back, so in an outage hundreds of them filled the pipeline. Each new leader got it all at once, lagged, and handed over. | What they put in flight together is bounded (`an_outage_does_not_let_light_members_pile_up_without_bound`). |
 | The loss of three stalled the rest for 3.8 s, and a returning follower left Raft again up to five times. | raft-rs repeats a probe at every heartbeat until it is answered, and each was up to 1 MiB. It also resent what the follower had just pulled. | A probe carries one block, an append at most 64 KiB; a follower that returns is probed afresh, and waits two more round trips before it gives up. |
 | The worst site's p99 was 180 to 192 ms, with a spike every ten seconds. | The machines' default was BBR, which then cuts its window to four packets for 200 ms. | Replicas ask for CUBIC on their sockets (`server/src/tcp.rs`). |
 | A restart with 100 million accounts took 50 s. | Besides loading, it replayed 54,000 small blocks on one thread, because each was too small to share. | A long run of them is shared by stage. |
@@ -151,4 +151,6 @@ that failed first.
 | One member that flooded every gateway had the others' parcels dropped. | The leader's queue had one bound for all lanes, below what seven gateways hold together. | A lane may be as long as what is left, so the longest is full first. |
 | A leader that had stepped down, or a candidate that had lost, reported a queue that grew for ever. Whenever it missed a leader's pulse it shrank its members' shares and slowed its beat. | It kept its lanes until the term changed. | It keeps them only while it leads or may win. |
 | A linearizable read whose barrier was lost waited behind a flood. | The barrier was not sent again if any later parcel was out, even one in a heavy member's lane. | Only a later one in the shared lane replaces it. |
-| A pulse with an absurd wait would have overflowed a sum. | It was believed as it came. | It is believed up to a minute. |
+| A gateway that was cut off took all of 180,000 requests from 900 light members, to land on the next leader at once. | The bound on light members together, [a fix from separate machines](#found-on-separate-machines), had gone with the gateway's queue. | Once the shared lane holds half the budget, each member gets an equal part of that: 36,000. |
+| During another's flood, a ping could earn an idle member a pause of up to 250 ms. Found by reading, and has no test. | The time since its last answer counted as a wait even when nothing was owed. | It counts only while something is. |
+| A pulse with an absurd wait would have overflowed a sum. Likewise. | It was believed as it came. | It is believed up to a minute. |

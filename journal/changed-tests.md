@@ -71,3 +71,22 @@ With both mends, seeds 0 to 9,999 passed at the first try.
 | 26f0983: 39 snapshots, not 40 | Right. Ten minutes are 40 periods, and the genesis is the first one's snapshot. Still exact. |
 | 64b66f1: the balance proof test opens an account | Stricter. It had left the tree's growth to chance. |
 | 56e1a30, 990a454: expected heights and counts | They follow deliberate changes to refounding and to the schedule, and are still exact. |
+
+## Since 05ba69b
+
+Every change to an existing test, to the simulator and to chaos, up to 405f9a7, judged by someone who made none of them.
+
+| Change | Verdict |
+|---|---|
+| e533839: `light_members_pass_a_full_window_but_not_without_bound` went with the gateway's queue | **Not as strict; replaced.** Its turns and its light members have successors, but nothing tested its bound on them together, and the system had lost that bound. The bound is back, and `an_outage_does_not_let_light_members_pile_up_without_bound` counts exactly what is held. |
+| 686736d: `a_crash_during_a_fetch_leaves_the_old_state_or_the_new` lets a draft survive the boot | The old demand contradicts resuming, and the new ones go further: each crash is followed by a save and by a fetch. **But it excused any draft after any crash; tightened.** Only the fetch's own may survive, and only beside the old state. |
+| 645db59: the simulator starts each monotonic clock anywhere in a day | It finds times that leak from an old life. **But no life began near zero any more, as every real one does; tightened.** Half do again. |
+| aef0bd0, 645db59: the oracle checks `current_at` and spent ballots; a planted bug that is missed always fails the run | Stricter. |
+| e533839: the simulator draws `gateway_requests` for `burst_requests` | As strict. The same odds and the same small value, for the setting that took the old one's place. No deadline or bound moved. |
+| 535c612: chaos cuts the power | Stricter. No check or limit moved. It is one more kind to draw from, so a seed of the default mix no longer means what it did. |
+| cd41971: the model releases only so many expired holds in a block, and reads hide the rest | Right. It follows a deliberate change of [the rules](../docs/rules.md). Headers, effects and reads must still be equal. |
+| e533839: the pace's test expects `CROWD_PAUSE_MAX` | The same 30 ms under a new name. |
+| 9cafbff: the greeting is of version 3, and the unknown one is 99 | Right. The wire changed, and the bytes are still pinned. |
+| 3c32c87: the replica's tests take their delays from `wan7.csv` | The same 49 numbers. |
+| 055143a: `dev_keeps_its_data_revives_a_killed_replica_and_leaves_no_process_behind` | Stricter. It kills the same process, and also tries a second `dev`. |
+| abe8ea1, 273640f: the history's model chain and the fuzz target `disk` share code with new tests | As strict. They make the same draws and the same replacements. |

@@ -33,6 +33,9 @@ const SHARE_OF_FREE: u64 = 4;
 const SHARE_MIN_DIVISOR: u64 = 256;
 /// While nothing queues, a member is light up to this fraction of the budget.
 const LIGHT_DIVISOR: u64 = 32;
+/// Once the shared lane holds this fraction of the budget, each member gets only an equal part of
+/// that. It fills in an outage, and all of it then lands on each new leader at once.
+const SHARED_DIVISOR: u64 = 2;
 
 /// The batches that a gateway holds, from their arrival until they are answered.
 pub(crate) struct Admission {
@@ -57,7 +60,8 @@ struct Limits {
 
 impl Replica {
     pub(crate) fn on_submit(&mut self, submission: Submission) {
-        match self.open_to_members().and_then(|()| self.admission.offer(&submission)) {
+        let shared = self.forwarder.shared_requests();
+        match self.open_to_members().and_then(|()| self.admission.offer(&submission, shared)) {
             Ok(lane) => self.forwarder.push(lane, submission),
             Err(retry) => self.out.push(Command::Reply(Reply::Retry(submission.call, retry))),
         }
@@ -104,12 +108,15 @@ impl Admission {
         Self { members, requests: 0, bytes: 0, resolving, limits }
     }
 
-    fn offer(&mut self, batch: &Submission) -> Result<Lane, Retry> {
+    /// The gateway has `shared` requests in the shared lane.
+    fn offer(&mut self, batch: &Submission, shared: u64) -> Result<Lane, Retry> {
         let held = self.members.get(&batch.member).copied().unwrap_or(0);
         let is_modest = held < self.limits.share_requests_min;
         // Requests can be large. Half of the memory is kept for members that hold few of them.
         let bytes_max = if is_modest { self.limits.bytes } else { self.limits.bytes / 2 };
-        if held >= self.share_requests() || self.bytes >= bytes_max {
+        let shared_max = self.limits.budget_requests / SHARED_DIVISOR;
+        let is_crowding = shared >= shared_max && held * self.members.len() as u64 >= shared_max;
+        if held >= self.share_requests() || self.bytes >= bytes_max || is_crowding {
             return Err(Retry::Overloaded(self.limits.retry_after));
         }
         let requests = batch.weight;
@@ -171,19 +178,19 @@ mod tests {
 
     /// Offers batches of 1,000 until one is refused, and returns how many were not.
     fn flood(admission: &mut Admission, member: u64) -> usize {
-        std::iter::from_fn(|| admission.offer(&batch(member, 1000)).ok()).count()
+        std::iter::from_fn(|| admission.offer(&batch(member, 1000), 0).ok()).count()
     }
 
     #[test]
     fn each_flood_leaves_room_for_a_lighter_member() {
         let mut admission = Admission::new(&Tuning::default());
         assert_eq!([1, 2, 3, 4].map(|member| flood(&mut admission, member)), [50, 13, 3, 1]);
-        assert_eq!(admission.offer(&batch(5, 200)), Ok(Lane::Shared));
-        assert_eq!(admission.offer(&batch(5, 200)), Ok(Lane::Shared));
-        assert!(admission.offer(&batch(5, 200)).is_err());
+        assert_eq!(admission.offer(&batch(5, 200), 0), Ok(Lane::Shared));
+        assert_eq!(admission.offer(&batch(5, 200), 0), Ok(Lane::Shared));
+        assert!(admission.offer(&batch(5, 200), 0).is_err());
 
         (0..50).for_each(|_| admission.release(&batch(1, 1000)));
-        assert_eq!(admission.offer(&batch(2, 1000)), Ok(Lane::Own(MemberId(2))));
+        assert_eq!(admission.offer(&batch(2, 1000), 0), Ok(Lane::Own(MemberId(2))));
     }
 
     #[test]
@@ -197,10 +204,10 @@ mod tests {
     #[test]
     fn a_repeat_counts_until_the_history_has_answered_it() {
         let mut admission = Admission::new(&Tuning { gateway_requests: 10, ..Tuning::default() });
-        admission.offer(&batch(1, 10)).unwrap();
+        admission.offer(&batch(1, 10), 0).unwrap();
         admission.keep_until_resolved(batch(1, 10));
-        assert!(admission.offer(&batch(1, 10)).is_err());
+        assert!(admission.offer(&batch(1, 10), 0).is_err());
         admission.release_resolved(CallId(0));
-        assert!(admission.offer(&batch(1, 10)).is_ok());
+        assert!(admission.offer(&batch(1, 10), 0).is_ok());
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Forwarder {
     in_flight: BTreeMap<u64, InFlight>,
     /// Where those were last sent.
     target: Option<(Term, ReplicaId)>,
+    /// The weight of the shared lane's batches, sealed or not.
+    shared_requests: u64,
 }
 
 struct InFlight {
@@ -126,11 +128,19 @@ impl Forwarder {
             next_number: 0,
             in_flight: BTreeMap::new(),
             target: None,
+            shared_requests: 0,
         }
     }
 
     pub(crate) fn push(&mut self, lane: Lane, batch: Submission) {
+        if lane == Lane::Shared {
+            self.shared_requests += batch.weight;
+        }
         self.unsealed.entry(lane).or_default().push_back(batch);
+    }
+
+    pub(crate) fn shared_requests(&self) -> u64 {
+        self.shared_requests
     }
 
     /// Makes sure that another parcel goes out, and returns its number. That parcel and all later
@@ -151,7 +161,11 @@ impl Forwarder {
 
     /// Lets go of a parcel that is final, and returns its batches. A second copy finds none.
     pub(crate) fn finish(&mut self, number: u64) -> Vec<Submission> {
-        self.in_flight.remove(&number).map(|held| held.batches).unwrap_or_default()
+        let Some(held) = self.in_flight.remove(&number) else { return Vec::new() };
+        if held.lane == Lane::Shared {
+            self.shared_requests -= held.batches.iter().map(|batch| batch.weight).sum::<u64>();
+        }
+        held.batches
     }
 
     fn has_unsealed(&self) -> bool {

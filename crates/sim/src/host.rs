@@ -30,7 +30,8 @@ impl World {
             return Ok(());
         }
         let incarnation = Incarnation(self.dice.any());
-        machine.monotonic_start = us(incarnation.0 % DAY_US);
+        // Half start at zero, as real processes do: only there can a time in the past underflow.
+        machine.monotonic_start = us((incarnation.0 % (2 * DAY_US)).saturating_sub(DAY_US));
         let (clock, machine) = (self.clock(replica, self.now()), &self.machines[replica.index()]);
         let (keys, (sign, signed)) = (self.keys.clone(), mpsc::channel());
         let config = Config {

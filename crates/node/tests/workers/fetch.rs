@@ -208,6 +208,8 @@ fn a_crash_during_a_fetch_leaves_the_old_state_or_the_new() {
         let found = (status.final_header, status.ordered.0);
         assert!(found == (header(20), 20) || (!reported && found == (header(6), 8)));
         outcomes.insert((reported, found.1));
+        let is_of_use = |name: &str| name == "snapshot-fetching.draft" && found.1 < 20;
+        assert!(host.files("snapshot").iter().all(|it| !it.ends_with("draft") || is_of_use(it)));
 
         // Whatever it left is gone after the next snapshot, whether that is saved or fetched.
         let mut hosts = network.hosts;

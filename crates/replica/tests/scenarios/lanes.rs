@@ -65,3 +65,23 @@ fn a_read_whose_barrier_was_lost_does_not_wait_behind_a_flood() {
     stage.run(2500 * MS, flood);
     assert_within(stage.calls[read].wait().expect("it is answered"), 0..=1300);
 }
+
+/// The leader never holds the shared lane up, so all of it reaches each new leader at once.
+#[test]
+fn an_outage_does_not_let_light_members_pile_up_without_bound() {
+    let mut stage = Stage::new(&Tuning::default());
+    stage.sites[6].cut_off = true;
+    stage.run(9000 * MS, |stage| _ = stage.submit(6, stage.now.as_millis() as u64 % 900, 20));
+    // Half of the gateway's budget is 37 for each, which is two batches.
+    assert_eq!(stage.calls.iter().filter(|call| call.reply.is_none()).count(), 2 * 900);
+    let newcomer = stage.submit(6, 900, 20);
+    stage.run(MS, |_| {});
+
+    stage.sites[6].cut_off = false;
+    stage.run(3000 * MS, |_| {});
+    assert!(stage.calls.iter().all(|call| call.reply.is_some()));
+    assert!(stage.calls[newcomer].wait().is_some());
+    let burst = [1000; 40].map(|requests| stage.submit(6, FLOODER, requests));
+    stage.run(3000 * MS, |_| {});
+    assert!(burst.iter().all(|call| stage.calls[*call].wait().is_some()), "the bound has lifted");
+}

@@ -252,7 +252,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
 
     fn response(&mut self) -> pb::SubmitResponse {
         let now = Instant::now();
-        let own_wait = self.last_wait.max(now - self.moved_at);
+        // A stream that is merely idle is not queueing, and its pings must not earn it a pause.
+        let unmoved = if self.owed.batches > 0 { now - self.moved_at } else { Duration::ZERO };
+        let own_wait = self.last_wait.max(unmoved);
         let queued = own_wait.min(self.service.gateway.queue_wait());
         self.pause = self.service.pace.lock().pause(now.into_std()).max(pause_when_queued(queued));
         self.keep_alive.as_mut().reset(now + KEEP_ALIVE.max(self.pause));
