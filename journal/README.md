@@ -12,7 +12,8 @@ prototypes that came before the first commit.
 | [A leader or none](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
 | [The core and its workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
 | [Elections](elections.md) | Our own timers, ranked by where the leader is best placed. Parcels travel with the vote. |
-| [Backpressure](backpressure.md) | Queues stand at the gateways, whose windows follow the delay above the network's floor. The leader brakes for a straggler. |
+| [Backpressure](backpressure.md) | The leader brakes for a straggler, and every worker's queue is bounded. Windows at the gateways came first, and lost. |
+| [Lanes](lanes.md) | An overload queues at the leader, in a fair lane for each heavy member. It ended a storm of retries that fed itself. |
 | [Proving an old block](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
 
 ## Execution

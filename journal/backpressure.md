@@ -1,5 +1,7 @@
 # Backpressure: where the queue should stand
 
+*The windows at the gateways, which the first two parts describe, have since given way to [lanes at the leader](lanes.md).*
+
 **The problem.** Bounding every queue in bytes keeps memory flat, but not waits. The leader's window must hold 120,000
 transfers to reach a million a second; if execution slows to 50,000 a second, that same window is 2.4 s of queue in front
 of every member. The target is that members who do not flood keep a p99 under 250 ms. So the excess has to wait at the
@@ -121,4 +123,4 @@ Replicas 0, 1 and 6 for a minute at peak, one run each on a shared machine. A sl
 | Slow | 496 to 514 | 1,162 to 1,292 | 175 | 3 |
 
 The brake never went on. A slow replica holds two ledgers while it fetches a snapshot. Its own members waited up to 1.6 s in the first two
-seconds, until it said that it was not serving. It says so at 256 blocks behind, which is half a second at peak but several when the beat is slow.
+seconds, until it said that it was not serving. It says so at about half a second behind.

@@ -1,0 +1,63 @@
+# Lanes: the queue moves to the leader
+
+**The problem.** With [windows at the gateways](backpressure.md), the others' p99 during a flood was 368 ms, against a target of 250.
+We meant to tune that, and first ran what we had never run: a surge of four times the capacity on two cores.
+
+    kestrel-lab bench --rate 10000 --cores 2 --surge 2:6:500000 --seconds 12
+
+**It never ended.** Ten minutes after a surge of six seconds, the cluster had ordered 82 million requests for 3 million transfers,
+and we stopped it. No answer was wrong, but this was a failure that feeds itself:
+
+1. A batch waited seconds for its turn at its gateway. After 2 s with no answer the client took the gateway for stuck, and sent
+   everything again to another.
+2. Both copies were ordered and executed. The second then waited for the history to find the first, and was by then no longer
+   counted against its member.
+3. That queue filled, and its overflow was told "history missing". So the client went elsewhere and sent it a third time.
+
+## Where should the queue stand?
+
+| | For | Against |
+|---|---|---|
+| At the gateways, each with a window that follows its own waits | Nothing crosses the network before its turn. | News of a queue is 115 ms old. Seven controllers compete, and none can tell a queue from a slow disk, or its own queue from another's. That had taken three special cases, and a gap remained. |
+| The same, with credit from the leader | One controller. | The news is as old, and credit is wasted on a gateway that does not use it. Not built. |
+| **At the leader** | It sees its own executor's backlog at once, and all members, so fairness is exact. | A new leader must be sent the whole queue. Parcels must say whose they are. |
+
+We built the third beside the first. The first is kept as [a patch](../experiments/gateway-throttle) to `e533839`.
+
+COMPARISON
+
+**How the leader decides.** We designed a controller by delay with a learnt base, as before, and then found that none is needed.
+Heavy members' parcels go while the leader's executor has under 20 ms of work, which keeps it busy by construction whatever the noise.
+A window of what has lately become final in a little over a round trip catches slower followers, disks and links. Neither has any state but two
+averages. Light members share a lane that is never held, so at peak the throttle touches nothing: the largest bank has 950 requests in
+flight, and the bar is 2,048.
+
+We considered ranking parcels by their member's load in flight, which needs no lanes. On paper it makes the largest honest bank wait 380
+ms behind a flooder that is starved too, since most of what a bank has in flight is in the pipeline and not in the queue.
+
+## What failed on the way
+
+| Step | The surge on two cores, transfers a second |
+|---|---|
+| Lanes; repeats count until they are answered; a client stays with a gateway that is answering others | 8,000 to 32,000 |
+| Members that wait long are asked to send seldom, and what piles up at a client leaves in large batches | 63,000 to 84,000 |
+| Larger blocks while the queue is long | 76,000 to 93,000 |
+
+(While the surge lasted. One run each, on a shared machine.)
+
+- **We had guessed that the storm was the whole problem.** With it gone, the CPU went on 900 members' tiny messages: three transfers a batch,
+  each in a parcel of its own, and 18,000 keep-alives a second. A member that waits two seconds loses nothing by sending four times a second.
+- **An executor that is gated by whole blocks idles.** Slowed execution reached 43,000 of 50,000 a second until the leader allowed for how
+  much of the block in hand should be done by now. Then 47,000.
+- **Shrinking the gateway's budget with the queue refused the wrong members.** The flooder's old requests then filled the whole budget, and
+  its neighbours were left the minimum. What shrinks now is the most that one member may hold.
+- **Slowing the beat for any queue cost a burst's bystanders 20 to 40 ms.** It now takes a queue that lasts.
+- **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound follows the beat.
+
+## Limits
+
+- With a fast leader and a slow majority, a flood's first second can cost the others up to 0.7 s in virtual time, since the leader learns of
+  that queue a round trip late. After it they wait under 250 ms.
+- Shares are equal, not in proportion to a bank's usual traffic. When all 900 overload, the largest bank gets what the smallest can use, and
+  what it had in flight at the start can wait for as long as the overload lasts.
+- A member's batch in the shared lane can overtake an earlier one in its own. Order between batches was never promised.
