@@ -71,9 +71,13 @@ impl Beat {
         }
     }
 
-    /// How many blocks are cut now in the time that `blocks` would take at the usual beat.
-    pub(crate) fn blocks_in_time_of(&self, blocks: u64, tuning: &Tuning) -> u64 {
-        (blocks as f64 * tuning.block_interval.div_duration_f64(self.block_interval)).ceil() as u64
+    /// How many blocks a replica may be behind and still serve: those of about half a second. Under
+    /// overload it is up to three times as long, since members that move send everything again.
+    pub(crate) fn lag_blocks_max(&self, tuning: &Tuning) -> u64 {
+        let usual = tuning.window_blocks_max / 4;
+        let usual_time = tuning.block_interval.mul_f64(usual as f64);
+        let time = self.queue_wait.clamp(usual_time, 3 * usual_time);
+        usual.min(time.div_duration_f64(self.block_interval).ceil() as u64)
     }
 
     fn count(&mut self, now: Duration, requests_total: u64) {

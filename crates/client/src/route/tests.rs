@@ -173,6 +173,20 @@ fn it_waits_out_an_election_but_not_a_replica_that_never_answers() {
 }
 
 #[test]
+fn it_waits_for_its_turn_at_a_replica_that_answers_others() {
+    let mut world = World::settled();
+    world.answering = false;
+    world.send();
+    for _ in 0..20 {
+        world.run(1_000);
+        world.route.settling(world.now, NEAREST);
+        assert_eq!(world.route.current(), Some(NEAREST));
+    }
+    world.run(2_100);
+    assert_eq!(world.route.current(), Some(SPARE));
+}
+
+#[test]
 fn it_does_not_blame_the_replica_when_its_own_process_stalls() {
     let mut world = World::settled();
     world.send();
