@@ -36,5 +36,5 @@ likelier to, and a plain fuzzer never gets that far: nearly every mutation dies 
 Both findings came from `replica`, and are in [bugs.md](bugs.md). That is minutes of fuzzing for each target, not days.
 Listing the decoders for the last four found one more by eye: a client's logbook whose first number was 2^64 - 1 overflowed.
 
-**Not covered.** TLS, PEM and the framing of HTTP, which are rustls's and hyper's; the admin port, whose routes take nothing but a
+**Not covered.** TLS, PEM and the framing of HTTP, which are rustls's and hyper's; the admin port, whose own routes take nothing but a
 token; the clients' own files of numbers; and the Python client. A peer that lies consistently is outside the fault model and can stop a replica.
