@@ -54,4 +54,5 @@ time.
 
 **Runs since that fix.** Nine of 90 s: seeds 1 and 11 to 17, seed 1 twice, with 1 or 7 replicas, with and without
 delays, at up to 10,000/s. 590 faults, 1.75 million acknowledged transfers, 520,000 reads and no violation. Nine
-earlier runs with 3, 5 and 7 replicas found none either.
+earlier runs with 3, 5 and 7 replicas found none either. With `power-cut`: seven runs of 60 or 90 s, seeds 201 to 204 and 211 to
+213, with 69 cuts that took 77 MB of unsynced writes, 1.18 million acknowledged transfers and no violation.
