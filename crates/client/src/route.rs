@@ -5,6 +5,9 @@
 //! nearer. A replica is unusable when its connection breaks, when it says so itself, or when it
 //! owes an answer and falls silent. One that let the client down is on probation for a moment
 //! after it returns, so that a replica that flaps does not take the client along.
+//!
+//! A replica's failure is noticed by thousands of clients at once. Only those that have nowhere to
+//! send dial at once; the others each pick a moment of their own to replace what they lost.
 
 use std::{
     collections::VecDeque,
@@ -35,6 +38,7 @@ const HANG_UP_MAX: Duration = Duration::from_secs(30);
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(1);
 const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
+/// A stranded client's pause after a failed dial doubles from this. Any other takes the longest.
 const REDIAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_MAX: Duration = Duration::from_secs(2);
 /// A round trip is the least of this many pings, since a queue only ever adds to one.
@@ -42,8 +46,11 @@ const SAMPLES: usize = 5;
 /// The pause after a survey's first ping. It doubles after each.
 const SURVEY_PAUSE: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
-/// A replica that was too far to keep is measured again after this long.
+/// A replica that was too far to keep is measured again after this long, or up to twice as long.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+/// A lost spare is replaced within this long. Handshakes cost far more than transfers, and a crowd
+/// of them makes healthy replicas seem silent, which sets off more.
+const REPLACE_WITHIN: Duration = Duration::from_secs(4);
 /// A spare that is not usable this long after it was dialled is no longer counted on.
 const WARMING_MAX: Duration = Duration::from_secs(1);
 /// The client moves to a replica that is this much nearer. The leader is placed on the assumption
@@ -66,9 +73,19 @@ pub(crate) enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Connection {
-    Closed { redial_at: Instant },
+    Closed { since: Instant },
     Opening,
     Open,
+}
+
+/// How much the client needs a connection to some replica.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    None,
+    /// It is among the nearest.
+    Wanted,
+    /// The client may have nowhere else to send.
+    Urgent,
 }
 
 /// What the client knows of one replica.
@@ -85,6 +102,7 @@ struct Replica {
     pinged_at: Option<Instant>,
     /// The batches that it owes an answer to.
     owed: usize,
+    heard_at: Instant,
     /// When it was last heard, or began to owe something.
     quiet_since: Instant,
     /// When it last answered a batch, or began to owe one.
@@ -101,7 +119,7 @@ struct Replica {
 impl Replica {
     fn new(now: Instant) -> Self {
         Self {
-            connection: Connection::Closed { redial_at: now },
+            connection: Connection::Closed { since: now },
             dialled_at: now,
             trouble: Some(Trouble::Connecting),
             round_trips: VecDeque::new(),
@@ -109,11 +127,12 @@ impl Replica {
             measured_at: now,
             pinged_at: None,
             owed: 0,
+            heard_at: now,
             quiet_since: now,
             answered_at: now,
             gap_peak: Duration::ZERO,
             second_look_at: None,
-            redial_pause: REDIAL_MIN,
+            redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
             let_down: false,
             probation_until: None,
@@ -122,6 +141,10 @@ impl Replica {
 
     fn is_usable(&self) -> bool {
         self.connection == Connection::Open && self.trouble.is_none()
+    }
+
+    fn is_closed_for_being_far(&self) -> bool {
+        matches!(self.connection, Connection::Closed { .. }) && self.trouble.is_none()
     }
 
     /// Whether it is usable, or was well when last seen and can be expected to be usable shortly.
@@ -162,15 +185,14 @@ impl Replica {
         self.measured_at + pause
     }
 
-    fn close(&mut self, redial_at: Instant) {
-        self.connection = Connection::Closed { redial_at };
+    fn close(&mut self, now: Instant) {
+        self.connection = Connection::Closed { since: now };
         (self.owed, self.pinged_at, self.second_look_at) = (0, None, None);
     }
 
-    /// `spread` in 0..1 keeps the clients of a dead replica from redialling in step.
-    fn fail(&mut self, now: Instant, trouble: Trouble, spread: f64) {
-        self.close(now + self.redial_pause.mul_f64(0.5 + spread / 2.0));
-        self.redial_pause = (self.redial_pause * 2).min(REDIAL_MAX);
+    fn fail(&mut self, now: Instant, trouble: Trouble) {
+        self.close(now);
+        self.redial_pause = (self.redial_pause * 2).clamp(REDIAL_MIN, REDIAL_MAX);
         self.trouble = Some(trouble);
     }
 
@@ -201,17 +223,21 @@ impl Replica {
         Some(self.probation_until.map_or(look_at, |until| until.min(look_at)))
     }
 
-    /// What to do with its connection, or else when to ask again.
-    fn tend(&mut self, now: Instant, wanted: bool, spread: f64) -> Result<Action, Option<Instant>> {
+    /// What to do with its connection, or else when to ask again. `spread` in 0..1 keeps clients
+    /// from dialling in step.
+    fn tend(&mut self, now: Instant, need: Need, spread: f64) -> Result<Action, Option<Instant>> {
+        let wanted = need != Need::None;
         let due = |at: Instant| if at <= now { Ok(()) } else { Err(Some(at)) };
         let surveying = self.surveyed < SAMPLES;
         let stalled_since = match self.connection {
-            Connection::Closed { redial_at } => {
+            Connection::Closed { since } => {
                 if !wanted && !surveying {
-                    due(self.measured_at + SURVEY_INTERVAL)?;
+                    due(self.measured_at + SURVEY_INTERVAL.mul_f64(1.0 + spread))?;
                     self.surveyed = 0;
                 }
-                due(redial_at)?;
+                let can_wait = need != Need::Urgent && !self.redial_pause.is_zero();
+                let pause = if can_wait { REDIAL_MAX } else { self.redial_pause };
+                due(since + pause.mul_f64(0.5 + spread / 2.0))?;
                 (self.connection, self.dialled_at) = (Connection::Opening, now);
                 return Ok(Action::Dial);
             }
@@ -233,7 +259,7 @@ impl Replica {
         };
         due(stalled_since + self.hang_up_after)?;
         self.hang_up_after = (self.hang_up_after * 2).min(HANG_UP_MAX);
-        self.fail(now, Trouble::Unreachable("timed out".into()), spread);
+        self.fail(now, Trouble::Unreachable("timed out".into()));
         Ok(Action::HangUp)
     }
 
@@ -251,6 +277,8 @@ pub(crate) struct Route {
     replicas: Vec<Option<Replica>>,
     current: Option<ReplicaId>,
     spread: f64,
+    /// Since when it has had fewer sound replicas than it keeps.
+    short_since: Option<Instant>,
     /// How things stood at the last [`Route::take_changed`].
     shown: Shown,
 }
@@ -262,7 +290,7 @@ impl Route {
     /// A route over the replicas that are `allowed`, by id. `spread` is random in 0..1.
     pub(crate) fn new(now: Instant, allowed: impl Iterator<Item = bool>, spread: f64) -> Self {
         let replicas = allowed.map(|allowed| allowed.then(|| Replica::new(now))).collect();
-        Self { replicas, current: None, spread, shown: Shown::default() }
+        Self { replicas, current: None, spread, short_since: None, shown: Shown::default() }
     }
 
     fn all(&self) -> impl Iterator<Item = (ReplicaId, &Replica)> {
@@ -323,8 +351,7 @@ impl Route {
     }
 
     pub(crate) fn closed(&mut self, now: Instant, id: ReplicaId, trouble: Trouble) {
-        let spread = self.spread;
-        self.replica(id).fail(now, trouble, spread);
+        self.replica(id).fail(now, trouble);
     }
 
     /// Notes that the replica is to be pinged out of turn, unless it already owes something.
@@ -357,7 +384,7 @@ impl Route {
             let beyond = gap.saturating_sub(replica.round_trip()).min(PATIENCE_MAX);
             replica.gap_peak = replica.gap_peak.mul_f64(fading).max(beyond);
         }
-        (replica.quiet_since, replica.second_look_at) = (now, None);
+        (replica.heard_at, replica.quiet_since, replica.second_look_at) = (now, now, None);
         replica.trouble = (!serving).then_some(Trouble::NotServing);
         if serving && std::mem::take(&mut replica.let_down) {
             replica.probation_until = Some(now + PROBATION);
@@ -373,7 +400,7 @@ impl Route {
         replica.round_trips.push_back(now - pinged_at);
         replica.surveyed = (replica.surveyed + 1).min(SAMPLES);
         replica.measured_at = now;
-        (replica.redial_pause, replica.hang_up_after) = (REDIAL_MIN, HANG_UP_MIN);
+        (replica.redial_pause, replica.hang_up_after) = (Duration::ZERO, HANG_UP_MIN);
     }
 
     /// The replica answered a batch, if only to turn it away.
@@ -408,14 +435,24 @@ impl Route {
     ) -> Option<Instant> {
         let mut wake = self.replicas.iter_mut().flatten().filter_map(|one| one.observe(now)).min();
         self.choose();
+        let sound = self.all().filter(|(_, it)| it.is_usable() && it.probation_until.is_none());
+        self.short_since = (sound.count() < KEPT).then(|| self.short_since.unwrap_or(now));
         let stranded_at = self.stranded_at(now);
-        wake = wake.into_iter().chain(stranded_at.filter(|at| now < *at)).min();
         let is_stranded = stranded_at.is_some_and(|at| at <= now);
-        let reach = if is_stranded { FARTHEST } else { self.reach(now) };
+        let replace_at = self.short_since.map(|since| since + REPLACE_WITHIN.mul_f64(self.spread));
+        let replace_at = replace_at.filter(|at| now < *at);
+        wake = [wake, stranded_at.filter(|at| now < *at), replace_at].into_iter().flatten().min();
+        let reach = self.reach(now);
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
-            let wanted = (replica.round_trip(), id) <= reach || self.current == Some(id);
-            match replica.tend(now, wanted, self.spread) {
+            let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
+            let is_near = (replica.round_trip(), id) <= reach;
+            let need = match (is_near && !can_wait) || self.current == Some(id) {
+                _ if is_stranded => Need::Urgent,
+                true => Need::Wanted,
+                false => Need::None,
+            };
+            match replica.tend(now, need, self.spread) {
                 Ok(action) => {
                     actions.push((id, action));
                     wake = Some(now);
@@ -426,14 +463,15 @@ impl Route {
         wake
     }
 
-    /// From when the client has no spare and no current replica, or one that has missed a
-    /// keep-alive. It then dials them all, since the next nearest may have failed with the last.
+    /// From when the client has no usable replica, or only one that has not been heard since the
+    /// other failed and has missed a keep-alive. It then dials them all: neighbours fail together.
     fn stranded_at(&self, now: Instant) -> Option<Instant> {
         let mut usable = self.all().filter(|(_, replica)| replica.is_usable());
         let Some((_, last)) = usable.next() else { return Some(now) };
         let missed_at =
             last.quiet_since + last.round_trip() + KEEP_ALIVE.max(last.gap_peak) * 3 / 2;
-        (usable.next().is_none() && last.owes()).then_some(missed_at)
+        let is_suspect = self.short_since.is_some_and(|since| last.heard_at <= since);
+        (usable.next().is_none() && is_suspect && last.owes()).then_some(missed_at)
     }
 
     /// The distance of the spare. Replicas beyond it are not worth a connection: when a replica

@@ -126,11 +126,38 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
     assert!(!world.route.is_relied_on(NEAREST));
-    world.run(20);
+    world.run(20 + REPLACE_WITHIN.as_millis() as u64 / 2);
     assert_eq!(world.connected(), [0, 1, 2]);
     world.run(80);
     assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
     assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
+}
+
+#[test]
+fn the_clients_of_a_dead_replica_do_not_all_shake_hands_at_once() {
+    for dead in [NEAREST, SPARE] {
+        let dialled_ms = |tenths: u32| {
+            let mut world = World::settled();
+            world.route.spread = f64::from(tenths) / 10.0;
+            world.health[dead.index()] = Health::Dead;
+            world.run(1);
+            world.send();
+            world.run(100);
+            // The one that is left has been heard since, and is now late with a keep-alive.
+            let left = world.route.current().unwrap().index();
+            world.health[left] = Health::Paused;
+            world.send();
+            world.run(120);
+            world.health[left] = Health::Well;
+            (221..5_000).find(|_| {
+                world.run(1);
+                assert!(world.links[3].is_none());
+                world.links[0].is_some()
+            })
+        };
+        let times = Vec::from_iter((1..10).map(|tenths| dialled_ms(tenths).unwrap()));
+        assert!(times.windows(2).all(|pair| pair[1] >= pair[0] + 300), "{times:?}");
+    }
 }
 
 #[test]
