@@ -19,7 +19,7 @@ use crate::{
 const GAIN_MIN: Duration = Duration::from_micros(800);
 /// The reason for a move must hold this long.
 const PATIENCE: Duration = Duration::from_millis(600);
-/// Or this long, if it may be only that a replica is being restarted.
+/// Or this long, if it may be only that a replica is being restarted or is catching up.
 const RESTART_PATIENCE: Duration = Duration::from_secs(5);
 /// A move holds up this much time's worth of transfers, for about as long.
 const HANDOVER_STALL: Duration = Duration::from_millis(100);
@@ -204,7 +204,8 @@ impl Replica {
             return;
         };
         let since = *self.elector.misplaced_since.get_or_insert(now);
-        let ready = self.order.as_ref().is_some_and(|order| order.keeps_up(to));
+        let ready = self.order.as_ref().is_some_and(|order| order.keeps_up(to))
+            && (self.draining || self.is_within_call(to));
         let sluggish = self.elector.is_sluggish(now);
         let patience = match sluggish {
             true => SLUGGISH_PATIENCE,
@@ -231,10 +232,24 @@ impl Replica {
         stall.mul_f64(stall.div_duration_f64(gain))
     }
 
-    /// Whether the last word from some peer is that it was told to stop.
+    /// Whether few enough blocks are on their way to `follower` that word to take over, which goes
+    /// behind them, would arrive before this leader gives up and cuts more. Too late, it would
+    /// unseat the leader for a candidate that cannot win.
+    fn is_within_call(&self, follower: ReplicaId) -> bool {
+        let Some(pulse) = self.peers.live_pulse(follower, self.now()) else { return false };
+        let allowed = self.peers.round_trip(follower).unwrap_or_default();
+        let allowed = (allowed + self.tuning.election_timeout).as_micros();
+        let on_their_way = self.chain.end().height.above(pulse.ordered);
+        u128::from(on_their_way) * self.beat.block_interval.as_micros() <= allowed
+    }
+
+    /// Whether some peer was last heard to be stopping, or is catching up, or is sluggish, as it is
+    /// for a moment after that.
     fn expects_a_return(&self) -> bool {
-        let mut pulses = self.peers.others().filter_map(|id| self.peers.last_pulse(id));
-        pulses.any(|pulse| pulse.standing == Standing::Draining)
+        let mut last = self.peers.others().filter_map(|id| self.peers.last_pulse(id));
+        let mut live = self.peers.live(self.now());
+        last.any(|pulse| pulse.standing == Standing::Draining)
+            || live.any(|(_, pulse)| pulse.standing != Standing::Active || pulse.sluggish)
     }
 
     /// Whether this leader should let another try. A majority that answers its heartbeats, and so

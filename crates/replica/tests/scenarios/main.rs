@@ -172,6 +172,36 @@ fn under_load_the_lead_moves_for_a_small_gain_only_once_that_would_have_paid() {
 }
 
 #[test]
+fn the_lead_does_not_move_to_a_replica_whose_link_is_jammed() {
+    let mut stage = Stage::new(&Tuning::default());
+    let term = stage.status(0).term;
+    stage.sites[2].jam = 450 * MS;
+    stage.run(1000 * MS, trickle);
+    stage.sites[1].cut_off = true;
+    stage.run(6000 * MS, trickle);
+    assert_eq!(stage.status(0).term, term);
+    stage.run(1500 * MS, |stage| {
+        stage.sites[2].jam = stage.sites[2].jam.saturating_sub(MS / 2);
+        trickle(stage);
+    });
+    assert_eq!((stage.leader(0), stage.status(0).term.0), (Some(2), term.0 + 1));
+}
+
+#[test]
+fn the_lead_moves_once_when_three_replicas_return_one_after_another() {
+    let mut stage = Stage::new(&Tuning { retained_blocks_max: 256, ..Tuning::default() });
+    (1..=3).for_each(|site| stage.sites[site].cut_off = true);
+    stage.run(4000 * MS, trickle);
+    let term = stage.status(0).term;
+    (1..=3).for_each(|site| stage.sites[site].cut_off = false);
+    stage.sites[3].jam = 700 * MS;
+    stage.run(2500 * MS, trickle);
+    stage.sites[3].jam = Duration::ZERO;
+    stage.run(4000 * MS, trickle);
+    assert_eq!((stage.leader(0), stage.status(0).term.0), (Some(3), term.0 + 1));
+}
+
+#[test]
 fn slow_disks_everywhere_cause_no_election() {
     let mut stage = Stage::new(&Tuning::default());
     let term = stage.status(0).term;

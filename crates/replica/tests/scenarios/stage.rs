@@ -28,6 +28,8 @@ pub(crate) struct Site {
     replica: Replica,
     /// Neither sends nor receives.
     pub(crate) cut_off: bool,
+    /// How much later all but signals reach it, as behind a jam.
+    pub(crate) jam: Duration,
     pub(crate) sync_time: Duration,
     pub(crate) request_time: Duration,
     /// Makes execution compute a wrong state.
@@ -208,7 +210,9 @@ impl Stage {
     fn carry(&mut self, envelope: Envelope) {
         let (from, to) = (envelope.route.from.replica.index(), envelope.route.to.replica.index());
         if !self.sites[from].cut_off && !self.sites[to].cut_off {
-            self.schedule(self.now + DELAYS.one_way(from, to), to, Event::Message(envelope));
+            let jam =
+                if envelope.message.is_signal() { Duration::ZERO } else { self.sites[to].jam };
+            self.schedule(self.now + DELAYS.one_way(from, to) + jam, to, Event::Message(envelope));
         }
     }
 }
@@ -233,6 +237,7 @@ impl Site {
         Self {
             replica: Replica::new(config, recovered, Clock::default()),
             cut_off: false,
+            jam: Duration::ZERO,
             sync_time: MS / 4,
             request_time: Duration::ZERO,
             corrupt: false,
