@@ -40,7 +40,7 @@ pub(crate) struct Guest {
 impl Lobby {
     /// Must be called on the runtime that is to serve the connections.
     pub(crate) fn new(listener: std::net::TcpListener, guests_max: usize) -> Self {
-        crate::tcp::prefer_cubic(&(&listener).into());
+        crate::tcp::prefer_cubic(&socket2::SockRef::from(&listener));
         listener.set_nonblocking(true).expect("a listening socket can be made non-blocking");
         let listener = TcpListener::from_std(listener).expect("the runtime has an IO driver");
         Self { listener, seats: Seats::new(guests_max) }

@@ -1,18 +1,22 @@
 //! TCP, set up for short waits on long links.
 //!
-//! Many machines default to BBR, which shrinks its window to four packets for 200 ms in every ten
-//! seconds to measure the path. That holds back one transfer in fifty, and so sets the p99. CUBIC
-//! slows down only when a packet is lost.
+//! Neither of Linux's congestion controls suits a replica's links as it comes. CUBIC takes every
+//! lost packet for congestion: if one in a thousand is lost, a leader cannot send the peak load.
+//! BBR does not, but shrinks its window to four packets for 200 ms in every ten seconds to measure
+//! the path, which holds back one transfer in fifty and so sets the p99. So links use BBR, and start
+//! it anew before it gets that far. Connections that carry little use CUBIC.
 //!
 //! Linux also sizes a receive window by what the link has carried so far. Between two followers that
 //! is a trickle of votes, until one of them is elected and sends a backlog through 60 KB a round
 //! trip. So a link between replicas is given its window when it opens.
 
-use std::io;
+use std::{convert::Infallible, io, time::Duration};
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
+/// BBR measures the path after ten seconds, and its later versions after five.
+const RENEW_INTERVAL: Duration = Duration::from_secs(4);
 /// A second's worth of blocks at four times the peak. It takes memory only while it is full.
 #[cfg(target_os = "linux")]
 const WINDOW_BYTES: libc::c_int = 4 << 20;
@@ -24,7 +28,7 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
         let attempt = async {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_nodelay(true)?;
-            prefer_cubic(&SockRef::from(&socket));
+            prefer(&SockRef::from(&socket), &["bbr", "cubic", "reno"]);
             socket.connect(address).await
         };
         match attempt.await {
@@ -35,13 +39,36 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-/// Must come before the connection is made. A listener passes it on to those that it accepts.
-///
-/// Where CUBIC is not the default, Linux may keep it for root. Reno is open to all, and does as
-/// well on a link that loses little. If both are refused, the link works all the same.
-pub(crate) fn prefer_cubic(#[allow(unused_variables)] socket: &SockRef<'_>) {
+/// A listener passes this on to the connections that it accepts.
+pub(crate) fn prefer_cubic(socket: &Socket) {
+    prefer(socket, &["cubic", "reno"]);
+}
+
+/// Takes the first congestion control that Linux has and allows. Only Reno and the machine's default
+/// are open to all. If none is, the link works all the same.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn prefer(socket: &Socket, names: &[&str]) {
     #[cfg(target_os = "linux")]
-    let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    let _ = names.iter().any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
+}
+
+/// Keeps BBR from ever pausing to measure the path. It has no need to on a link that is far from
+/// full, where every round trip is such a measure. The window is kept.
+pub(crate) async fn keep_renewing(socket: Socket) -> Infallible {
+    loop {
+        tokio::time::sleep(RENEW_INTERVAL).await;
+        renew(&socket);
+    }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn renew(socket: &Socket) {
+    #[cfg(target_os = "linux")]
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        // Asking for the one that is in use does nothing.
+        prefer(socket, &["reno"]);
+        prefer(socket, &["bbr"]);
+    }
 }
 
 /// Lets the other end send a backlog at once.
@@ -65,8 +92,6 @@ pub(crate) fn widen(#[allow(unused_variables)] stream: &TcpStream) -> io::Result
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::time::Duration;
-
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpListener,
@@ -76,16 +101,24 @@ mod tests {
     use super::*;
     use crate::lobby::Lobby;
 
+    fn congestion(stream: &TcpStream) -> String {
+        let name = SockRef::from(stream).tcp_congestion().unwrap();
+        String::from_utf8(name).unwrap().trim_end_matches('\0').into()
+    }
+
     #[tokio::test]
-    async fn neither_end_of_a_link_is_left_to_bbr() {
+    async fn only_the_end_that_is_renewed_uses_bbr_and_it_does_wherever_it_may() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = format!("localhost:{}", listener.local_addr().unwrap().port());
         let mut lobby = Lobby::new(listener, 1);
-        for stream in [connect(&address).await.unwrap(), lobby.accept().await.0] {
-            let name = SockRef::from(&stream).tcp_congestion().unwrap();
-            assert!(name.starts_with(b"cubic") || name.starts_with(b"reno"), "{name:?}");
-            assert!(stream.nodelay().unwrap());
-        }
+        let (dialed, accepted) = (connect(&address).await.unwrap(), lobby.accept().await.0);
+        assert!(dialed.nodelay().unwrap() && accepted.nodelay().unwrap());
+        assert!(["cubic", "reno"].contains(&&*congestion(&accepted)));
+
+        let before = congestion(&dialed);
+        renew(&SockRef::from(&dialed));
+        assert_eq!(congestion(&dialed), before);
+        assert_eq!(before == "bbr", SockRef::from(&accepted).set_tcp_congestion(b"bbr").is_ok());
     }
 
     #[tokio::test]

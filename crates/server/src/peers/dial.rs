@@ -4,6 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use kestrel_replica::Event;
 use kestrel_types::ReplicaId;
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -60,6 +61,10 @@ impl Peers {
     }
 
     async fn use_link(&self, id: ReplicaId, lane: Lane, stream: TlsStream<TcpStream>) -> Broken {
+        let socket = match SockRef::from(stream.get_ref().0).try_clone() {
+            Ok(socket) => socket,
+            Err(error) => return error.into(),
+        };
         let outbox = &self.peers[id.index()].outboxes[lane as usize];
         outbox.open();
         self.note_trouble(id, lane, None);
@@ -72,6 +77,8 @@ impl Peers {
             biased;
             ended = write_messages(outbox, trickle, writer) => ended,
             ended = self.read_reports(id, reader) => ended,
+            // Bulk fills its link, and so is what BBR's pauses are for.
+            never = tcp::keep_renewing(socket), if lane != Lane::Bulk => match never {},
         };
         outbox.close();
         if lane == Lane::Urgent {
