@@ -58,7 +58,8 @@ prototypes that came before the first commit.
 |---|---|
 | [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
-| [Separate machines](separate-machines.md) | The same load and faults over real TCP, which showed five bugs that the proxy and the simulator had hidden. |
+| [TCP](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
+| [Separate machines](separate-machines.md) | The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden. |
 | [The baseline](baseline.md) | The first commit that did the whole job, against which later work is measured. |
 | [Speed](speed.md) | One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation. |
 

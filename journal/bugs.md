@@ -137,6 +137,10 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 | After a blackout, the lead changed seven times in 7 s. | Light members were never held back, so in an outage hundreds of them filled the pipeline. Each new leader got it all at once, lagged, and handed over. | What they put in flight together is bounded (`an_outage_does_not_let_light_members_pile_up_without_bound`). |
 | The loss of three stalled the rest for 3.8 s, and a returning follower left Raft again up to five times. | raft-rs repeats a probe at every heartbeat until it is answered, and each was up to 1 MiB. It also resent what the follower had just pulled. | A probe carries one block, an append at most 64 KiB; a follower that returns is probed afresh, and waits two more round trips before it gives up. |
 | The worst site's p99 was 180 to 192 ms, with a spike every ten seconds. | The machines' default was BBR, which then cuts its window to four packets for 200 ms. | Replicas ask for CUBIC on their sockets (`server/src/tcp.rs`). |
+| With a bare majority, a partition's backlog took up to 15 s to clear. | The receive window of a link that had carried only votes was 60 KB. | It is [opened in advance](tcp.md) (`a_widened_link_has_room_for_a_backlog_and_still_wakes_for_one_byte`). |
+| With one packet in a thousand lost, waits grew without end at peak. | CUBIC, which was chosen to avoid BBR's spikes, cannot carry the load then. | [BBR, started anew](tcp.md) before it pauses. Only a lossy network shows it. |
+| A handover stalled everybody for a second. | Word to take over arrived after the leader had given up. | `the_lead_does_not_move_to_a_replica_whose_link_is_jammed` |
+| With 10,000 members, a replica's death disturbed two sites for 5 s. | Every client that had lost a connection dialled at once, and kept dialling. | They [spread out](client-failover.md) (`the_clients_of_a_dead_replica_do_not_all_shake_hands_at_once`). |
 | A restart with 100 million accounts took 50 s. | Besides loading, it replayed 54,000 small blocks on one thread, because each was too small to share. | A long run of them is shared by stage. |
 | After `chaos --seed 105 --seconds 90 --faults hunt` on one 8-core VM, 6,956 requests were still unanswered two minutes after the last fault. | Blocks that follow an outage are large and nearly all repeats, and only a few fitted the history's cache. Each retry decoded a whole block, timed out, and came again: the archive threads took 73% of the machine. | Retries have their own cache, of a block's first attempts alone. The same seed recovers in 0.9 s. `retries_read_a_block_of_repeats_once_even_if_few_such_blocks_fit_the_cache` fails if retries use the cache of whole blocks again. |
 

@@ -48,6 +48,19 @@ spare, and all the others only once its last usable replica misses a keep-alive.
 
 Once settled, 900 idle clients hold two connections each, ping each every 20 s, and use 0.008 cores together.
 
+**A crowd.** With 10,000 members on [separate machines](separate-machines.md), a replica's death disturbed two sites for up to 5 s, and the worse was
+not its own. It was the one whose clients had lost only their *spare*. All 1,430 shook hands at once, and all retried the dead address six times in
+two seconds. That starved them, they missed a keep-alive, and so each dialled every other replica too. Much of this cost fell on the load machines, where 1,430
+clients share two threads; real members would bring only the replicas' half of it.
+
+| Replica 4 killed, then replica 1; one run each | Worst site's p99 | Longest wait | Failovers (2,860 are due) |
+|---|---|---|---|
+| As it was | 1,963 ms | 2.8 s | 13,622 |
+| A spare is replaced at a random moment within 4 s; all are dialled only if the last was not heard since the loss | 1,063 | 1.5 | 5,260 |
+| **And a dead replica is retried only every 1 to 2 s, unless the client is stranded** | **396** | **0.64** | 3,308 |
+
+The price is that a client whose second replica dies within those 4 s must first open a stream, which takes four round trips.
+
 **The Python client** makes plain calls instead of holding a stream, and so gets no keep-alives. It pings a replica that has
 taken 150 ms over a call, and leaves if that ping takes 150 ms more than two round trips. That needs no thread of its own. Its
 stall has not been measured.

@@ -62,3 +62,18 @@ of a replica's own lag and the median one: about a millisecond on a quiet cluste
 
 **A member whose own site is dead** goes to the nearest replica. With 1, 2 and 3 down its floor is then 227 ms, where the
 replica with the least total wait would give 180. That needs gateways to tell clients their floors, and is not built.
+
+## Taking office
+
+Three things that [real TCP](tcp.md) showed, each now a scenario.
+
+**A leader that is cut off leaves its far followers short**, by the blocks that were on their way. The new leader assumed that they matched,
+sent them the whole backlog, and heard it all rejected: two more round trips, and with a bare majority nobody else can stand in. The stall was
+968 ms in virtual time. Now it starts each at the final height in its last pulse, which after the silence is nearly the end of its log: 647 ms,
+the same as with none short. After a handover the pulses are stale and the logs do match, so there it still assumes.
+
+**Word to take over can come too late.** It goes behind the blocks, and on one narrow link took 630 ms. The leader had given up after 300 and cut more,
+so the candidate could only unseat it: a stall of a second. A leader now hands over only if the successor's pulse shows little on its way.
+
+**Three replicas that return together do not catch up together.** The lead went 0, 5, 1, 4, 3 in four seconds. A replica that is catching up,
+or still sluggish from it, now counts as one that is restarting, for which the leader waits up to 5 s. It then went 0, 3.

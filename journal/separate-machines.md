@@ -1,7 +1,7 @@
 # On separate machines
 
 Everything else is measured on one machine, through a delay proxy. That proxy has no congestion window, and the
-simulator's links have no bandwidth. These machines showed [six bugs](bugs.md#found-on-separate-machines) that had
+simulator's links have no bandwidth. These machines showed [ten bugs](bugs.md#found-on-separate-machines) that had
 stayed hidden. None lost an answer, but one kept a bare majority from ever electing a leader.
 
 ## The machines
@@ -75,9 +75,8 @@ they set off more. (One load machine missed that run's start, leaving 52,000/s.)
 two best successors go too, and the four that remain are up to 160 ms apart. Site 4 or 5 wins, and hands over to site 0
 one to three seconds later.
 
-**With a bare majority, the last commit recovers more slowly than `00b5743` did.** After the partition its backlog took 12 and
-15 s to clear, against 2 s there and at `31bb8d0`, one run each. We did not find the cause;
-it lies after `31bb8d0`, unless it is the hosts' noise. (`076cb36` was built without link-time optimisation, as were all but `f241bee`.)
+With a bare majority, `076cb36` took 12 and 15 s to clear the partition's backlog, against 2 s at `00b5743` and `31bb8d0`. We looked for the
+commit in vain: it was [TCP's receive window](tcp.md). (`076cb36` was built without link-time optimisation, as were all but `f241bee`.)
 
 - **The leader's machine destroyed, and replaced by an empty one** (`afe7ee5`): the longest stall was 488 ms and the
   longest wait 628 ms. The new replica had a snapshot and was voting about 5 s after its start.
@@ -163,8 +162,8 @@ account** at rest and 115 at most. Two snapshots take 3.8 GB of disk.
 | `cb073d5`, at 60,000/s, 54,000 blocks, which is about the most there can be | **13.7 s** |
 | `f241bee`, idle, 7,600 blocks, all seven at once | 5.8 to 5.9 s for the first four; the others were not timed |
 
-When a replica dies here, its 1,430 members take 3 to 4 s to settle down elsewhere, and wait up to 2 s meanwhile. When it
-was replica 4, so did the members of site 6. We did not find out why.
+When a replica died here, its 1,430 members took 3 to 4 s to settle down elsewhere, and waited up to 2 s meanwhile. When it
+was replica 4, so did the members of site 6. That was [a crowd of handshakes](client-failover.md), since thinned.
 
 ## The last checks
 
