@@ -224,6 +224,11 @@ impl<D: Disk> SnapshotFile<D> {
         &self.summary
     }
 
+    /// The bare file.
+    pub fn into_file(self) -> D::File {
+        self.file
+    }
+
     /// A chunk, unless it is damaged or there is none with this index.
     pub fn chunk(&self, index: u32) -> io::Result<Option<Vec<u8>>> {
         let offset = self.offsets.get(index as usize);

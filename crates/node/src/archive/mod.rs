@@ -74,6 +74,7 @@ impl<D: Disk> ArchiveWorker<D> {
             }
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;
+                self.history.seal_slice()?;
                 self.history.expire(self.snapshot)?;
                 self.backfill.tick(&self.reader, &tick, out);
             }
@@ -128,11 +129,10 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             }
         }
         let is_searching = self.resolver.work(&self.reader, out);
-        let is_sealing = self.history.seal_slice()?;
         if let Some(height) = self.unreached.take_if(|height| *height <= self.reader.newest()) {
             self.history.sync()?;
             out(Work::Log(LogWork::Compact(height)));
         }
-        Ok((is_searching || is_sealing).then_some(now))
+        Ok(is_searching.then_some(now))
     }
 }

@@ -8,9 +8,10 @@ mod file;
 mod message;
 mod schedule;
 mod shelf;
+mod shredder;
 mod sources;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use fetch::{Fetch, Fetched};
 use file::Saving;
@@ -23,6 +24,7 @@ use kestrel_types::{Finality, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 pub(crate) use shelf::Shelf;
+use shredder::Shredder;
 
 use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Work, Worker};
 
@@ -35,8 +37,6 @@ pub struct SnapshotOptions {
     pub writing_max: Duration,
     /// How much is written between two syncs. A sync of the log may have to wait behind this much.
     pub slice_bytes: usize,
-    /// The time between freeing one segment of the log and the next.
-    pub discard_pause: Duration,
     /// How much a fetch asks of one peer at once.
     pub window_bytes: usize,
     /// How long a fetch waits for an offer or a chunk before it looks elsewhere.
@@ -49,7 +49,6 @@ impl Default for SnapshotOptions {
             bytes_per_second: 16 << 20,
             writing_max: Duration::from_secs(20),
             slice_bytes: 256 << 10,
-            discard_pause: Duration::from_millis(50),
             window_bytes: 4 << 20,
             patience: Duration::from_secs(1),
         }
@@ -74,9 +73,9 @@ pub struct SnapshotWorker<D: Disk> {
     shelf: Shelf<D>,
     peers: Vec<Route>,
     saving: Option<Saving<D>>,
-    discards: VecDeque<String>,
-    /// Neither of those two goes on before this time.
+    /// That does not go on before this time.
     rest_until: Duration,
+    shredder: Shredder<D::File>,
     /// Whether the history may be durable only short of the last snapshot. A boot would mend that
     /// from the snapshot before, so no new one may push that off the shelf.
     history_lags: bool,
@@ -97,8 +96,8 @@ impl<D: Disk> SnapshotWorker<D> {
             shelf,
             peers: Vec::new(),
             saving: None,
-            discards: VecDeque::new(),
             rest_until: Duration::ZERO,
+            shredder: Shredder::new(),
             history_lags: false,
             fetch: None,
         };
@@ -117,13 +116,19 @@ impl<D: Disk> SnapshotWorker<D> {
         Ok(())
     }
 
-    /// Does one slice of the work on disk, and returns how long to rest after it.
+    fn discard(&mut self, name: &str) -> io::Result<()> {
+        let disk = self.shelf.disk();
+        let file = match disk.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        disk.remove(name)?;
+        disk.sync()?;
+        self.shredder.take(file)
+    }
+
+    /// Saves one slice, and returns how long to rest after it.
     fn toil(&mut self, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
-        if let Some(name) = self.discards.pop_front() {
-            self.shelf.disk().remove(&name)?;
-            self.shelf.disk().sync()?;
-            return Ok(self.options.discard_pause);
-        }
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
         let (bytes, share) = saving.write_slice(self.options.slice_bytes)?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
@@ -207,20 +212,19 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
                 SnapshotWork::Discard(names) => {
-                    self.discards.extend(names);
+                    names.iter().try_for_each(|name| self.discard(name))?;
                     self.history_lags = false;
                 }
             }
         }
         self.drive_fetch(out)?;
-        self.shelf.release(now);
+        self.shelf.release(now).try_for_each(|file| self.shredder.take(file))?;
         if now >= self.rest_until {
             self.rest_until = now + self.toil(out)?;
         }
-        if self.fetch.as_ref().is_some_and(Fetch::is_recovering) {
-            return Ok(Some(now));
-        }
-        // Otherwise a fetch needs no timer of its own: the replica's ticks drive it.
-        Ok((self.saving.is_some() || !self.discards.is_empty()).then_some(self.rest_until))
+        // Once it has read its draft, a fetch needs no timer: the replica's ticks drive it.
+        let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);
+        let saving_due = self.saving.is_some().then_some(self.rest_until);
+        Ok([fetch_due, saving_due, self.shredder.work(now)?].into_iter().flatten().min())
     }
 }

@@ -47,12 +47,13 @@ impl<D: Disk> Shelf<D> {
         self.snapshots.values().map(|shelved| &shelved.file)
     }
 
-    /// Makes a whole snapshot durable, and then removes what it supersedes.
+    /// Makes a whole snapshot durable, and then durably removes what it supersedes.
     pub(super) fn add(&mut self, height: Height, draft: Draft<D>) -> io::Result<()> {
         draft.publish(&snapshot::name(height))?;
         self.shelve(height)?;
         let mut superseded = self.snapshots.keys().rev().skip(KEPT);
-        superseded.try_for_each(|&height| self.disk.remove(&snapshot::name(height)))
+        superseded.try_for_each(|&height| self.disk.remove(&snapshot::name(height)))?;
+        self.disk.sync()
     }
 
     /// Sets a damaged snapshot aside.
@@ -89,11 +90,11 @@ impl<D: Disk> Shelf<D> {
         }
     }
 
-    /// Closes the superseded snapshots that nobody is reading, which frees their space.
-    pub(super) fn release(&mut self, now: Duration) {
-        if let Some(&oldest_kept) = self.snapshots.keys().nth_back(KEPT - 1) {
-            self.snapshots.retain(|&height, it| height >= oldest_kept || it.lent_until > now);
-        }
+    /// Gives up the superseded snapshots that nobody is reading.
+    pub(super) fn release(&mut self, now: Duration) -> impl Iterator<Item = D::File> {
+        let oldest_kept = self.snapshots.keys().nth_back(KEPT - 1).copied().unwrap_or_default();
+        let unread = self.snapshots.extract_if(..oldest_kept, move |_, it| it.lent_until <= now);
+        unread.map(|(_, shelved)| shelved.file.into_file())
     }
 
     fn shelve(&mut self, height: Height) -> io::Result<()> {

@@ -59,6 +59,9 @@ pub trait File: Send + Sync + 'static {
     /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
 
+    /// Whether its last name, in any directory, has been removed.
+    fn is_nameless(&self) -> io::Result<bool>;
+
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -102,6 +102,10 @@ impl Disk for RealDisk {
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata().map_err(cannot("measure", &self.path))?.len())
+    }
+
+    fn is_nameless(&self) -> io::Result<bool> {
+        Ok(self.file.metadata().map_err(cannot("measure", &self.path))?.nlink() == 0)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -318,6 +318,10 @@ impl File for SimFile {
         Ok(self.inode.lock().bytes.len() as u64)
     }
 
+    fn is_nameless(&self) -> io::Result<bool> {
+        Ok(!self.state()?.names.values().any(|inode| Arc::ptr_eq(inode, &self.inode)))
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _state = self.state()?;
         let contents = self.inode.lock();

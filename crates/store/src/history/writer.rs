@@ -23,6 +23,9 @@ const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
 const GROWING_MAX: usize = 2;
 /// Leaves room below 4 GiB for the last block, since offsets have 32 bits.
 const SEGMENT_BYTES_MAX: u32 = 1 << 30;
+/// A slice of a full segment's index is written each time that this much has been appended. All at
+/// once it would hold up the log's syncs, and at a fixed pace it would fall behind some load.
+const SEAL_EVERY_BYTES: usize = 64 << 10;
 
 /// The writing end of the history. After an error it must not be used again.
 pub struct History<D: Disk> {
@@ -31,6 +34,8 @@ pub struct History<D: Disk> {
     growing: VecDeque<Unsealed<D::File>>,
     /// The segments that take no more, in the order in which they are sealed.
     full: VecDeque<Unsealed<D::File>>,
+    /// What has been appended that no slice has been written for.
+    unmatched_bytes: usize,
     next_serial: Serial,
     buffer: Vec<u8>,
 }
@@ -44,6 +49,7 @@ impl<D: Disk> History<D> {
             shared: Arc::new(Shared::new(disk, options)),
             growing: VecDeque::new(),
             full: VecDeque::new(),
+            unmatched_bytes: 0,
             next_serial: Serial(serials.last().map_or(0, |last| last.0 + 1)),
             buffer: Vec::new(),
         };
@@ -86,6 +92,11 @@ impl<D: Disk> History<D> {
                 None => self.start_segment(block)?,
             };
             self.shelve(unsealed)?;
+            self.unmatched_bytes += self.buffer.len();
+            while let Some(rest) = self.unmatched_bytes.checked_sub(SEAL_EVERY_BYTES) {
+                self.unmatched_bytes = rest;
+                self.seal_slice()?;
+            }
         }
         self.skip_to(header);
         Ok(())
