@@ -26,6 +26,8 @@ use crate::{Disk, File};
 
 /// Present from the moment that the disk is known to have gone back until it is trusted again.
 const WENT_BACK: &str = "went-back";
+/// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
+const STRIDES_A_SEGMENT: u64 = 256;
 
 /// The sizes of a [`Log`].
 #[derive(Clone, Copy, Debug)]
@@ -157,7 +159,8 @@ impl<D: Disk> Log<D> {
         }
         self.carried.writes += 1;
         let segment = self.segments.back_mut().expect("there is always a segment");
-        segment.write(&self.file, self.carried.writes, &self.pending)?;
+        let stride_bytes = self.options.segment_bytes / STRIDES_A_SEGMENT;
+        segment.write(&self.file, self.carried.writes, &self.pending, stride_bytes)?;
         self.pending.clear();
         self.file.sync()?;
         if segment.bytes >= self.options.segment_bytes {

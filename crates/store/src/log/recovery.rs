@@ -105,9 +105,9 @@ impl Scan {
         disk.sync()?;
         let Some(Segment { name, bytes: end, .. }) = self.segments.back() else { return Ok(None) };
         let file = disk.open(name)?;
-        let excess = file.size()? - end;
-        if excess > 0 {
-            disk.replace(&format!("cut-{name}-at-{end}"), &file.read_vec(*end, excess as usize)?)?;
+        let excess = file.read_vec(*end, (file.size()? - end) as usize)?;
+        if excess.iter().any(|byte| *byte != 0) {
+            disk.replace(&format!("cut-{name}-at-{end}"), &excess)?;
             file.resize(*end)?;
         }
         // If the last life died of a failed sync, the kernel still shows its last write but counts

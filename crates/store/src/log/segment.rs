@@ -1,13 +1,16 @@
 //! One file of the log, named `log-` and the number of writes before it.
 //!
 //! ```text
-//! segment = frame("KSTL-LOG", version, Head), write, write, ...
+//! segment = frame("KSTL-LOG", version, Head), write, write, ..., zeros
 //! write   = frame(number u64 LE, Entry, Entry, ...)      salted with Head.salt + its offset
 //! ```
 //!
 //! The head is durable before the file gets its name, and carries forward all that outlives the
 //! blocks, so that any run of the newest segments is a whole log. The salt is secret because
 //! clients choose some of the bytes, and must not be able to forge a write inside a torn one.
+//!
+//! A sync that makes a file longer must record that too, which takes two thirds as long again. So
+//! the file grows in strides, filled up with zeros, and most writes only replace those.
 
 use std::io;
 
@@ -111,14 +114,20 @@ impl Segment {
         file: &impl File,
         number: u64,
         entries: &[u8],
+        stride_bytes: u64,
     ) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(frame::HEADER_BYTES + size_of::<u64>() + entries.len());
         frame::append_with(&mut bytes, self.salt.wrapping_add(self.bytes), |bytes| {
             bytes.extend(number.to_le_bytes());
             bytes.extend_from_slice(entries);
         });
+        let end = self.bytes + bytes.len() as u64;
+        let is_small = end - self.bytes < stride_bytes;
+        if is_small && end > self.bytes.next_multiple_of(stride_bytes) {
+            bytes.resize((end.next_multiple_of(stride_bytes) - self.bytes) as usize, 0);
+        }
         file.write_at(self.bytes, &bytes)?;
-        self.bytes += bytes.len() as u64;
+        self.bytes = end;
         Ok(())
     }
 

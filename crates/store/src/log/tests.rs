@@ -14,6 +14,8 @@ struct Machine {
     witness: SimDisk,
     boots: u64,
     lives: u128,
+    /// Whether its segments are large enough to grow in strides of several writes.
+    roomy: bool,
 }
 
 impl Machine {
@@ -21,7 +23,8 @@ impl Machine {
         self.lives += 1;
         let (boot_id, nonce) = (self.boots.to_string(), Nonce(self.lives * 0x9e37_79b9_7f4a_7c15));
         let life = Life { owner: Owner::default(), boot_id, nonce };
-        Log::open(self.disk.clone(), self.witness.clone(), life, LogOptions { segment_bytes: 300 })
+        let segment_bytes = if self.roomy { 500 * STRIDES_A_SEGMENT } else { 300 };
+        Log::open(self.disk.clone(), self.witness.clone(), life, LogOptions { segment_bytes })
     }
 
     fn open(&mut self) -> (Log<SimDisk>, LogContents) {
@@ -156,9 +159,32 @@ fn a_copy_cannot_pass_by_holding_writes_that_the_original_lost() {
 
 #[test]
 fn a_crash_anywhere_keeps_every_synced_write_and_is_never_taken_for_going_back() {
+    crash_anywhere(false);
+}
+
+#[test]
+fn so_does_a_crash_while_zeros_are_laid_down_or_replaced() {
+    crash_anywhere(true);
+}
+
+#[test]
+fn most_writes_leave_the_size_alone_and_the_zeros_are_no_torn_tail() {
+    let mut machine = Machine { roomy: true, ..Machine::default() };
+    let sizes = Vec::from_iter((1..=40).map(|height| {
+        machine.write([height]);
+        machine.disk.used_bytes()
+    }));
+    assert!((8..16).contains(&sizes.chunk_by(u64::eq).count()), "{sizes:?}");
+    assert_eq!(machine.disk.list().unwrap(), machine.segments());
+    machine.disk.flip_bit(&machine.segments()[0], 8 * 2000);
+    machine.reboot(0);
+    assert_eq!(machine.provenance(), WentBack);
+}
+
+fn crash_anywhere(roomy: bool) {
     let write = |n: u64| [Record::Promise(promise(n)), block(n, n.div_ceil(2)), certificate(n, 1)];
     for (operations, seed) in (0..80).flat_map(|at| (0..12).map(move |seed| (at, seed))) {
-        let mut machine = Machine::default();
+        let mut machine = Machine { roomy, ..Machine::default() };
         machine.write([]);
         machine.disk.fail_after(operations);
         let mut synced = 0;
