@@ -85,13 +85,13 @@ impl Switchboard {
     /// reach execution before the blocks that the archive has already reported as final.
     pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
-        let mut replies = Vec::new();
+        let (mut replies, mut envelopes) = (vec![], vec![]);
         for work in work {
             let losable = work.losable_bytes();
             match work {
                 Work::Archive(_) if losable.is_some_and(|it| !self.archive.admits(it)) => {}
                 Work::Snapshot(_) if losable.is_some_and(|it| !self.snapshots.admits(it)) => {}
-                Work::Send(envelope) => self.peers.send(&envelope),
+                Work::Send(envelope) => envelopes.push(envelope),
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),
                 Work::Snapshot(job) => snapshots.push(job),
@@ -110,6 +110,8 @@ impl Switchboard {
         for reply in replies {
             self.calls.close(reply, &self.metrics);
         }
+        // Last, because it makes system calls, and all the rest can go on meanwhile.
+        self.peers.send(&envelopes);
     }
 
     fn report(&self, event: Event) {

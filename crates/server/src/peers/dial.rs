@@ -6,7 +6,7 @@ use kestrel_replica::Event;
 use kestrel_types::ReplicaId;
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::AsyncRead,
     net::TcpStream,
     time::{sleep, timeout},
 };
@@ -14,9 +14,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     HANDSHAKE_MAX, Peers,
-    outbox::Outbox,
-    trickle::Trickle,
-    wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
+    wire::{self, Broken, Frames, Greeting, Lane},
 };
 use crate::{tcp, tls::peer_name};
 
@@ -66,16 +64,15 @@ impl Peers {
             Err(error) => return error.into(),
         };
         let outbox = &self.peers[id.index()].outboxes[lane as usize];
-        outbox.open();
+        let (reader, writer) = tokio::io::split(stream);
+        outbox.open(writer, (lane == Lane::Bulk).then(|| self.trickle.clone()));
         self.note_trouble(id, lane, None);
         if lane == Lane::Urgent {
             self.inbox.tell(Event::Reconnected(id), None);
         }
-        let (reader, writer) = tokio::io::split(stream);
-        let trickle = (lane == Lane::Bulk).then_some(&self.trickle);
         let Err(broken) = tokio::select! {
             biased;
-            ended = write_messages(outbox, trickle, writer) => ended,
+            ended = outbox.keep_writing() => ended.map_err(Broken::from),
             ended = self.read_reports(id, reader) => ended,
             // Bulk fills its link, and so is what BBR's pauses are for.
             never = tcp::keep_renewing(socket), if lane != Lane::Bulk => match never {},
@@ -114,23 +111,5 @@ impl Peers {
             None => tracing::info!(peer = id.0, address = peer.address, "link up"),
         }
         *known = trouble;
-    }
-}
-
-async fn write_messages(
-    outbox: &Outbox,
-    trickle: Option<&Trickle>,
-    mut writer: impl AsyncWrite + Unpin,
-) -> Result<Infallible, Broken> {
-    loop {
-        let frames = timeout(KEEP_ALIVE, outbox.take()).await.unwrap_or_else(|_| {
-            let mut empty = Vec::new();
-            wire::put_frame(&mut empty, |_| {});
-            empty
-        });
-        match trickle {
-            Some(trickle) => trickle.write(&mut writer, &frames).await?,
-            None => wire::write(&mut writer, &frames).await?,
-        }
     }
 }

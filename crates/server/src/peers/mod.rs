@@ -49,7 +49,7 @@ pub(crate) struct Peers {
     unhandled: [Budget; Lane::ALL.len()],
     /// By id. The replica's own entry is used only for its report.
     peers: Vec<Peer>,
-    trickle: Trickle,
+    trickle: Arc<Trickle>,
     turned_away: AtomicU64,
 }
 
@@ -90,7 +90,7 @@ impl Peers {
         let peer = |address: &String| Peer { address: address.clone(), ..Peer::default() };
         let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
-        let trickle = Trickle::new(link_mbit);
+        let trickle = Arc::new(Trickle::new(link_mbit));
         Self { cluster, id, tls, inbox, unhandled, peers, trickle, turned_away: AtomicU64::new(0) }
     }
 
@@ -105,12 +105,19 @@ impl Peers {
         self.keep_accepting(listener, doorman).await;
     }
 
-    /// Queues a message, from any thread, without waiting.
-    pub(crate) fn send(&self, envelope: &Envelope) {
-        let peer = &self.peers[envelope.route.to.replica.index()];
-        if !peer.outboxes[Lane::of(&envelope.message) as usize].put(envelope) {
-            peer.dropped.fetch_add(1, Ordering::Relaxed);
+    /// Sends messages, from any thread, without waiting. Those for one link leave together, and
+    /// the links take their turns in the order of their first.
+    pub(crate) fn send(&self, envelopes: &[Envelope]) {
+        let ways = envelopes.iter().map(|envelope| {
+            let peer = &self.peers[envelope.route.to.replica.index()];
+            (envelope, peer, &peer.outboxes[Lane::of(&envelope.message) as usize])
+        });
+        for (envelope, peer, outbox) in ways.clone() {
+            if !outbox.put(envelope) {
+                peer.dropped.fetch_add(1, Ordering::Relaxed);
+            }
         }
+        ways.for_each(|(.., outbox)| outbox.flush());
     }
 
     /// Keeps a replica's latest report. This replica's own is passed on to its peers.

@@ -1,65 +1,128 @@
 //! What waits to be written to one link.
+//!
+//! Waking the link's task for each vote would add to every transfer's wait three times. So while
+//! the task has nothing to write, it leaves its end of the stream here, and a sender writes what is
+//! small and goes without waiting. The task does the rest.
 
-use std::mem;
+use std::{
+    convert::Infallible,
+    io, mem,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+};
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
 use kestrel_types::codec;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{io::AsyncWrite, sync::Notify, time::timeout};
 
-use super::wire;
+use super::{
+    trickle::Trickle,
+    wire::{self, KEEP_ALIVE},
+};
 
 /// Once this much waits, more is dropped: the protocol repeats whatever matters. It holds the
 /// retained blocks that Raft may send at once, so a peer that keeps up loses nothing.
 pub(super) const QUEUED_BYTES_MAX: usize = 48 << 20;
+/// More than this takes a sender longer to encrypt than to hand over.
+const DIRECT_BYTES_MAX: usize = 16 << 10;
 
-/// Frames end to end, so that all that gathered during one write goes out in the next.
+type Stream = Pin<Box<dyn AsyncWrite + Send>>;
+
 #[derive(Default)]
 pub(super) struct Outbox {
     /// `None` while the link is down: a dead peer costs no memory.
-    frames: Mutex<Option<Vec<u8>>>,
-    filled: Notify,
+    link: Mutex<Option<Link>>,
+    /// Rung when there is something for the task to do.
+    handed_over: Notify,
+}
+
+struct Link {
+    /// End to end, so that all that gathered during one write goes out in the next.
+    frames: Vec<u8>,
+    /// `None` while the task writes. An error is one that a sender met.
+    stream: Option<io::Result<Stream>>,
+    /// The pace that the link must keep, if any. Only the task can wait for that.
+    trickle: Option<Arc<Trickle>>,
 }
 
 impl Outbox {
-    /// Queues the envelope, or returns false if it was dropped for lack of room.
+    /// Queues the envelope until the next [`flush`](Self::flush), or returns false if it was
+    /// dropped for lack of room.
     pub(super) fn put(&self, envelope: &Envelope) -> bool {
-        let mut guard = self.frames.lock();
-        let Some(frames) = &mut *guard else { return true };
+        let Some(Link { frames, .. }) = &mut *self.link.lock() else { return true };
         let before = frames.len();
         if before >= QUEUED_BYTES_MAX {
             return false;
         }
         wire::put_frame(frames, |frames| codec::encode_into(envelope, frames));
         assert!(frames.len() - before <= ENVELOPE_BYTES_MAX, "no peer would take this envelope");
-        drop(guard);
-        if before == 0 {
-            self.filled.notify_one();
-        }
         true
     }
 
-    /// Waits for frames, and takes them all.
-    pub(super) async fn take(&self) -> Vec<u8> {
-        loop {
-            let frames = self.frames.lock().as_mut().map(mem::take).unwrap_or_default();
-            if !frames.is_empty() {
-                return frames;
+    /// Sets what is queued on its way, without waiting.
+    pub(super) fn flush(&self) {
+        let mut guard = self.link.lock();
+        let Some(link) = guard.as_mut().filter(|link| !link.frames.is_empty()) else { return };
+        let Some(Ok(stream)) = &mut link.stream else { return };
+        if link.trickle.is_none() && link.frames.len() <= DIRECT_BYTES_MAX {
+            match try_write(stream, &mut link.frames) {
+                Poll::Ready(Ok(())) => return,
+                Poll::Ready(Err(error)) => link.stream = Some(Err(error)),
+                Poll::Pending => {}
             }
-            self.filled.notified().await;
+        }
+        drop(guard);
+        self.handed_over.notify_one();
+    }
+
+    pub(super) fn open(
+        &self,
+        stream: impl AsyncWrite + Send + 'static,
+        trickle: Option<Arc<Trickle>>,
+    ) {
+        *self.link.lock() =
+            Some(Link { frames: Vec::new(), stream: Some(Ok(Box::pin(stream))), trickle });
+    }
+
+    /// The task's part, between opening and closing: it writes what senders could not.
+    pub(super) async fn keep_writing(&self) -> io::Result<Infallible> {
+        let trickle = self.with_link(|link| link.trickle.clone());
+        loop {
+            _ = timeout(KEEP_ALIVE, self.handed_over.notified()).await;
+            let (mut frames, stream) =
+                self.with_link(|link| (mem::take(&mut link.frames), link.stream.take()));
+            let mut stream = stream.expect("only the task takes the stream")?;
+            if frames.is_empty() {
+                wire::put_frame(&mut frames, |_| {});
+            }
+            match &trickle {
+                Some(trickle) => trickle.write(&mut stream, &frames).await?,
+                None => wire::write(&mut stream, &frames).await?,
+            }
+            self.with_link(|link| link.stream = Some(Ok(stream)));
+            self.flush();
         }
     }
 
-    pub(super) fn open(&self) {
-        *self.frames.lock() = Some(Vec::new());
-    }
-
     pub(super) fn close(&self) {
-        *self.frames.lock() = None;
+        *self.link.lock() = None;
     }
 
     /// `None` while the link is down.
     pub(super) fn queued_bytes(&self) -> Option<usize> {
-        self.frames.lock().as_ref().map(Vec::len)
+        self.link.lock().as_ref().map(|link| link.frames.len())
     }
+
+    fn with_link<T>(&self, visit: impl FnOnce(&mut Link) -> T) -> T {
+        visit(self.link.lock().as_mut().expect("the link is open while its task runs"))
+    }
+}
+
+/// Takes from `frames` what the stream accepts at once. It is pending unless all has left.
+fn try_write(stream: &mut Stream, frames: &mut Vec<u8>) -> Poll<io::Result<()>> {
+    let context = &mut Context::from_waker(Waker::noop());
+    frames.drain(..ready!(stream.as_mut().poll_write(context, frames))?);
+    if frames.is_empty() { stream.as_mut().poll_flush(context) } else { Poll::Pending }
 }

@@ -99,7 +99,7 @@ async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
         0 => envelope(0, 1, Message::Pull(Height(n))),
         _ => envelope(0, 1, Message::Snapshot(vec![n as u8; (n * n * n / 20) as usize].into())),
     }));
-    sent.iter().for_each(|envelope| sender.send(envelope));
+    sent.chunks(1).for_each(|one| sender.send(one));
     let mut received = Vec::new();
     while received.len() < sent.len() {
         received.extend(messages(&receiver).await);
@@ -110,6 +110,36 @@ async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
     }
 }
 
+/// The stream is so narrow that senders and the task keep taking over from each other, mid-frame.
+#[tokio::test]
+async fn what_a_sender_cannot_write_at_once_follows_in_order() {
+    let (outbox, (near, far)) = (Outbox::default(), tokio::io::duplex(100));
+    outbox.open(tokio::io::BufWriter::with_capacity(60, near), None);
+    let mut frames = wire::Frames::new(far, ENVELOPE_BYTES_MAX);
+    let converse = async {
+        for round in 0..200 {
+            let message = |n| envelope(0, 1, Message::Snapshot(vec![n; round].into()));
+            let sent = Vec::from_iter((0..=round as u8 % 4).map(message));
+            for envelope in &sent {
+                assert!(outbox.put(envelope));
+                outbox.flush();
+                tokio::task::yield_now().await;
+            }
+            for envelope in &sent {
+                assert_eq!(frames.next().await.unwrap(), codec::encode(envelope));
+            }
+        }
+    };
+    tokio::select! {
+        () = converse => {}
+        ended = outbox.keep_writing() => panic!("{ended:?}"),
+    }
+    outbox.open(tokio::io::duplex(100).0, None);
+    outbox.put(&envelope(0, 1, Message::Pull(Height(1))));
+    outbox.flush();
+    assert!(outbox.keep_writing().await.is_err(), "the task learns of a sender's error");
+}
+
 #[tokio::test]
 async fn a_ballot_passes_a_link_that_is_jammed() {
     let rig = Rig::new();
@@ -118,8 +148,7 @@ async fn a_ballot_passes_a_link_that_is_jammed() {
     let _jam = receiver.unhandled[Lane::Urgent as usize].charge(ENVELOPE_BYTES_MAX).await;
     let kind = RaftKind::Ballot { pre: false, granted: true };
     let ballot = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
-    sender.send(&envelope(0, 1, Message::Pull(Height(1))));
-    sender.send(&ballot);
+    sender.send(&[envelope(0, 1, Message::Pull(Height(1))), ballot.clone()]);
     until(|| receiver.inbox.len() > 0).await;
     assert_eq!(messages(&receiver).await, [ballot]);
 }
@@ -133,7 +162,7 @@ async fn neither_a_dead_peer_nor_a_slow_one_costs_unbounded_memory() {
     let payload = Bytes::from(vec![0; MIB]);
     while sender.links().all(|link| link.dropped < 50) {
         for to in [1, 2] {
-            sender.send(&envelope(0, to, Message::Snapshot(payload.clone())));
+            sender.send(&[envelope(0, to, Message::Snapshot(payload.clone()))]);
         }
         sleep(Duration::from_millis(1)).await;
         let queued = Vec::from_iter(sender.links().map(|link| link.queued_bytes));
