@@ -40,7 +40,10 @@ impl Replica {
         while let Some(header) = self.chain.next_durable() {
             if header.term == term && header.height > self.certifier.certified_height() {
                 let vote = self.certifier.sign(self.id(), Claim::of(&header));
-                for peer in self.peers.others() {
+                // Each takes a while to send, and all but the worst site have time to spare.
+                let mut peers = Vec::from_iter(self.peers.others());
+                peers.sort_by_key(|peer| Some(*peer) != self.beat.setter);
+                for peer in peers {
                     self.send(peer, Message::Vote(vote));
                 }
             }
