@@ -1,6 +1,7 @@
 //! `kestrel start`: one replica, in the foreground.
 
 use std::{
+    ffi::c_long,
     io::{self, IsTerminal},
     path::PathBuf,
     process::ExitCode,
@@ -39,6 +40,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    keep_freed_memory();
     let config = args.settings.load();
     start_logging(json || config.as_ref().is_ok_and(|config| config.log.format == LogFormat::Json));
     if args.until_stdin_closes {
@@ -51,6 +53,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(failure) => failure.exit(),
     }
+}
+
+/// Memory that is given back to the system must be faulted in again for the next snapshot, and in a
+/// virtual machine one huge page can take 20 ms. So the allocator gives back every ten minutes, four
+/// times this delay, and not every four seconds. What is larger than 32 MiB still goes at once.
+fn keep_freed_memory() {
+    const PURGE_DELAY_MS: c_long = 150_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
 }
 
 /// `RUST_LOG` chooses how much is logged.
