@@ -164,7 +164,7 @@ impl Driver {
                 budget -= 1;
                 match heard {
                     Heard::Opened => {
-                        self.route.opened(now, id);
+                        self.route.replica(id).opened(now);
                         self.send(now, id, Vec::new());
                     }
                     Heard::Response(response) => self.on_response(now, id, response),
@@ -182,7 +182,7 @@ impl Driver {
 
     fn close(&mut self, now: Instant, id: ReplicaId, trouble: Trouble) {
         self.links[id.index()] = None;
-        self.route.closed(now, id, trouble);
+        self.route.replica(id).fail(now, trouble);
     }
 
     fn send(&mut self, now: Instant, id: ReplicaId, batches: Vec<pb::Batch>) {
@@ -192,21 +192,21 @@ impl Driver {
     }
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
-        self.route.heard(now, id, !response.not_serving);
+        self.route.replica(id).heard(now, !response.not_serving);
         if response.settling {
-            self.route.settling(now, id);
+            self.route.replica(id).settling(now);
         }
         if response.pong {
-            self.route.ponged(now, id);
+            self.route.replica(id).ponged(now);
         }
         let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
-        self.route.expect_gaps(id, pace);
+        self.route.replica(id).expect_gaps(pace);
         if self.route.current() == Some(id) {
             self.shared.pace_us_max.fetch_max(pace.as_micros() as u64, Ordering::Relaxed);
             self.linger.pace = pace;
         }
         for reply in response.replies {
-            self.route.answered(now, id);
+            self.route.replica(id).answered(now);
             if let Some(problem) = reply.problem {
                 self.on_problem(now, id, reply.id, problem.into());
                 continue;
@@ -217,7 +217,7 @@ impl Driver {
                 return self.close(now, id, Trouble::Unreachable("a malformed reply".into()));
             };
             if answers.contains(&Answer::HistoryMissing) {
-                self.route.pass_over(now, id);
+                self.route.replica(id).pass_over(now);
             }
             self.outbox.answer(now, reply.id, &answers, |height| self.shared.acknowledge(height));
         }
@@ -230,7 +230,7 @@ impl Driver {
         } else if let Some(error) = Error::lasting(&problem) {
             self.outbox.fail(batch, &error);
         } else {
-            self.route.pass_over(now, id);
+            self.route.replica(id).pass_over(now);
             self.outbox.turned_away(now, id, batch, &problem.detail);
         }
     }
@@ -262,7 +262,7 @@ impl Driver {
     fn steer(&mut self, now: Instant) -> Option<Instant> {
         let doubted = self.shared.doubted.swap(0, Ordering::Relaxed);
         for id in self.ids().filter(|id| doubted >> id.0 & 1 == 1) {
-            if self.route.doubt(now, id) {
+            if self.route.replica(id).doubt(now) {
                 self.send(now, id, Vec::new());
             }
         }
@@ -330,7 +330,7 @@ impl Driver {
             loop {
                 self.outbox.admit(&mut self.shared.inbox.lock());
                 let Some(batch) = self.outbox.send(id, room) else { break };
-                self.route.sent(now, id);
+                self.route.replica(id).sent(now);
                 room -= batch.requests.len();
                 batches.push(batch);
             }

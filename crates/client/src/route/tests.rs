@@ -48,7 +48,7 @@ impl World {
 
     fn send(&mut self) {
         let id = self.route.current().unwrap();
-        self.route.sent(self.now, id);
+        self.route.replica(id).sent(self.now);
         self.owed[id.index()] += 1;
         self.wake_at = Some(self.now);
     }
@@ -76,7 +76,7 @@ impl World {
         let Some(pong_at) = &mut self.links[id.index()] else { return false };
         if health == Health::Dead {
             (self.links[id.index()], self.owed[id.index()]) = (None, 0);
-            self.route.closed(now, id, Trouble::Unreachable("reset".into()));
+            self.route.replica(id).fail(now, Trouble::Unreachable("reset".into()));
             return true;
         }
         let pong = health != Health::Paused && pong_at.take_if(|at| *at <= now).is_some();
@@ -84,13 +84,13 @@ impl World {
         if health == Health::Paused || !(pong || tick) {
             return false;
         }
-        self.route.heard(now, id, health == Health::Well);
+        self.route.replica(id).heard(now, health == Health::Well);
         if pong {
-            self.route.ponged(now, id);
+            self.route.replica(id).ponged(now);
         }
         if self.answering && health == Health::Well {
             (0..std::mem::take(&mut self.owed[id.index()]))
-                .for_each(|_| self.route.answered(now, id));
+                .for_each(|_| self.route.replica(id).answered(now));
         }
         true
     }
@@ -99,7 +99,7 @@ impl World {
         let pong_at = self.now + Duration::from_millis(ROUND_TRIPS_MS[id.index()]);
         self.links[id.index()] = (action != Action::HangUp).then_some(Some(pong_at));
         match action {
-            Action::Dial => self.route.opened(self.now, id),
+            Action::Dial => self.route.replica(id).opened(self.now),
             Action::Ping => self.pings += 1,
             Action::HangUp => self.owed[id.index()] = 0,
         }
@@ -206,7 +206,7 @@ fn it_waits_for_its_turn_at_a_replica_that_answers_others() {
     world.send();
     for _ in 0..20 {
         world.run(1_000);
-        world.route.settling(world.now, NEAREST);
+        world.route.replica(NEAREST).settling(world.now);
         assert_eq!(world.route.current(), Some(NEAREST));
     }
     world.run(2_100);
