@@ -126,11 +126,29 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
     assert!(!world.route.is_relied_on(NEAREST));
-    world.run(20 + REPLACE_WITHIN.as_millis() as u64 / 2);
+    // This client's moment is halfway through the 4 s in which a spare is replaced.
+    world.run(2_020);
     assert_eq!(world.connected(), [0, 1, 2]);
     world.run(80);
     assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
     assert_eq!(world.route.usable(), [SPARE, ReplicaId(0)]);
+}
+
+#[test]
+fn a_second_failure_before_the_spare_is_replaced_costs_only_a_connection_more() {
+    for (failure, noticed_ms) in [(Health::Dead, 1), (Health::Paused, 200 + ROUND_TRIPS_MS[2])] {
+        let mut world = World::settled();
+        world.health[NEAREST.index()] = Health::Paused;
+        world.send();
+        world.run(200);
+        world.send();
+        world.run(100);
+        assert_eq!(world.route.usable(), [SPARE]);
+        world.health[SPARE.index()] = failure;
+        world.send();
+        world.run(noticed_ms + ROUND_TRIPS_MS[0] + 1);
+        assert_eq!(world.route.current(), Some(ReplicaId(0)));
+    }
 }
 
 #[test]
