@@ -21,6 +21,8 @@ const STRETCH_FROM_RATE: u64 = 125_000;
 const STRETCH_MAX: u32 = 10;
 /// It also slows while the leader's queue is longer than this many beats.
 const QUEUE_BEATS: u32 = 12;
+/// A longer queue counts as this, or the beat would stay slow for long after a stall.
+const QUEUE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Beat {
     pub(crate) block_interval: Duration,
@@ -41,7 +43,8 @@ impl Replica {
         self.beat.count(self.now(), self.chain.final_header().requests_total);
         let (map, base) = (self.map(), self.tuning.block_interval);
         let percent = (100 * self.beat.rate / STRETCH_FROM_RATE).min(100 * u64::from(STRETCH_MAX));
-        self.beat.queue_wait = (self.beat.queue_wait * 31 + self.leaders_queue_wait()) / 32;
+        let queued = self.leaders_queue_wait().min(QUEUE_WAIT_MAX);
+        self.beat.queue_wait = (self.beat.queue_wait * 31 + queued) / 32;
         let overloaded = (self.beat.queue_wait / QUEUE_BEATS).min(base * STRETCH_MAX);
         let block_interval = base.max(base * percent as u32 / 100).max(overloaded);
 
