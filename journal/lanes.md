@@ -27,7 +27,7 @@ We built the third beside the first. The first is kept as [a patch](../experimen
 COMPARISON
 
 **How the leader decides.** We designed a controller by delay with a learnt base, as before, and then found that none is needed.
-Heavy members' parcels go while the leader's executor has under 20 ms of work, which keeps it busy by construction whatever the noise.
+Heavy members' parcels go while the leader's executor has under 10 ms of work (more when the beat is slow), which keeps it busy by construction whatever the noise.
 A window of what has lately become final in a little over a round trip catches slower followers, disks and links. Neither has any state but two
 averages. Light members share a lane that is never held, so at peak the throttle touches nothing: the largest bank has 950 requests in
 flight, and the bar is 2,048.
@@ -52,11 +52,14 @@ ms behind a flooder that is starved too, since most of what a bank has in flight
 - **Shrinking the gateway's budget with the queue refused the wrong members.** The flooder's old requests then filled the whole budget, and
   its neighbours were left the minimum. What shrinks now is the most that one member may hold.
 - **Slowing the beat for any queue cost a burst's bystanders 20 to 40 ms.** It now takes a queue that lasts.
-- **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound follows the beat.
+- **An allowance of 20 ms was too much.** With 10, the others' p99 beside a flood on four cores fell from 365 to 234 ms, and beside a burst
+  from 237 to 159, for a tenth less goodput on the four cores (one run each, on a shared machine).
+- **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound now follows the beat. But at half a second, replicas on two cores went in and out of service, and a minute's surge saw 20,159 failovers. So a
+  long queue stretches it, to 1.5 s at most.
 
 ## Limits
 
-- With a fast leader and a slow majority, a flood's first second can cost the others up to 0.7 s in virtual time, since the leader learns of
+- With a fast leader and a slow majority, a flood's first second can cost the others up to 0.3 s in virtual time, since the leader learns of
   that queue a round trip late. After it they wait under 250 ms.
 - Shares are equal, not in proportion to a bank's usual traffic. When all 900 overload, the largest bank gets what the smallest can use, and
   what it had in flight at the start can wait for as long as the overload lasts.

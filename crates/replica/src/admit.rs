@@ -195,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_queue_lowers_the_bar_for_the_shared_lane() {
-        for (queued_ms, light_requests) in [(0, 2048), (20, 2048), (80, 512), (2560, 16)] {
+        for (queued_ms, light_requests) in [(0, 2048), (10, 2048), (40, 512), (1280, 16)] {
             let limits = Limits::new(&Tuning::default(), 0, Duration::from_millis(queued_ms));
             assert_eq!(limits.light_requests, light_requests);
         }

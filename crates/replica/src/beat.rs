@@ -19,7 +19,7 @@ use crate::{Replica, Tuning};
 const STRETCH_FROM_RATE: u64 = 125_000;
 /// But no further than this many times the tuning's interval.
 const STRETCH_MAX: u32 = 10;
-/// It also slows while the leader's queue is longer than this many beats.
+/// It also slows, half as far, while the leader's queue is longer than this many beats.
 const QUEUE_BEATS: u32 = 12;
 /// A longer queue counts as this, or the beat would stay slow for long after a stall.
 const QUEUE_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ impl Replica {
         let percent = (100 * self.beat.rate / STRETCH_FROM_RATE).min(100 * u64::from(STRETCH_MAX));
         let queued = self.leaders_queue_wait().min(QUEUE_WAIT_MAX);
         self.beat.queue_wait = (self.beat.queue_wait * 31 + queued) / 32;
-        let overloaded = (self.beat.queue_wait / QUEUE_BEATS).min(base * STRETCH_MAX);
+        let overloaded = (self.beat.queue_wait / QUEUE_BEATS).min(base * STRETCH_MAX / 2);
         let block_interval = base.max(base * percent as u32 / 100).max(overloaded);
 
         // In whole milliseconds, so that all replicas break a near tie the same way.

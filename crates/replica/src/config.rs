@@ -110,7 +110,7 @@ impl Default for Tuning {
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
             gateway_requests: 64 * 1024,
-            queueing_allowance: Duration::from_millis(20),
+            queueing_allowance: Duration::from_millis(10),
         }
     }
 }

@@ -23,7 +23,8 @@ const SLACK_ALLOWANCES: f64 = 2.5;
 const WINDOW_BYTES_MIN: usize = 256 << 10;
 /// A queue longer than this many allowances stretches the allowance: larger blocks are cheaper.
 const QUEUE_ALLOWANCES: u32 = 64;
-const STRETCH_MAX: u32 = 5;
+const STRETCH_MAX: u32 = 10;
+/// With no queue in sight the window opens faster, by up to this factor.
 const HASTE_MAX: f64 = 2.0;
 
 pub(crate) struct Throttle {
@@ -59,7 +60,6 @@ impl Replica {
     pub(crate) fn review_throttle(&mut self) {
         let floor = self.map().wait_at(self.id(), self.id()).unwrap_or_default();
         let trip = floor + self.allowance().mul_f64(SLACK_ALLOWANCES);
-        // With no queue in sight the window opens faster.
         let haste = trip.div_duration_f64(self.chain.final_wait.get()).clamp(1.0, HASTE_MAX);
         let theirs = self.peers.live(self.now()).map(|(_, pulse)| pulse.execution_pace);
         let mut paces = Vec::from_iter(theirs.chain([self.throttle.execution_pace()]));
@@ -73,9 +73,11 @@ impl Replica {
         throttle.window_bytes = throttle.finality.bytes_in(trip.mul_f64(haste)).max(bytes_min);
     }
 
+    /// How much work may queue before execution. With less than a beat's worth it would idle.
     fn allowance(&self) -> Duration {
         let usual = self.tuning.queueing_allowance;
-        (self.queue_wait() / QUEUE_ALLOWANCES).clamp(usual, STRETCH_MAX * usual)
+        let stretched = (self.queue_wait() / QUEUE_ALLOWANCES).clamp(usual, STRETCH_MAX * usual);
+        stretched.max(self.beat.block_interval * 5 / 4)
     }
 }
 

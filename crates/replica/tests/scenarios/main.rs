@@ -463,7 +463,7 @@ fn a_flood_is_held_back_for_a_slow_majority_even_if_the_leader_is_fast() {
         stage.submit(6, FLOODER, 1000);
     });
     let others = |call: &stage::Call| call.member != FLOODER;
-    assert_within(worst_wait(&mut stage, others), 0..=700);
+    assert_within(worst_wait(&mut stage, others), 0..=350);
     assert_within(
         worst_wait(&mut stage, |it| others(it) && it.made_at > start + 1500 * MS),
         0..=250,
