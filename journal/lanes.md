@@ -54,7 +54,7 @@ ms behind a flooder that is starved too, since most of what a bank has in flight
 - **Slowing the beat for any queue cost a burst's bystanders 20 to 40 ms.** It now takes a queue that lasts.
 - **An allowance of 20 ms was too much.** With 10, the others' p99 beside a flood on four cores fell from 365 to 234 ms, and beside a burst
   from 237 to 159, for a tenth less goodput on the four cores (one run each, on a shared machine).
-- **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound now follows the beat. But at half a second, replicas on two cores went in and out of service, and a minute's surge saw 20,159 failovers. So a
+- **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound is now in time as well. But at half a second, replicas on two cores went in and out of service, and a minute's surge saw 20,159 failovers. So a
   long queue stretches it, to 1.5 s at most.
 
 ## Limits

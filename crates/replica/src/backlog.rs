@@ -1,11 +1,22 @@
 //! What a replica's own workers have yet to do. Their queues have no bounds of their own, so this
-//! is what keeps them short: a replica with a backlog cuts, accepts and pulls no more blocks.
+//! is what keeps them short: a replica with a backlog cuts, accepts and pulls no more blocks. Long
+//! before that, it tells its members to go elsewhere.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{FinalBlock, Height};
 
 use crate::Replica;
+
+/// A replica that is further than this behind the certificates should not be used.
+const LAG_MAX: Duration = Duration::from_millis(500);
+/// Under overload it is allowed as long as the leader's queue, up to this: members that move send
+/// everything again.
+const LAG_MAX_OVERLOADED: Duration = Duration::from_millis(1500);
+
+/// How far blocks were certified at each recent pulse. The first is just over the allowed lag ago.
+#[derive(Default)]
+pub(crate) struct Milestones(VecDeque<(Duration, Height)>);
 
 /// The final blocks that the archive has yet to take.
 #[derive(Default)]
@@ -26,6 +37,23 @@ impl Replica {
             || self.writer.unsynced_bytes() > 2 * bytes_max
             || self.unarchived.blocks.len() as u64 > 4 * blocks_max
             || self.unarchived.bytes > 2 * bytes_max
+    }
+
+    /// Runs at every pulse.
+    pub(crate) fn review_lag(&mut self) {
+        let (now, lag_max) = (self.now(), self.beat.queue_wait.clamp(LAG_MAX, LAG_MAX_OVERLOADED));
+        let Milestones(milestones) = &mut self.milestones;
+        milestones.push_back((now, self.certifier.certified_height()));
+        while milestones.get(1).is_some_and(|(at, _)| now - *at >= lag_max) {
+            milestones.pop_front();
+        }
+    }
+
+    /// Whether a block that was certified a while ago is still not final here.
+    pub(crate) fn is_lagging(&self) -> bool {
+        self.milestones.0.front().is_some_and(|&(at, certified)| {
+            self.now() - at >= LAG_MAX && certified > self.chain.final_height()
+        })
     }
 }
 

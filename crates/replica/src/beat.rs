@@ -32,7 +32,7 @@ pub(crate) struct Beat {
     /// Requests that become final in a second, smoothed over a few pulses.
     pub(crate) rate: u64,
     /// At the leader, smoothed over a second, so that a burst hardly counts.
-    queue_wait: Duration,
+    pub(crate) queue_wait: Duration,
     /// How many were final when that was last measured.
     counted: (Duration, u64),
 }
@@ -72,15 +72,6 @@ impl Beat {
             queue_wait: Duration::ZERO,
             counted: (now, requests_total),
         }
-    }
-
-    /// How many blocks a replica may be behind and still serve: those of about half a second. Under
-    /// overload it is up to three times as long, since members that move send everything again.
-    pub(crate) fn lag_blocks_max(&self, tuning: &Tuning) -> u64 {
-        let usual = tuning.window_blocks_max / 4;
-        let usual_time = tuning.block_interval.mul_f64(usual as f64);
-        let time = self.queue_wait.clamp(usual_time, 3 * usual_time);
-        usual.min(time.div_duration_f64(self.block_interval).ceil() as u64)
     }
 
     fn count(&mut self, now: Duration, requests_total: u64) {

@@ -6,10 +6,24 @@ use kestrel_types::{Height, Promise, Provenance, ReplicaId};
 
 use crate::{
     ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Patience,
-    Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning, admit::Admission, answer::Reads,
-    backlog::Unarchived, beat::Beat, brake::Brake, catch_up::CatchUp, certify::Certifier,
-    cut::Cutter, elect::Elector, forward::Forwarder, order::Order, peers::Peers, persist::Writer,
-    recency::Recency, rejoin::Rejoin, speculate::Chain, throttle::Throttle,
+    Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning,
+    admit::Admission,
+    answer::Reads,
+    backlog::{Milestones, Unarchived},
+    beat::Beat,
+    brake::Brake,
+    catch_up::CatchUp,
+    certify::Certifier,
+    cut::Cutter,
+    elect::Elector,
+    forward::Forwarder,
+    order::Order,
+    peers::Peers,
+    persist::Writer,
+    recency::Recency,
+    rejoin::Rejoin,
+    speculate::Chain,
+    throttle::Throttle,
 };
 
 /// The time between the [`Tick`]s that workers get.
@@ -38,6 +52,7 @@ pub struct Replica {
     pub(crate) peers: Peers,
     pub(crate) writer: Writer,
     pub(crate) unarchived: Unarchived,
+    pub(crate) milestones: Milestones,
     pub(crate) throttle: Throttle,
     pub(crate) beat: Beat,
     pub(crate) brake: Brake,
@@ -79,6 +94,7 @@ impl Replica {
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
             unarchived: Unarchived::default(),
+            milestones: Milestones::default(),
             throttle: Throttle::new(now),
             beat: Beat::new(&tuning, now, final_header.requests_total),
             brake: Brake::default(),
@@ -192,6 +208,7 @@ impl Replica {
         self.review_leadership();
         self.review_beat();
         self.review_progress();
+        self.review_lag();
         self.review_brake();
         self.review_throttle();
         self.review_admission();

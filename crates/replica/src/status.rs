@@ -142,7 +142,8 @@ impl Replica {
             && !self.halted
             && self.peers.trusted(now) + 1 >= quorum(self.peers.replicas())
             && self.elector.led_at.is_some_and(|at| now - at < LEADERLESS_MAX)
-            && behind <= self.beat.lag_blocks_max(&self.tuning)
+            && behind <= self.tuning.window_blocks_max / 4
+            && !self.is_lagging()
     }
 }
 
