@@ -11,9 +11,12 @@ from random import Random
 
 from . import record, session
 from .cluster import Cluster
-from .contract import ROOT
+from .contract import ROOT, Profile
 from .faults import Faults
 from .judge import Judge, report
+from .load import NO_FLOOD
+
+FLOOD_INTERVAL_S = 25
 
 
 def parse():
@@ -52,6 +55,16 @@ def judge(directory: Path) -> bool:
     return not findings.broken
 
 
+def flood_now_and_then(signals, options):
+    """All that the check does by itself to a cluster that is not its own."""
+    random, end = Random(options.seed), time.monotonic() + options.seconds
+    replicas = len(Profile.load(options.cluster / "cluster.toml").addresses)
+    while (left := end - time.monotonic()) > 0:
+        if signals.flood.value == NO_FLOOD:
+            signals.flood.value = random.randrange(replicas)
+        time.sleep(min(left, FLOOD_INTERVAL_S))
+
+
 def main() -> bool:
     options = parse()
     if options.judge:
@@ -60,7 +73,7 @@ def main() -> bool:
     out.mkdir(parents=True)
     print(f"seed {options.seed}, recording in {out}", flush=True)
     if options.cluster:
-        session.record(options.cluster, out, options, lambda *_: time.sleep(options.seconds))
+        session.record(options.cluster, out, options, lambda _, signals: flood_now_and_then(signals, options))
         print(f"recorded. Now: check/run --judge {out}")
         return True
     random = Random(options.seed)

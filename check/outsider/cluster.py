@@ -67,10 +67,11 @@ class Cluster:
         settings = [word for setting in self.settings[replica] for word in ("--set", setting)]
         return [self.binary, verb, "--config", self.home(replica) / "replica.toml", *settings]
 
-    def start(self, *replicas):
+    def start(self, *replicas, slowdown_ns=0):
         for replica in replicas:
             with open(self.out / f"replica-{replica}.log", "a") as log:
                 command = [*self._command("start", replica), "--until-stdin-closes"]
+                command += ["--set", f"execution.slowdown_ns={slowdown_ns}"]
                 self.running[replica] = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
 
     def kill(self, *replicas, how=signal.SIGKILL):

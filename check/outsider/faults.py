@@ -10,9 +10,12 @@ from random import Random
 from time import monotonic
 
 from .cluster import REPLICAS, Cluster
-from .load import PATIENCE_S
+from .load import NO_FLOOD, PATIENCE_S, Signals
 from .proxy import BROKEN, HELD
 from .record import Note, Recorder
+
+# At most 20,000 requests a second, so that a flood overloads the fastest machine.
+SLOWDOWN_NS = 50_000
 
 
 class GaveUp(Exception):
@@ -24,13 +27,14 @@ def others(replicas):
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, random: Random, recorder: Recorder, settled):
-        self.cluster, self.random, self.recorder, self.settled = cluster, random, recorder, settled
+    def __init__(self, cluster: Cluster, random: Random, recorder: Recorder, signals: Signals):
+        self.cluster, self.random, self.recorder, self.signals = cluster, random, recorder, signals
 
     def run(self, seconds):
         """Every episode once, in the seed's order, and then more until the time is up."""
         episodes = [self.crash, self.freeze, self.isolate, self.one_way, self.no_majority, self.lose_disks]
         episodes += [self.amnesia, self.blackout, self.vouching, self.rolling_restart, self.mayhem]
+        episodes += [self.overload, self.long_exile]
         deck, end = self.random.sample(episodes, len(episodes)), monotonic() + seconds
         try:
             self.recover()
@@ -64,7 +68,7 @@ class Faults:
 
     def must_settle(self, despite):
         start = monotonic()
-        self.wait(f"a new transfer settles, despite {despite}", lambda: self.settled.value > start)
+        self.wait(f"a new transfer settles, despite {despite}", lambda: self.signals.settled.value > start)
         self.note("must settle", despite, start)
         self.linger()
 
@@ -190,6 +194,41 @@ class Faults:
             self.cluster.kill(replica, how=signal.SIGTERM)
             self.cluster.start(replica)
             self.wait(f"replica {replica} is ready", lambda: self.cluster.admin(replica, "/readyz") is not None)  # noqa: B023
+
+    def overload(self):
+        """One member floods a slow cluster, and a minority fails in the middle of it."""
+        self.cluster.kill(*REPLICAS)
+        self.cluster.start(*REPLICAS, slowdown_ns=SLOWDOWN_NS)
+        self.wait("all seven serve", lambda: all(map(self.cluster.whole, REPLICAS)))
+        start, self.signals.flood.value = monotonic(), self.random.choice(REPLICAS)
+        time.sleep(self.random.uniform(1.5, 2.5))
+        self.random.choice([self.crash, self.freeze, self.isolate, self.one_way])()
+        self.cluster.heal()
+        self.cluster.resume(*self.cluster.running)
+        self.cluster.start(*others(self.cluster.running), slowdown_ns=SLOWDOWN_NS)
+        self.wait("a flood is held back, overtaken and settled", lambda: self.flood_until_fair(start))
+        self.note("must be fair", "one member floods", start)
+        self.cluster.kill(*REPLICAS)
+
+    def flood_until_fair(self, start) -> bool:
+        """A flood shows nothing if the fault took its replica away at once, so then there is another."""
+        if self.signals.flood.value != NO_FLOOD:
+            return False
+        if self.signals.fair.value < start:
+            self.signals.flood.value = self.random.choice(REPLICAS)
+            return False
+        return True
+
+    def long_exile(self):
+        """A minority misses revocations for longer than it may honour the keys. One of it restarts on the way."""
+        exiles = self.victims(3)
+        self.split(exiles)
+        start = monotonic()
+        self.must_settle("a minority cut off")
+        time.sleep(self.random.uniform(2, 6))
+        self.cluster.kill(exiles[-1])
+        self.cluster.start(exiles[-1])
+        self.wait("a key revoked since then is tried", lambda: self.signals.haunted.value > start + 1)
 
     def mayhem(self):
         """Faults on top of each other, with no time to recover. The same three may lose their disks again and again."""

@@ -84,9 +84,11 @@ class History:
         self.key_of = {}  # (member, client) -> the one key that this client uses
         self.decisions = defaultdict(dict)  # (member, client) -> seq -> Decision, in the log's order
         self.unrecorded = set()  # (member, client, seq) that came after its key's revocation
+        self.over_bound = set()  # (member, client, seq) that came while its member had expired holds to release
         self.statements = defaultdict(list)  # account -> (height, index, leg, counterparty, change, balance, reference)
         self.feeds = defaultdict(list)  # member -> (height, index, whether it sent it, what it received)
         self.revoked = {}  # (member, key) -> (height, when the revocation was first sent)
+        self.revocation_told = {}  # (member, key) -> when its revocation was first acknowledged
         self.births = []  # (when first sent, height) of each decided request
         self._gather(record.calls)
         self._replay()
@@ -116,6 +118,12 @@ class History:
                     for request in requests(call):
                         name = (call.member, call.request.client, request.SerializeToString())
                         self.first_sent.setdefault(name, call.start)
+                for request, answer in (
+                    zip(requests(call), answers(call), strict=False) if call.member == OPERATOR else ()
+                ):
+                    if request.admin.HasField("revoke_key") and answer.verdict == pb.VERDICT_SETTLED:
+                        name = (request.admin.revoke_key.member, request.admin.revoke_key.key)
+                        self.revocation_told[name] = min(call.end, self.revocation_told.get(name, inf))
         # The latest to be read stands; the judge holds all the others against it.
         for call in calls:
             if call.method == "GetHeader" and call.response:
@@ -150,6 +158,13 @@ class History:
             return
         if request.seq in self.decisions[client]:
             self.hold("4 a number is applied at most once", entry.verdict == pb.VERDICT_DUPLICATE, place, entry)
+            return
+        in_arrears, over_bound = entry.member in self.ledger.in_arrears, entry.verdict == pb.VERDICT_OVER_BOUND
+        if in_arrears or over_bound:
+            self.over_bound.add((*client, request.seq))
+            self.hold(
+                "R a member waits for its own expired holds, and no other", in_arrears == over_bound, place, entry
+            )
             return
         refusal, movements = self.ledger.apply(entry.member, request)
         verdict = pb.VERDICT_REFUSED if refusal else pb.VERDICT_SETTLED

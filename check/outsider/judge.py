@@ -5,8 +5,10 @@ from collections import Counter
 from .contract import OPERATOR, optional, pb
 from .history import SUBMISSIONS, Findings, History, past_a_bound, requests, shown_height, turned_away
 from .load import answers
+from .neighbours import REVOCATION_BOUND_S, fair, overloaded
 from .reads import Reads, subject
 from .record import Record
+from .traffic import FLOODER, MODEST
 
 # UNKNOWN and CANCELLED are what gRPC makes of a connection that breaks in the middle of a call.
 RETRYABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "INTERNAL", "DEADLINE_EXCEEDED", "UNKNOWN", "CANCELLED"}
@@ -43,12 +45,15 @@ class Judge:
         self.hold, self.history = self.findings.hold, History(record, self.findings)
         self.reads = Reads(self.history, self.findings, record.profile)
         self.fresh = []  # (first sent, answered, call) of whatever needs a majority
+        self.missed = set()  # (replica, member, key) that was honoured after its revocation was acknowledged
 
     def run(self) -> Findings:
         for sent, height in self.history.births:
             self.hold("3 a request comes after all that was told before it", height > self.history.floor(sent), height)
         for call in self.record.calls:
             self.access(call)
+            self.late_key(call)
+            self.overload(call)
             if call.code != "OK":
                 self.failure(call)
             elif call.method in SUBMISSIONS:
@@ -80,6 +85,28 @@ class Judge:
             self.hold(
                 "A a key is honoured only while in force", shown_height(call) < limit, call, "revoked at", revoked[0]
             )
+
+    def late_key(self, call):
+        """Only a call's start is sure to precede its answer, so a feed is judged by when it was opened."""
+        told, name = self.history.revocation_told.get((call.member, call.key)), (call.replica, call.member, call.key)
+        if told is None or call.start < told or call.method in SUBMISSIONS:
+            return
+        shown = call.response is not None and (call.method != "Feed" or call.response.entries)
+        if call.start > told + REVOCATION_BOUND_S:
+            where = "that had missed it" if name in self.missed else "that had not honoured it since"
+            self.hold(f"A ten seconds after a revocation the key reads nothing, at a replica {where}", not shown, call)
+        elif shown:
+            self.missed.add(name)
+
+    def is_of(self, name, call) -> bool:
+        return call.method in SUBMISSIONS and self.history.ledger["member", call.member] == name
+
+    def overload(self, call):
+        if overloaded(call):
+            wait_ms = call.response.problem.retry_after_ms if call.response else call.retry_after_ms
+            self.hold("5 a refusal for overload says when to come back", wait_ms > 0, call, call.detail)
+        if self.is_of(MODEST, call):
+            self.hold("5 a modest member is never refused for overload", not overloaded(call), call, call.detail)
 
     def failure(self, call):
         """An error that does not say "try again" is an answer, and must be as true as any other."""
@@ -142,6 +169,8 @@ class Judge:
             self.hold("4 a conflict is with another operation", other, *evidence)
         elif answer.verdict == pb.VERDICT_KEY_REVOKED:
             self.hold("A a revoked key records nothing", (*client, request.seq) in self.history.unrecorded, *evidence)
+        elif answer.verdict == pb.VERDICT_OVER_BOUND:
+            self.hold("5 an error is retryable, or true", (*client, request.seq) in self.history.over_bound, *evidence)
         else:
             # The check keeps far within the bounds on gaps, and all history is retained.
             self.hold(
@@ -168,6 +197,10 @@ class Judge:
                     self.hold("6 a suspect answers no member", silent or call.method == "GetStatus", note, call)
         elif note.kind == "must settle":
             self.hold("6 a connected majority settles", within, note)
+        elif note.kind == "must be fair":
+            during = [call for call in self.record.calls if note.start < call.start < note.end]
+            flood, modest = ([call for call in during if self.is_of(name, call)] for name in (FLOODER, MODEST))
+            self.hold("5 a flood is held back, and a modest member passes it", fair(flood, modest), note)
         elif note.kind != "fault":
             self.hold("6 replicas come back, and doors stay shut", note.kind == "held", note.text)
 

@@ -15,6 +15,17 @@ from .traffic import HOLDS_EACH, Cast, Traffic
 from .wire import Key, Wire
 
 BATCH_MEAN, READS_PER_SECOND, TASKS_MAX, PATIENCE_S = 40, 60, 300, 120
+NO_FLOOD = -1
+
+
+@dataclass
+class Signals:
+    """Numbers that the clients' processes share with whoever injects the faults."""
+
+    settled: Any  # the latest time at which a batch that has been decided was first sent
+    haunted: Any  # likewise for a revocation whose key has been tried after the bound
+    flood: Any  # the replica to flood, until that flood has settled
+    fair: Any  # when the latest flood began that was held back and overtaken
 
 
 @dataclass
@@ -26,7 +37,7 @@ class Plan:
     workers: int
     rate: int
     stop: Any  # an event that all processes share
-    settled: Any  # a shared number: the latest time at which a batch that has been decided was first sent
+    signals: Signals
 
 
 def work(plan: Plan, number: int):
@@ -38,6 +49,10 @@ def answers(call):
     if call.response is None:
         return []
     return [call.response] if call.method == "SubmitTransfer" else call.response.answers
+
+
+def final(told) -> bool:
+    return bool(told) and all(a.verdict not in (pb.VERDICT_HISTORY_MISSING, pb.VERDICT_OVER_BOUND) for a in told)
 
 
 class Worker:
@@ -52,13 +67,16 @@ class Worker:
         recorder = Recorder(self.plan.record, f"clients-{self.number}")
         self.wire = Wire(Profile.load(self.plan.record / "cluster.toml"), recorder)
         async with asyncio.TaskGroup() as self.tasks:
-            self.spawn(self.pace(self.pay, self.plan.rate / self.plan.workers / BATCH_MEAN))
-            self.spawn(self.pace(self.read, READS_PER_SECOND))
-            self.spawn(self.pace(self.administer, 5))
-            self.spawn(self.follow(self.cast.keys[self.number % len(self.cast.keys)]))
-            if self.number == 0:
-                self.spawn(self.rotate_keys())
+            self.begin()
         await self.wire.close()
+
+    def begin(self):
+        self.spawn(self.pace(self.pay, self.plan.rate / self.plan.workers / BATCH_MEAN))
+        self.spawn(self.pace(self.read, READS_PER_SECOND))
+        self.spawn(self.pace(self.administer, 5))
+        self.spawn(self.follow(self.cast.keys[self.number % len(self.cast.keys)]))
+        if self.number == 0:
+            self.spawn(self.rotate_keys())
 
     def spawn(self, coroutine):
         """A task group overlooks a task that is cancelled, whose call would then be missing from the record."""
@@ -105,12 +123,12 @@ class Worker:
             return answers((await self.wire.stream(replica, key, [batch] * (2 if luck < 0.05 else 1), timeout))[0])
         return answers(await self.wire.call("SubmitBatch", replica, key, batch, timeout))
 
-    async def settle(self, key, batch):
+    async def settle(self, key, batch, timeout=None):
         """Sends a batch under the same numbers until each has a final answer."""
-        start, timeout, stopped = time.monotonic(), self.random.choice([0.05, 0.5, 1, 2]), None
+        start, timeout, stopped = time.monotonic(), timeout or self.random.choice([0.05, 0.5, 1, 2]), None
         while stopped is None or time.monotonic() < stopped + PATIENCE_S:
             told = await self.attempt(key, batch, timeout)
-            if told and all(answer.verdict != pb.VERDICT_HISTORY_MISSING for answer in told):
+            if final(told):
                 self.token = max(self.token, *(answer.height for answer in told))
                 return told
             timeout = min(timeout * 2, 8)
@@ -137,7 +155,7 @@ class Worker:
             self.spawn(self.settle(old_key, old if luck < 0.24 else self.rival(old_key, old)))
         told = await self.settle(key, batch)
         if decided := [answer for answer in told if answer.height]:
-            self.plan.settled.value = max(self.plan.settled.value, start)
+            self.plan.signals.settled.value = max(self.plan.signals.settled.value, start)
             self.old.append((key, batch))
             if random.random() < 0.5:
                 self.spawn(self.look_back(key, random.choice(decided)))

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from .contract import OPERATOR, optional, payer, pb
 
 LIFETIME_MS_MAX = 366 * 86_400_000
+RELEASES_MAX = 256
 
 
 class Refused(Exception):
@@ -53,7 +54,8 @@ class Ledger:
     """One table of rows, such as ("account", id). A request writes to a draft, which is dropped if it is refused."""
 
     def __init__(self):
-        self.rows, self.draft, self.expiries = {}, {}, []
+        self.rows, self.draft, self.expiries = {}, {}, defaultdict(list)
+        self.in_arrears = set()  # members with expired holds that this block did not release
         self.past = defaultdict(lambda: ([], []))
         self.height = self.time_us = 0
 
@@ -84,11 +86,21 @@ class Ledger:
 
     def begin(self, height, time_us):
         self.height, self.time_us = height, time_us
-        while self.expiries and self.expiries[0][0] <= time_us:
-            _, name = heapq.heappop(self.expiries)
-            if self[name] and self[name].expires_us <= time_us:
-                self._end_hold(name)
+        self.in_arrears = {member for member, queue in self.expiries.items() if not self._release_expired(queue)}
         self._commit()
+
+    def _release_expired(self, queue) -> bool:
+        """Releases as many of one member's expired holds as a block may, and says whether those were all."""
+        released = 0
+        while queue and queue[0][0] <= self.time_us:
+            expires_us, name = queue[0]
+            if self[name] and self[name].expires_us == expires_us:
+                if released == RELEASES_MAX:
+                    return False
+                self._end_hold(name)
+                released += 1
+            heapq.heappop(queue)
+        return True
 
     def apply(self, member, request) -> tuple[int, list[Movement]]:
         """Returns the refusal, or 0 and the money that moved."""
@@ -159,7 +171,7 @@ class Ledger:
         self._payable(member, t)
         self._shift(payer(t), t.to, held=t.amount)
         self.draft[name] = Hold(payer(t), t.to, t.amount, self.time_us + hold.lifetime_ms * 1_000)
-        heapq.heappush(self.expiries, (self[name].expires_us, name))
+        heapq.heappush(self.expiries[member], (self[name].expires_us, name))
 
     def confirm(self, member, confirm):
         name, t = ("hold", member, confirm.id), confirm.transfer

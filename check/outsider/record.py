@@ -30,6 +30,7 @@ class Call:
     response: Any
     code: str = "OK"  # a gRPC status, or how a stream broke its contract
     detail: str = ""
+    retry_after_ms: int = 0  # as a failed call was told
 
     def __str__(self):
         request = " ".join(str(self.request).split())[:160]
@@ -40,7 +41,7 @@ class Call:
 class Note:
     """What was done to the cluster or seen of it, other than through the API."""
 
-    kind: str  # fault, must stall, must settle, held, broken
+    kind: str  # fault, must stall, must settle, must be fair, held, broken
     text: str
     start: float
     end: float

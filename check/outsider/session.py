@@ -6,9 +6,9 @@ import shutil
 from pathlib import Path
 from time import monotonic
 
-from . import doors
+from . import doors, neighbours
 from .contract import Profile, optional, pb
-from .load import PATIENCE_S, Plan, work
+from .load import NO_FLOOD, PATIENCE_S, Plan, Signals, work
 from .record import Note, Recorder
 from .traffic import Cast
 from .wire import Key, Wire
@@ -75,13 +75,15 @@ def record(cluster: Path, out: Path, options, strike):
     profile, recorder = Profile.load(out / "cluster.toml"), Recorder(out, "session")
     operator = Key.parse((cluster / "keys/operator.key").read_text())
     cast, first, founded = asyncio.run(found(profile, recorder, operator))
-    stop, settled = PROCESSES.Event(), PROCESSES.RawValue("d", 0)
-    plan = Plan(out, cast, founded, options.seed, options.workers, options.rate, stop, settled)
-    workers = [PROCESSES.Process(target=work, args=(plan, n), daemon=True) for n in range(options.workers)]
+    stop, shared = PROCESSES.Event(), PROCESSES.RawValue
+    signals = Signals(settled=shared("d"), haunted=shared("d"), flood=shared("i", NO_FLOOD), fair=shared("d"))
+    plan = Plan(out, cast, founded, options.seed, options.workers, options.rate, stop, signals)
+    targets = [work] * options.workers + [neighbours.work]
+    workers = [PROCESSES.Process(target=target, args=(plan, n), daemon=True) for n, target in enumerate(targets)]
     for worker in workers:
         worker.start()
     print("the load is on", flush=True)
-    strike(recorder, settled)
+    strike(recorder, signals)
     stop.set()
     print("the load is off: collecting each replica's log", flush=True)
     for worker in workers:

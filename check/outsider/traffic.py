@@ -8,6 +8,7 @@ from .wire import Key
 
 MEMBERS, ACCOUNTS_EACH, HOLDS_EACH, SPARES = 8, 6, 24, 400
 CURRENCY, OTHER_CURRENCY = "XTS", "XXX"
+MODEST, FLOODER = "outsider-modest", "outsider-flooder"
 
 
 @dataclass(frozen=True)
@@ -17,17 +18,23 @@ class Cast:
     base: int
     operator: Key
     keys: list[Key]
+    # These keep to their own accounts, and nobody else touches those.
+    modest: Key
+    flooder: Key
+    hoarder: Key
 
     @staticmethod
     def draw(base: int, operator: Key) -> "Cast":
-        return Cast(base, operator, [Key.draw(base + n, 1) for n in range(MEMBERS)])
+        neighbours = [Key.draw(base + MEMBERS + n, 1) for n in (1, 2, 3)]
+        return Cast(base, operator, [Key.draw(base + n, 1) for n in range(MEMBERS)], *neighbours)
 
     def account(self, member: int, n: int) -> int:
         return self.base + (member - self.base) * ACCOUNTS_EACH + n % ACCOUNTS_EACH
 
     def founding(self):
-        for key in self.keys:
-            yield pb.Admin(add_member=pb.AddMember(member=key.member, name=f"outsider-{key.member}"))
+        names = {self.modest: MODEST, self.flooder: FLOODER}
+        for key in [*self.keys, self.modest, self.flooder, self.hoarder]:
+            yield pb.Admin(add_member=pb.AddMember(member=key.member, name=names.get(key, f"outsider-{key.member}")))
             yield key.addition()
             for account in (self.account(key.member, n) for n in range(ACCOUNTS_EACH)):
                 yield pb.Admin(open_account=pb.OpenAccount(account=account, owner=key.member, currency=CURRENCY))

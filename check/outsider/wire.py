@@ -73,8 +73,8 @@ class Wire:
         stub = getattr(self.channels[replica], shape)(path, asked.SerializeToString, told.FromString)
         return stub(request, timeout=timeout, metadata=[("authorization", f"Bearer {key.text}")])
 
-    def _keep(self, method, replica, key, start, request, response, code="OK", detail="") -> Call:
-        call = Call(method, replica, key.member, key.id, start, monotonic(), request, response, code, detail)
+    def _keep(self, method, replica, key, start, request, response, *failure) -> Call:
+        call = Call(method, replica, key.member, key.id, start, monotonic(), request, response, *failure)
         self.recorder.call(call)
         return call
 
@@ -83,7 +83,7 @@ class Wire:
         try:
             return self._keep(*about, await self._open("unary_unary", method, replica, key, request, timeout))
         except grpc.aio.AioRpcError as error:
-            return self._keep(*about, None, error.code().name, error.details())
+            return self._keep(*about, None, *_failure(error))
 
     async def stream(self, replica, key, batches, timeout) -> list[Call]:
         """Sends batches on one `Submit` stream, closes its side, and hears the replica out."""
@@ -96,7 +96,7 @@ class Wire:
                     code = "SECOND_REPLY" if reply.id in replied else "OK"
                     replied[reply.id] = self._keep("Submit", replica, key, start, batches[reply.id], reply, code)
         except grpc.aio.AioRpcError as error:
-            end = (error.code().name, error.details())
+            end = _failure(error)
         except asyncio.CancelledError:
             # gRPC's library cancels a stream that fails under its writer, which may have sent the batches by then.
             if asyncio.current_task().cancelling():
@@ -112,7 +112,7 @@ class Wire:
                 self._keep("Feed", replica, key, start, request, page)
                 request = pb.FeedRequest(cursor=page.next)
         except grpc.aio.AioRpcError as error:
-            self._keep("Feed", replica, key, start, request, None, error.code().name, error.details())
+            self._keep("Feed", replica, key, start, request, None, *_failure(error))
         return request.cursor
 
     async def http(self, method, replica, key, request, timeout) -> Call:
@@ -124,11 +124,13 @@ class Wire:
             path, body = f"/v1/accounts/{request.account}" + ("" if token is None else f"?token={token}"), None
         about = (method, replica, key, monotonic(), request)
         try:
-            status, told = await asyncio.to_thread(self._fetch, replica, key, path, body, timeout)
+            status, told, retry_after_s = await asyncio.to_thread(self._fetch, replica, key, path, body, timeout)
         except (OSError, http.client.HTTPException) as error:
             return self._keep(*about, None, "UNAVAILABLE", repr(error))
         if status != 200:
-            return self._keep(*about, None, HTTP_CODES.get(status, f"HTTP_{status}"), told.decode())
+            return self._keep(
+                *about, None, HTTP_CODES.get(status, f"HTTP_{status}"), told.decode(), 1_000 * retry_after_s
+            )
         return self._keep(*about, json_format.ParseDict(json.loads(told, object_hook=_enums), METHODS[method][2]()))
 
     def _fetch(self, replica, key, path, body, timeout):
@@ -136,9 +138,14 @@ class Wire:
         try:
             connection.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {key.text}"})
             response = connection.getresponse()
-            return response.status, response.read()
+            return response.status, response.read(), int(response.getheader("Retry-After", 0))
         finally:
             connection.close()
+
+
+def _failure(error: grpc.aio.AioRpcError):
+    metadata = dict([*(error.initial_metadata() or ()), *(error.trailing_metadata() or ())])
+    return error.code().name, error.details(), int(metadata.get("retry-after-ms", 0))
 
 
 def _enums(fields):

@@ -13,7 +13,9 @@ from outsider import doors, record, session
 from outsider.cluster import Cluster
 from outsider.contract import ROOT, Profile, optional, pb
 from outsider.judge import Judge, report
-from outsider.record import Note
+from outsider.neighbours import fair
+from outsider.record import Call, Note
+from outsider.traffic import MEMBERS
 
 CALLS = 6_000
 
@@ -111,6 +113,18 @@ def honour_a_revoked_key(r):
     r.calls.append(replace(last(r, "GetMember", lambda c: c.member == revoked.member), key=revoked.key))
 
 
+def honour_a_key_for_too_long(r):
+    """With a state from before the revocation, as a replica would that missed it."""
+    revoked = next(c for c in r.calls if c.code == "UNAUTHENTICATED" and c.key)
+    old = next(c for c in r.calls if c.method == "GetAccount" and c.response and c.member == revoked.member)
+    r.calls.append(replace(old, key=revoked.key, start=r.calls[-1].end + 10, end=r.calls[-1].end + 11))
+
+
+def refuse_the_modest_member(r):
+    call = last(r, "SubmitBatch", lambda c: c.member % 10_000 == MEMBERS + 1)
+    call.response, call.code, call.retry_after_ms = None, "RESOURCE_EXHAUSTED", 100
+
+
 def give_to_another_member(r, call):
     call.member = next(c.member for c in r.calls if c.member not in (0, call.member))
 
@@ -185,6 +199,9 @@ DOCTORS = [
     ("5 an error", lambda r: fail(last(r, "Submit"), "NO_REPLY")),
     ("5 an error", lambda r: fail(own_account(r), "NOT_FOUND")),
     ("5 an error", lambda r: fail(last(r, "GetAccount", lambda c: c.key == 1), "UNAUTHENTICATED")),
+    ("5 a refusal for overload", lambda r: fail(last(r, "SubmitBatch"), "RESOURCE_EXHAUSTED")),
+    ("5 a modest member", refuse_the_modest_member),
+    ("5 a flood", lambda r: r.notes.append(Note("must be fair", "", 0, inf))),
     ("6 a suspect", lambda r: r.notes.append(Note("must stall", "", 0, inf, [3]))),
     ("6 a connected majority", lambda r: r.notes.append(Note("must settle", "", 0, r.calls[0].start))),
     ("6 replicas come back", lambda r: r.notes.append(Note("broken", "replica 3 stopped by itself", 0, 0))),
@@ -193,11 +210,13 @@ DOCTORS = [
     ("A a stranger", lambda r: setattr(own_account(r), "key", None)),
     ("A a receipt goes", show_a_receipt_to_everybody),
     ("A a key is honoured", honour_a_revoked_key),
+    ("A ten seconds", honour_a_key_for_too_long),
     ("A a revoked key", lambda r: rewrite(r, pb.VERDICT_REFUSED, pb.VERDICT_KEY_REVOKED)),
     ("P a receipt verifies", lambda r: spoil(last(r, "GetReceipt").response, "blind")),
     ("P a receipt shows", lambda r: bump(last(r, "GetReceipt").response, "client")),
     ("P a balance proof", lambda r: spoil(last(r, "GetBalanceProof").response, "rest")),
     ("R each outcome", lambda r: rewrite(r, pb.VERDICT_REFUSED, pb.VERDICT_SETTLED)),
+    ("R a member waits", lambda r: rewrite(r, pb.VERDICT_REFUSED, pb.VERDICT_OVER_BOUND)),
     ("S a statement is", lambda r: statement(r).entries.pop()),
     ("S a statement's balances", lambda r: bump(statement(r), "opening_balance")),
     ("S a feed", lambda r: feed(r).pop()),
@@ -217,6 +236,21 @@ def test_a_doctored_record_fails(directory, rule, doctor):
     doctored = record.load(directory)
     doctor(doctored)
     assert any(name.startswith(rule) for name in Judge(doctored).run().broken)
+
+
+def test_a_flood_is_fair_only_if_it_is_both_refused_and_overtaken():
+    def batch(start, height):
+        told = pb.SubmitBatchResponse(answers=[pb.Answer(height=height)])
+        return Call("SubmitBatch", 0, 1, 1, start, start + 1, None, told)
+
+    refused, modest = (
+        replace(batch(0, 0), response=None, code="RESOURCE_EXHAUSTED"),
+        [batch(n, 10 + n) for n in range(1, 9)],
+    )
+    assert fair([refused, batch(0, 99)], modest)
+    assert not fair([batch(0, 99)], modest)
+    assert not fair([refused, batch(0, 10)], modest)
+    assert not fair([refused, batch(9, 99)], modest)
 
 
 def test_a_port_that_asks_for_no_certificate_is_not_taken_for_shut(directory, monkeypatch):
