@@ -36,7 +36,7 @@ that is newer than the genesis.
 
 ## That it can fail
 
-48 doctored records each trip the rule that forbids them, and a test demands a doctor for every rule.
+53 doctored records each trip the rule that forbids them, and a test demands a doctor for every rule.
 
 Once, by hand, the faults were also taken past the documented limits: of the only four replicas that knew some blocks, three
 got back an old disk *with its old witness*, as when a virtual machine's memory is restored, and the fourth was wiped.
@@ -44,6 +44,23 @@ Seventeen rules objected, among them 1,299 acknowledged answers that were not in
 
 The first try of that lost nothing. The proxy had only held the streams back, and delivered the forgotten blocks when it was
 healed, so the `amnesia` episode was weaker than it looked. It now breaks the links.
+
+## Overload, missed revocations and mass expiry
+
+A second outsider listed the promises afresh, after the documents had changed, and found three that the API shows and nothing here held.
+
+| Promise | Options | Chosen, and why |
+|---|---|---|
+| The others are not refused | Bound every member's load in flight from the record; or add one member that never has more than a batch of four | The one member. The record cannot tell when a gateway let go of an attempt that timed out, and in an outage the eight ordinary members are rightly refused. |
+| The others are not held up | A bound on their wait; or their places in the log | Places. A wait depends on the machine. The modest member's batch must come before a part of the flood that was sent a whole round trip earlier, three times. |
+| There is an overload at all | Flood until refused; or slow execution and send a fixed flood | Fixed, at 20,000 a second. The model replays about 20,000 requests a second, so an open flood would take minutes to judge. |
+| Ten seconds after a revocation | Script one key around one cut; or revoke three keys a second throughout | Throughout. Every cut then catches some, on other machines too. Only a call's start is used, so a slow client cannot fail it. |
+
+Only the chosen options were built. Besides their doctored records, the new rules were run on a binary from before those fixes
+(`check/run --seconds 0 --seed 3 --rate 1000 --workers 1`). Replicas that had missed a revocation served the key too late in 12 of 140
+tries, and 824 requests were decided that should now be over bound. That binary passed the flood's rules, as it should: its gateways took turns too.
+
+The two new episodes take about 25 s. Judging the doctored records four at a time took their tests from 156 s to 88, on a shared machine.
 
 ## Where the check itself was wrong
 

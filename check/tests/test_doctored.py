@@ -1,6 +1,7 @@
 """The check can fail. Each test doctors a true record in one way, and the rule that forbids it must object."""
 
 import time
+from concurrent.futures import ProcessPoolExecutor
 from copy import deepcopy
 from dataclasses import replace
 from math import inf
@@ -231,11 +232,22 @@ def test_the_true_record_passes_and_each_rule_has_a_doctor(directory):
     assert [rule for rule in findings.tried if not any(rule.startswith(name) for name, _ in DOCTORS)] == []
 
 
-@pytest.mark.parametrize(("rule", "doctor"), DOCTORS, ids=[rule for rule, _ in DOCTORS])
-def test_a_doctored_record_fails(directory, rule, doctor):
+def objections(directory, number) -> list[str]:
     doctored = record.load(directory)
-    doctor(doctored)
-    assert any(name.startswith(rule) for name in Judge(doctored).run().broken)
+    DOCTORS[number][1](doctored)
+    return list(Judge(doctored).run().broken)
+
+
+@pytest.fixture(scope="module")
+def verdicts(directory):
+    """Each takes a second or two, so several are worked out at once."""
+    with ProcessPoolExecutor(4, session.PROCESSES) as pool:
+        yield [pool.submit(objections, directory, number) for number in range(len(DOCTORS))]
+
+
+@pytest.mark.parametrize("number", range(len(DOCTORS)), ids=[rule for rule, _ in DOCTORS])
+def test_a_doctored_record_fails(verdicts, number):
+    assert any(name.startswith(DOCTORS[number][0]) for name in verdicts[number].result())
 
 
 def test_a_flood_is_fair_only_if_it_is_both_refused_and_overtaken():
