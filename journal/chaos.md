@@ -41,11 +41,12 @@ reach at first.
 | A switch in the store | It would be in the binary that holds money. |
 | FUSE, or device-mapper | The most faithful, but needs privileges that a test suite does not have. |
 | Stopping the log's thread with `ptrace` | Shows who does not wait for a write, but not a sync that was left out. |
-| **A library that the lab preloads** | 70 lines of C around `pwrite` and `fdatasync`. The binary is the shipped one. |
+| **A library that the lab preloads** | 90 lines of C around `pwrite` and `fdatasync`. The binary is the shipped one. |
 
-Only the last was built (`lab/src/cluster/power.rs`). It notes each file's size before its first unsynced write, and after the kill
-the lab cuts the file to somewhere between that and its end. `power-cut` also makes syncs stick for up to 0.6 s first, since a sync
-otherwise ends long before a vote arrives anywhere. It loses only what was appended: renames, and writes inside a file, are left to
+Only the last was built (`lab/src/cluster/power.rs`). It notes where each file's data ended before its first unsynced write, and after the kill
+the lab keeps a random part of what follows. (At first it went by the file's size, and went blind to the log once that grew in
+strides of zeros.) `power-cut` also makes syncs stick for up to 0.6 s first, since a sync
+otherwise ends long before a vote arrives anywhere. It loses only what was appended: renames, and writes over other data, are left to
 the simulator.
 
 **What it found.** The first run of `hunt` on the unplanted binary, meant only as a control, never finished: retries

@@ -1,8 +1,8 @@
 /* Preloaded into a replica by the lab, and by nothing else: see power.rs.
  *
  * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
- * INODE, a hard link, and INODE.size, a symbolic link whose text is its size before the first of
- * them. While that directory holds `stuck`, no sync begins.
+ * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
+ * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
  */
 
 #define _GNU_SOURCE
@@ -25,7 +25,8 @@ __attribute__((constructor)) static void start(void) {
 }
 
 struct note {
-    char file[32], size[32], size_text[32];
+    char file[32], size[32];
+    off64_t file_size;
 };
 
 static struct note note_of(int descriptor) {
@@ -34,8 +35,19 @@ static struct note note_of(int descriptor) {
     fstat(descriptor, &status);
     sprintf(note.file, "%llu", (unsigned long long)status.st_ino);
     sprintf(note.size, "%llu.size", (unsigned long long)status.st_ino);
-    sprintf(note.size_text, "%lld", (long long)status.st_size);
+    note.file_size = status.st_size;
     return note;
+}
+
+static int holds_only_zeros(int descriptor, off64_t from, off64_t size) {
+    char bytes[4096];
+    for (ssize_t count; from < size; from += count) {
+        if ((count = pread64(descriptor, bytes, sizeof bytes, from)) <= 0) return 0;
+        for (ssize_t at = 0; at < count; at++) {
+            if (bytes[at]) return 0;
+        }
+    }
+    return 1;
 }
 
 ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
@@ -45,7 +57,11 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
     /* A file on another device cannot be linked. That is the witness, which is lost whole. */
     int is_lossy = !(fcntl(descriptor, F_GETFL) & O_DSYNC);
     if (is_lossy && linkat(AT_FDCWD, path, notes, note.file, AT_SYMLINK_FOLLOW) == 0) {
-        (void)!symlinkat(note.size_text, notes, note.size);
+        off64_t size = note.file_size;
+        off64_t end = offset < size && holds_only_zeros(descriptor, offset, size) ? offset : size;
+        char text[48];
+        sprintf(text, "%lld %lld", (long long)end, (long long)size);
+        (void)!symlinkat(text, notes, note.size);
     }
     return real_pwrite64(descriptor, bytes, count, offset);
 }

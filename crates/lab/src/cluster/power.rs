@@ -1,9 +1,10 @@
 //! Disks that lose their unsynced writes, under the binary that is shipped.
 //!
-//! Killing a process loses nothing that the kernel has been given. So the lab preloads
-//! `power.c`, which notes which files have grown since their last sync, and cuts
-//! them back once the process is dead. Renames, and writes within a file's synced length, always
-//! survive: those are the simulator's. It takes Linux, and elsewhere a power cut is a reboot.
+//! Killing a process loses nothing that the kernel has been given. So the lab preloads `power.c`,
+//! which notes what has been added to each file since its last sync, at its end or in place of the
+//! zeros that it ended in, and takes that back once the process is dead. Renames, and writes over
+//! other data, always survive: those are the simulator's. It takes Linux, and elsewhere a power cut
+//! is a reboot.
 
 use std::{
     fs,
@@ -39,13 +40,16 @@ impl Cluster {
         let (notes, mut lost) = (self.power_notes(id), 0);
         for entry in fs::read_dir(&notes)? {
             let path = entry?.path();
-            let Some(synced) = synced_size(&path) else { continue };
-            let file = fs::File::options().write(true).open(&path)?;
-            if let Some(unsynced) = file.metadata()?.len().checked_sub(synced) {
-                let kept = kept(unsynced);
-                file.set_len(synced + kept)?;
-                lost += unsynced - kept;
-            }
+            let Some((end, size)) = synced_extent(&path) else { continue };
+            let bytes = fs::read(&path)?;
+            let Some(last) = bytes.iter().skip(end as usize).rposition(|byte| *byte != 0) else {
+                continue;
+            };
+            let (file, unsynced) = (fs::File::options().write(true).open(&path)?, last as u64 + 1);
+            let kept = kept(unsynced);
+            file.set_len(end + kept)?;
+            file.set_len(size.max(end + kept))?;
+            lost += unsynced - kept;
         }
         remove_dir(&notes)?;
         fs::create_dir(notes)?;
@@ -68,7 +72,9 @@ impl Cluster {
     }
 }
 
-/// `None` if the entry is not the link to a file.
-fn synced_size(entry: &Path) -> Option<u64> {
-    fs::read_link(entry.with_added_extension("size")).ok()?.to_str()?.parse().ok()
+/// Where a file's synced data ends, and its synced size. `None` if the entry is no link to a file.
+fn synced_extent(entry: &Path) -> Option<(u64, u64)> {
+    let text = fs::read_link(entry.with_added_extension("size")).ok()?;
+    let (end, size) = text.to_str()?.split_once(' ')?;
+    end.parse().ok().zip(size.parse().ok())
 }
