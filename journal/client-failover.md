@@ -59,7 +59,9 @@ clients share two threads; real members would bring only the replicas' half of i
 | A spare is replaced at a random moment within 4 s; all are dialled only if the last was not heard since the loss | 1,063 | 1.5 | 5,260 |
 | **And a dead replica is retried only every 1 to 2 s, unless the client is stranded** | **396** | **0.64** | 3,308 |
 
-The price is that a client whose second replica dies within those 4 s must first open a stream, which takes four round trips.
+The price is that a client whose second replica dies within those 4 s must first open a stream, which takes four round trips. That price
+first fell on every cluster, and broke a test that wants a new spare at once. So replicas now say how many connections they have, and the
+time is 1.6 ms for each: 4 s with 10,000 members, 0.4 s with 900, and nothing with a few.
 
 **The Python client** makes plain calls instead of holding a stream, and so gets no keep-alives. It pings a replica that has
 taken 150 ms over a call, and leaves if that ping takes 150 ms more than two round trips. That needs no thread of its own. Its

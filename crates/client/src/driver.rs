@@ -193,6 +193,9 @@ impl Driver {
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
         self.route.replica(id).heard(now, !response.not_serving);
+        if response.crowd > 0 {
+            self.route.note_crowd(response.crowd);
+        }
         if response.settling {
             self.route.replica(id).settling(now);
         }

@@ -17,9 +17,10 @@ pub(crate) use self::replica::Action;
 use self::replica::{Need, Replica};
 use crate::Trouble;
 
-/// A lost spare is replaced within this long. Handshakes cost far more than transfers, and a crowd
-/// of them makes healthy replicas seem silent, which sets off more.
-const REPLACE_WITHIN: Duration = Duration::from_secs(4);
+/// A lost spare is replaced within this long for each connection that a replica has. Handshakes cost
+/// far more than transfers, and a crowd of them makes healthy replicas seem silent, which sets off more.
+const REPLACE_WITHIN_EACH: Duration = Duration::from_micros(1600);
+const REPLACE_WITHIN_MAX: Duration = Duration::from_secs(4);
 /// The client moves to a replica that is this much nearer. The leader is placed on the assumption
 /// that members use the nearest one, so a wide margin would cost them more than its own width.
 const NEARER_BY: Duration = Duration::from_micros(1500);
@@ -36,6 +37,8 @@ pub(crate) struct Route {
     replicas: Vec<Option<Replica>>,
     current: Option<ReplicaId>,
     spread: f64,
+    /// Over how long the clients of a replica spread their dials.
+    replace_within: Duration,
     /// Since when it has had fewer sound replicas than it keeps.
     short_since: Option<Instant>,
     /// How things stood at the last [`Route::take_changed`].
@@ -49,7 +52,14 @@ impl Route {
     /// A route over the replicas that are `allowed`, by id. `spread` is random in 0..1.
     pub(crate) fn new(now: Instant, allowed: impl Iterator<Item = bool>, spread: f64) -> Self {
         let replicas = allowed.map(|allowed| allowed.then(|| Replica::new(now))).collect();
-        Self { replicas, current: None, spread, short_since: None, shown: Shown::default() }
+        Self {
+            replicas,
+            current: None,
+            spread,
+            replace_within: Duration::ZERO,
+            short_since: None,
+            shown: Shown::default(),
+        }
     }
 
     fn all(&self) -> impl Iterator<Item = (ReplicaId, &Replica)> {
@@ -98,6 +108,11 @@ impl Route {
         std::mem::replace(&mut self.shown, state) != self.shown
     }
 
+    /// A replica has said how many connections it has.
+    pub(crate) fn note_crowd(&mut self, connections: u32) {
+        self.replace_within = (REPLACE_WITHIN_EACH * connections).min(REPLACE_WITHIN_MAX);
+    }
+
     /// Brings the route up to date, and returns when to call again.
     pub(crate) fn poll(
         &mut self,
@@ -110,7 +125,8 @@ impl Route {
         self.short_since = (sound.count() < KEPT).then(|| self.short_since.unwrap_or(now));
         let stranded_at = self.stranded_at(now);
         let is_stranded = stranded_at.is_some_and(|at| at <= now);
-        let replace_at = self.short_since.map(|since| since + REPLACE_WITHIN.mul_f64(self.spread));
+        let replace_at =
+            self.short_since.map(|since| since + self.replace_within.mul_f64(self.spread));
         let replace_at = replace_at.filter(|at| now < *at);
         wake = [wake, stranded_at.filter(|at| now < *at), replace_at].into_iter().flatten().min();
         let reach = self.reach(now);

@@ -105,6 +105,11 @@ impl Gateway {
         self.board.epoch.instant(self.board.status.borrow().current_at?)
     }
 
+    /// How many connections the client port has.
+    pub fn connections(&self) -> u32 {
+        self.board.metrics.connections.get() as u32
+    }
+
     /// How long heavy members' batches wait at the leader just now.
     pub fn queue_wait(&self) -> Duration {
         self.board.status.borrow().queue_wait

@@ -5,6 +5,8 @@ use super::*;
 const ROUND_TRIPS_MS: [u64; 4] = [60, 2, 40, 120];
 const NEAREST: ReplicaId = ReplicaId(1);
 const SPARE: ReplicaId = ReplicaId(2);
+/// The connections of a replica in a cluster with 10,000 members.
+const CROWD: u32 = 2_860;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
@@ -126,8 +128,7 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
     assert!(!world.route.is_relied_on(NEAREST));
-    // This client's moment is halfway through the 4 s in which a spare is replaced.
-    world.run(2_020);
+    world.run(20);
     assert_eq!(world.connected(), [0, 1, 2]);
     world.run(80);
     assert_eq!(world.route.troubles(), [(NEAREST, Trouble::Silent)]);
@@ -138,6 +139,7 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
 fn a_second_failure_before_the_spare_is_replaced_costs_only_a_connection_more() {
     for (failure, noticed_ms) in [(Health::Dead, 1), (Health::Paused, 200 + ROUND_TRIPS_MS[2])] {
         let mut world = World::settled();
+        world.route.note_crowd(CROWD);
         world.health[NEAREST.index()] = Health::Paused;
         world.send();
         world.run(200);
@@ -157,6 +159,7 @@ fn the_clients_of_a_dead_replica_do_not_all_shake_hands_at_once() {
         let dialled_ms = |tenths: u32| {
             let mut world = World::settled();
             world.route.spread = f64::from(tenths) / 10.0;
+            world.route.note_crowd(CROWD);
             world.health[dead.index()] = Health::Dead;
             world.run(1);
             world.send();

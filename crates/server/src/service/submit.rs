@@ -247,7 +247,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
             replies.push(reply);
             next = if answers < ANSWERS_MAX { self.finished.try_recv().ok() } else { None };
         }
-        pb::SubmitResponse { replies, ..self.response() }
+        pb::SubmitResponse { replies, crowd: self.service.gateway.connections(), ..self.response() }
     }
 
     fn response(&mut self) -> pb::SubmitResponse {
