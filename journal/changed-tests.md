@@ -91,5 +91,6 @@ Every change to an existing test, to the simulator and to chaos, up to 26d5e15, 
 | 055143a: `dev_keeps_its_data_revives_a_killed_replica_and_leaves_no_process_behind` | Stricter. It kills the same process, and also tries a second `dev`. |
 | abe8ea1, 273640f: the history's model chain and the fuzz target `disk` share code with new tests | As strict. They make the same draws and the same replacements. |
 | 130491a: `it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare` waits 2,020 ms for the new spare, not 20 | **Looser, and the test was not wrong: the client changed on purpose**, so that thousands do not shake hands at once. Leaving within 200 ms is still demanded. The wait is a number again, so that it cannot drift with the client's constant. What the 20 ms guarded has its own test, `a_second_failure_before_the_spare_is_replaced_costs_only_a_connection_more`. That connection is a real cost, for up to 4 s after a failure. **Undone since:** the test has its 20 ms back, and the client waits only in proportion to the crowd that its replica reports. |
+| e533839 and after: three new scenarios of floods were reshaped before they landed | Their first limits were guesses. For a slow majority the worst wait was first bounded at 500 ms, then 300, 700 and in the end 350, with 250 added for after 1.5 s; two faults of the system were mended meanwhile. The shares of two flooders were first compared over the whole run, in which one has a head start, and are now each held to 23,500 a second over the last 4 s. Told by their author. |
 | c8e10d2: the log's crash test also runs on files that grow in strides | Stricter. The old run is kept whole. |
 | 9f4497f, bee4238, 26d5e15: the stage can jam a link; tests of links and of the route follow new signatures | As strict. No assertion or time moved. |

@@ -178,7 +178,16 @@ pub(crate) fn found(layout: &Layout, sites: &[Site], ledger: &mut Ledger) -> Res
         fs::write(layout.config(id), settings(id, &profile, sites))?;
     }
     fs::write(layout.profile(), profile.to_toml())?;
+    sync_tree(&layout.0)?;
     Ok(profile)
+}
+
+/// The keys exist nowhere else, so a power cut must not leave a ledger that has none.
+fn sync_tree(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
 }
 
 /// Writes `ca.pem` and `ca.key`, and returns the first.
