@@ -116,7 +116,7 @@ old value of every row that changes while it lives. None is now sent while anoth
 
 Replicas 0, 1 and 6 for a minute at peak, one run each on a shared machine. A slow one runs for 10 ms in every 100.
 
-| | The other four: MiB at most | The three | Worst site's p99 once steady, ms (floor 163) | Leaders |
+| | The other four: MiB at most | The three | Worst site's p99 once steady, ms (floor 161) | Leaders |
 |---|---|---|---|---|
 | Dead | 477 to 496 | | 173 | 3 |
 | Slow, before the bounds above and the [fetch's own clock](snapshots.md) | 491 to 540 | 927 to 1,537 | 199 | 3, 2, 4, 3 |
