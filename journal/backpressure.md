@@ -121,6 +121,7 @@ Replicas 0, 1 and 6 for a minute at peak, one run each on a shared machine. A sl
 | Dead | 477 to 496 | | 173 | 3 |
 | Slow, before the bounds above and the [fetch's own clock](snapshots.md) | 491 to 540 | 927 to 1,537 | 199 | 3, 2, 4, 3 |
 | Slow | 496 to 514 | 1,162 to 1,292 | 175 | 3 |
+| Slow, after the lanes and the work on speed | 507 to 518 | 848 to 1,361 | 174 | 3 |
 
 The brake never went on. A slow replica holds two ledgers while it fetches a snapshot. Its own members waited up to 1.6 s in the first two
 seconds, until it said that it was not serving. It says so at about half a second behind.

@@ -74,6 +74,25 @@ moves by at most 250 ms between two turns of the worker.
 In `kestrel-lab catchup --blocks 20000` (one run, load average over 100), 2.4 s passed from noticing the gap to the
 installed snapshot, and 2.4 s more for the 4,493 blocks after it.
 
+## What the others feel
+
+`kestrel-lab catchup` first missed its target for a reason that had nothing to do with snapshots: [the lead moved](elections.md). These are
+all the full runs since, each on a new seed, on 16 cores of a machine whose other cores were busy. The target is a fifth more at most.
+
+| | Worst site's p99, ms: meanwhile / while it was down | Caught up in, s |
+|---|---|---|
+| The lead waits | 197 / 176 | 7.0 |
+| And bulk is paced | 181 / 177, 197 / 181, **218 / 179** | 4.6, 6.2, 6.4 |
+| And the [work on speed](speed.md) | 199 / 170, 184 / 165, 171 / 166 | 6.2, 6.2, 5.1 |
+
+What is left rises at all sites at once, and most in the half second in which the returning process boots, before it has a link. So it comes
+from sharing one machine. Starting that process under `nice` took about 10 ms off those peaks in four boots each way, which was not worth
+building. The lead's return now falls some 5 s later, outside these figures: in one run, 100 ms of transfers had a p99 of 241 ms there.
+
+**Writing a large snapshot** is felt little. With 12 million accounts and seven replicas on one disk, a sync of the log took 0.5 ms longer and
+execution no longer. Beside a lone log, writing 1.5 GB flat out delayed no sync beyond 1.3 ms, but *removing* it delayed one by 54 ms, and
+cutting it down by 4 MiB every 10 ms by 2.6 ms. Old files are now freed in steps. We did not run 100 million accounts again.
+
 ## On a narrow link
 
 **The problem.** Bulk has a connection of its own, and we took that to mean that no vote waits behind it. But a site has one uplink.
