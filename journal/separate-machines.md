@@ -97,6 +97,34 @@ commit in vain: it was [TCP's receive window](tcp.md). (`076cb36` was built with
 
 In the first, all seven were also killed and restarted once while it collected its evidence.
 
+## Again, with ordinary packets
+
+After the work on [TCP](tcp.md), [elections](elections.md#taking-office) and [clients](client-failover.md): seven 4-core VMs and seven for the load,
+packets of 1,500 bytes, 60,000/s, no link-time optimisation. The commands are those above. Every transfer was answered, none wrongly.
+
+| `5e39076`, one run each | Longest stall | Longest wait |
+|---|---|---|
+| The leader killed or stopped, six times in turn | **598 ms**; 632 in an earlier six | 580 to 690 ms; 620 to 770 in the earlier six |
+| The leader loses power, and 5 s later its successor does | 0.5 and 0.6 s | 0.7 and 0.9 s |
+| 1, 2 and 3 are cut off for 15 s | 0.6 s | 1.1 s, and under 0.4 after 1.9 s |
+| 3, 2 and 1 lose power half a second apart, each just as it leads | **2.1 s** | 2.8 s |
+| All seven lose power, and start after 4 s | 7.8 s | 8.8 s; the backlog is gone 1.3 s after the stall |
+| 10,000 members; replica 4 is killed, then replica 1 | 0.2 s | 0.66 s |
+
+Stalls in tenths of a second count the whole tenths with no answer, so they may be up to 0.2 s short. The benchmark gives only a run's
+longest exactly, so we cannot say whether the median loss of a leader is within its 550 ms here; it is near. Three that fail at one moment cost one
+election (0.9 s, an earlier build), and three that fail in turn cost three.
+
+With no fault, for 60 s, the worst site's median was 128 ms and its p99 **157**, the others' at most 133. By the sites' medians, site 2 led.
+At this size of packet the leader's tunnel alone takes most of a core.
+
+The independent check, a few commits earlier, went through the same power losses and partition, and the loss of machine 3 for good. An empty one
+joined just after the load, and served 2.5 s after it had its links. 234,827 calls, 1,407,555 acknowledgements: "Every promise held."
+
+**Wiping a cluster to use its keys again takes care.** Our script wiped and started each machine by itself. Once, some new replicas heard
+certificates from an old one that was not yet dead, and would not vote below them until they were restarted. Several other runs
+were wiped while their load still ran, and so reported wrong answers. None of those is counted. Stop all seven before you start any.
+
 ## The highest rate
 
 The highest rate with every site's p99 within 250 ms for 30 s was **1,000,000/s**, and that takes a quiet half minute on all
