@@ -62,6 +62,7 @@ prototypes that came before the first commit.
 | [Separate machines](separate-machines.md) | The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden. |
 | [The baseline](baseline.md) | The first commit that did the whole job, against which later work is measured. |
 | [Speed](speed.md) | One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation. |
+| [The tail](tail.md) | Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets. |
 
 ## Finding bugs
 

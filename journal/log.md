@@ -23,7 +23,7 @@ the part of the log that bears on safety. They also bring threads of their own, 
 **Wrong guess.** We expected recycling to be essential, since a sync of a growing file must also record its length, and had
 designed spare segments. It saves 0.1 to 0.2 ms of a 115 ms wait here. It would cost a rename protocol and would make every
 log end in old bytes that must be told from damage, so it was not built. This disk's ext4 has no journal; with one, the gap
-may be wider, and the experiment will show it.
+may be wider, and the experiment will show it. [Later](tail.md) we found a way to write over zeros without recycling, and took it.
 
 **Choices that followed.**
 

@@ -33,8 +33,8 @@ We expected hashing and signatures at the top of the profile. They were about 5%
   wait. `lto = "fat"` took 271 s to build; `"thin"` with one codegen unit took 185 s and did as well (1.27 cores); `"thin"` alone took
   105 s (1.33 cores). Plain release took 66 s. We pay the two minutes, and give the tests a profile of their own.
 
-**Not tried.** Sending a vote only to the gateways that need it (by our estimate 6% of the messages), and writing to the peers'
-sockets from the protocol's thread (three wake-ups fewer). The target of one core a follower is missed on this machine.
+The target of one core a follower is missed on this machine. [The tail](tail.md) goes on from here, and finds that the host was not
+to blame for all of it.
 
 ## At a million a second, the cost is small blocks
 

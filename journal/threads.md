@@ -34,7 +34,7 @@ them.
 
 ## One thread or two for the protocol and its sockets
 
-Every vote crosses from the socket thread to the protocol's, and back. The alternative is to run the protocol as a task
+Every vote crossed from the socket thread to the protocol's, and back ([the way back](tail.md) has since gone). The alternative is to run the protocol as a task
 on the socket thread, with a `timerfd` for precision: `experiments/wake-ups/one-thread.patch`, for commit b60dbcb. That removes six wake-ups
 from a transfer's way, so we expected it to win on both counts. We ran both builds *at the same time*, so that they met
 the same noise, each as `kestrel dev --wan --traffic 5000`, three times:
