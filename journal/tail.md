@@ -83,7 +83,7 @@ ours, and we know of no file that a replica leaves unwritten. We saw none in the
 
 ## One core a follower
 
-It is to be had for a longer beat. One run of 10 s each, with almost no steal:
+A longer beat comes close. One run of 10 s each, with almost no steal:
 
 | `tuning.block_interval_us` | Median | p99 | Leader's cores | A follower's |
 |---|---|---|---|---|
@@ -91,4 +91,13 @@ It is to be had for a longer beat. One run of 10 s each, with almost no steal:
 | 3000 | 120.1 | 122.5 | 1.09 | 0.97 |
 | 4000 | 120.6 | 123.4 | 0.96 | 0.85 |
 
-These runs end before the first snapshot, and longer ones took 0.1 to 0.15 more. The wait is the number that matters, so the default stays.
+These runs end before the first snapshot. Runs of 20 s in turn, on a crowded host, do not:
+
+| | 2000 | 3000 |
+|---|---|---|
+| A follower's cores | 1.24, 1.26, 1.10 | 1.11, 1.08, 1.08 |
+| p99 | 139.4, 128.0, 150.2 | 135.7, 137.3, 137.9 |
+| Steal, s | 102, 39, 222 | 97, 132, 166 |
+
+So 3 ms does not reach the target either, and costs over a millisecond on a quiet host: the default stays. These runs are also the
+plainest sign of whose the p99 is. The same build gave 121.2 with no steal, and 150.2 with 222 s of it.
