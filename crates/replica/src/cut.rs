@@ -18,7 +18,7 @@ const SKEW_US_MAX: u64 = 1_000_000;
 pub(crate) struct Cutter {
     /// The term that this replica leads or stands for. Gateways send parcels again for another.
     term: Option<Term>,
-    lanes: Lanes,
+    pub(crate) lanes: Lanes,
     /// Parcels that are queued, or ordered in this term and not final. Their repeats are dropped.
     taken: BTreeSet<Ticket>,
     cut_at: Duration,

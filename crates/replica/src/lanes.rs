@@ -98,6 +98,17 @@ impl Lanes {
         self.own_bytes
     }
 
+    /// How many members have a parcel in their own lanes that came before `time`, up to `count_max`.
+    pub(crate) fn members_waiting_since(&self, time: Duration, count_max: usize) -> usize {
+        let mut members = BTreeSet::new();
+        for (_, (_, member)) in self.arrivals.iter().take_while(|(came_at, _)| *came_at < time) {
+            if members.insert(member) && members.len() == count_max {
+                break;
+            }
+        }
+        members.len()
+    }
+
     /// How long the oldest parcel of any member's own lane has waited.
     pub(crate) fn longest_wait(&self, now: Duration) -> Duration {
         self.arrivals.first().map_or(Duration::ZERO, |(came_at, _)| now - *came_at)

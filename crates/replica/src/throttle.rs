@@ -21,9 +21,11 @@ const SLACK_ALLOWANCES: f64 = 2.5;
 /// A delay that is no queue, as of slow disks, narrows the window no further than this, provided that
 /// a majority could execute it in time.
 const WINDOW_BYTES_MIN: usize = 256 << 10;
-/// A queue longer than this many allowances stretches the allowance: larger blocks are cheaper.
-const QUEUE_ALLOWANCES: u32 = 64;
-const STRETCH_MAX: u32 = 10;
+/// Large blocks are cheaper, and the more members queue, the less a short pipeline is worth. So the
+/// allowance is given once for each member that has waited this much longer than it,
+const QUEUEING_AFTER: Duration = Duration::from_millis(250);
+/// and for at most this many.
+const QUEUEING_MAX: usize = 10;
 /// With no queue in sight the window opens faster, by up to this factor.
 const HASTE_MAX: f64 = 2.0;
 
@@ -36,6 +38,8 @@ pub(crate) struct Throttle {
     finality: Pace,
     final_bytes: usize,
     reviewed_at: Duration,
+    /// How much work may queue before execution.
+    allowance: Duration,
     window_bytes: usize,
 }
 
@@ -49,7 +53,7 @@ struct Pace {
 impl Replica {
     /// How many bytes the next block may take from the members' own lanes.
     pub(crate) fn room_for_heavy(&self) -> usize {
-        let backlog_max = self.throttle.execution.bytes_in(self.allowance()).max(1);
+        let backlog_max = self.throttle.execution.bytes_in(self.throttle.allowance).max(1);
         let backlog = self.throttle.executor_backlog_bytes(self.now(), &self.chain);
         // Waiting for half to be free keeps blocks large, which is when they are cheapest.
         let executor = if backlog <= backlog_max / 2 { backlog_max - backlog } else { 0 };
@@ -58,8 +62,14 @@ impl Replica {
 
     /// Runs at every pulse.
     pub(crate) fn review_throttle(&mut self) {
+        let since = self.now().saturating_sub(self.throttle.allowance + QUEUEING_AFTER);
+        let queueing = self.cutter.lanes.members_waiting_since(since, QUEUEING_MAX).max(1);
+        // With less than a beat's worth, the executor would idle.
+        let allowance = (self.tuning.queueing_allowance * queueing as u32)
+            .max(self.beat.block_interval * 5 / 4);
+
         let floor = self.map().wait_at(self.id(), self.id()).unwrap_or_default();
-        let trip = floor + self.allowance().mul_f64(SLACK_ALLOWANCES);
+        let trip = floor + allowance.mul_f64(SLACK_ALLOWANCES);
         let haste = trip.div_duration_f64(self.chain.final_wait.get()).clamp(1.0, HASTE_MAX);
         let theirs = self.peers.live(self.now()).map(|(_, pulse)| pulse.execution_pace);
         let mut paces = Vec::from_iter(theirs.chain([self.throttle.execution_pace()]));
@@ -70,14 +80,8 @@ impl Replica {
         let (now, throttle) = (self.now(), &mut self.throttle);
         throttle.finality.add(throttle.final_bytes, now - throttle.reviewed_at);
         (throttle.final_bytes, throttle.reviewed_at) = (0, now);
+        throttle.allowance = allowance;
         throttle.window_bytes = throttle.finality.bytes_in(trip.mul_f64(haste)).max(bytes_min);
-    }
-
-    /// How much work may queue before execution. With less than a beat's worth it would idle.
-    fn allowance(&self) -> Duration {
-        let usual = self.tuning.queueing_allowance;
-        let stretched = (self.queue_wait() / QUEUE_ALLOWANCES).clamp(usual, STRETCH_MAX * usual);
-        stretched.max(self.beat.block_interval * 5 / 4)
     }
 }
 
@@ -89,6 +93,7 @@ impl Throttle {
             finality: Pace::default(),
             final_bytes: 0,
             reviewed_at: now,
+            allowance: Duration::ZERO,
             window_bytes: WINDOW_BYTES_MIN,
         }
     }
