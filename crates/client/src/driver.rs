@@ -244,7 +244,7 @@ impl Driver {
         let mut wake_at = self.steer(now);
         self.outbox.resume(now);
         self.give_up(now);
-        if now >= self.linger.until() {
+        if now >= self.linger.until() && !self.route.is_swamped(now) {
             self.shared.inbox.lock().watched = false;
             if let sent @ 1.. = self.flush(now) {
                 self.linger.sent(now, sent);

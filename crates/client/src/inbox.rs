@@ -70,7 +70,7 @@ impl Inbox {
         match newest {
             Some(draft)
                 if draft.tags.len() < BATCH_REQUESTS_MAX
-                    && now < draft.begun + self.draft_open_for =>
+                    && (draft.begun..draft.begun + self.draft_open_for).contains(&now) =>
             {
                 draft.requests.push(request);
                 draft.tags.push(tag);

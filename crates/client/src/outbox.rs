@@ -24,6 +24,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// After an overload the window grows by one request for every so many answered. Once it
 /// is half as large again, the overload is taken to be over, and it grows by one for each.
 const WINDOW_GROWTH_DIVISOR: usize = 4;
+/// Fewer batches than this are not worth merging.
+const MERGED_FROM: usize = 16;
 
 struct Batch {
     draft: Draft,
@@ -121,9 +123,31 @@ impl Outbox {
 
     /// Ends the pauses that are over.
     pub(crate) fn resume(&mut self, now: Instant) {
-        self.held_until.take_if(|until| *until <= now);
+        if self.held_until.take_if(|until| *until <= now).is_some() {
+            self.merge_waiting(&Obstacle::Overloaded);
+        }
         while let Some(&(_, id)) = self.paused.first().filter(|(until, _)| *until <= now) {
             self.paused.pop_first();
+            self.waiting.insert(id);
+        }
+    }
+
+    /// Packs many small batches that wait into few. They were cut for a gateway with time to spare,
+    /// and one that is overloaded, or takes over from another, pays for each. A late reply to one of the old finds nothing.
+    fn merge_waiting(&mut self, obstacle: &Obstacle) {
+        if self.waiting.len() < MERGED_FROM {
+            return;
+        }
+        let mut inbox = Inbox::new(self.options.deadline);
+        while let Some(Batch { draft, .. }) =
+            self.waiting.first().copied().and_then(|id| self.remove(id))
+        {
+            for one in draft.requests.into_iter().zip(draft.tags) {
+                inbox.push(draft.begun, &draft.sink, draft.client, one);
+            }
+        }
+        while let Some(draft) = inbox.pop_if(|_| true) {
+            let id = self.insert(draft, obstacle.clone());
             self.waiting.insert(id);
         }
     }
@@ -174,6 +198,7 @@ impl Outbox {
                 self.waiting.insert(id);
             }
         }
+        self.merge_waiting(&Obstacle::Unanswered(replica));
     }
 
     /// Takes back a batch that `replica` turned away, unless it has been sent elsewhere since.

@@ -108,6 +108,13 @@ impl Route {
         std::mem::replace(&mut self.shown, state) != self.shown
     }
 
+    /// Whether the current replica has missed a keep-alive. It is then not reading either, and what
+    /// is held back until it speaks leaves in a few large batches.
+    pub(crate) fn is_swamped(&self, now: Instant) -> bool {
+        let current = self.current.and_then(|id| self.replicas[id.index()].as_ref());
+        current.and_then(Replica::misses_at).is_some_and(|at| at <= now)
+    }
+
     /// A replica has said how many connections it has.
     pub(crate) fn note_crowd(&mut self, connections: u32) {
         self.replace_within = (REPLACE_WITHIN_EACH * connections).min(REPLACE_WITHIN_MAX);

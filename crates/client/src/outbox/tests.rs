@@ -130,3 +130,18 @@ fn a_deadline_ends_a_batch_with_its_reason_and_frees_the_window() {
     assert!(matches!(&expired[..], [(draft, Obstacle::Unanswered(HERE))] if draft.tags == [0]));
     assert_eq!(bench.flush(0, HERE), [(1, vec![2])]);
 }
+
+#[test]
+fn many_small_batches_that_were_refused_are_sent_again_as_one() {
+    let mut bench = Bench::new(1000);
+    let seqs = Vec::from_iter(1..=20);
+    for &seq in &seqs {
+        bench.submit(7, &[seq]);
+        assert_eq!(bench.flush(1, HERE).len(), 1);
+    }
+    (0..20).for_each(|id| bench.outbox.overloaded(HERE, id, bench.now + Duration::from_millis(60)));
+    assert_eq!(bench.flush(60, HERE), [(20, seqs)]);
+    assert_eq!(bench.answer(3, &[SETTLED]), []);
+    assert_eq!(bench.answer(20, &[SETTLED; 20]), Vec::from_iter((0..20).map(|tag| (tag, true))));
+    assert!(bench.outbox.is_empty());
+}
