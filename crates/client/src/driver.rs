@@ -192,7 +192,7 @@ impl Driver {
     }
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
-        self.route.replica(id).heard(now, !response.not_serving);
+        self.route.heard(now, id, !response.not_serving);
         if response.crowd > 0 {
             self.route.note_crowd(response.crowd);
         }

@@ -92,6 +92,8 @@ pub(crate) struct Replica {
     answered_at: Instant,
     /// The longest recent gap between its messages while it owed something.
     gap_peak: Duration,
+    /// A silence that begins before this is borne for as long as any.
+    pub(super) forbearing_until: Instant,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
     hang_up_after: Duration,
@@ -115,6 +117,7 @@ impl Replica {
             quiet_since: now,
             answered_at: now,
             gap_peak: Duration::ZERO,
+            forbearing_until: now,
             second_look_at: None,
             redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
@@ -177,8 +180,15 @@ impl Replica {
         self.owes().then(|| self.quiet_since + self.round_trip() + gap)
     }
 
+    /// Whether, if it speaks now, it was left for a silence that was only a delay.
+    pub(super) fn was_only_late(&self, now: Instant) -> bool {
+        self.trouble == Some(Trouble::Silent) && now < self.quiet_since + 2 * PATIENCE_MAX
+    }
+
     fn silent_at(&self) -> Instant {
-        let patience = (2 * self.gap_peak).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        let is_forbearing = self.quiet_since < self.forbearing_until;
+        let least = if is_forbearing { PATIENCE_MAX } else { PATIENCE_MIN };
+        let patience = (2 * self.gap_peak).clamp(least, PATIENCE_MAX);
         self.quiet_since + self.round_trip() + patience
     }
 

@@ -86,7 +86,7 @@ impl World {
         if health == Health::Paused || !(pong || tick) {
             return false;
         }
-        self.route.replica(id).heard(now, health == Health::Well);
+        self.route.heard(now, id, health == Health::Well);
         if pong {
             self.route.replica(id).ponged(now);
         }
@@ -232,6 +232,25 @@ fn it_waits_for_its_turn_at_a_replica_that_answers_others() {
     }
     world.run(2_100);
     assert_eq!(world.route.current(), Some(SPARE));
+}
+
+#[test]
+fn after_a_false_alarm_it_is_slow_to_leave_the_next_replica_but_only_for_a_while() {
+    for (calm_ms, stays) in [(0, true), (4_000, false)] {
+        let mut world = World::settled();
+        world.health[NEAREST.index()] = Health::Paused;
+        world.send();
+        world.run(300);
+        world.health[NEAREST.index()] = Health::Well;
+        world.run(100);
+        world.send();
+        world.run(100 + calm_ms);
+        let current = world.route.current().unwrap();
+        world.health[current.index()] = Health::Paused;
+        world.send();
+        world.run(750);
+        assert_eq!(world.route.current() == Some(current), stays);
+    }
 }
 
 #[test]
