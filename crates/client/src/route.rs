@@ -21,8 +21,6 @@ use crate::Trouble;
 /// far more than transfers, and a crowd of them makes healthy replicas seem silent, which sets off more.
 const REPLACE_WITHIN_EACH: Duration = Duration::from_micros(1600);
 const REPLACE_WITHIN_MAX: Duration = Duration::from_secs(4);
-/// After a false alarm, the client is slow to leave any replica for this long.
-const FORBEARANCE: Duration = Duration::from_secs(3);
 /// The client moves to a replica that is this much nearer. The leader is placed on the assumption
 /// that members use the nearest one, so a wide margin would cost them more than its own width.
 const NEARER_BY: Duration = Duration::from_micros(1500);
@@ -120,11 +118,9 @@ impl Route {
     /// Any message came from `id`. If it had been left for a mere delay, all may be overloaded, and
     /// clients that go from one to the next only add to that.
     pub(crate) fn heard(&mut self, now: Instant, id: ReplicaId, serving: bool) {
-        if self.replica(id).was_only_late(now) {
-            self.replicas
-                .iter_mut()
-                .flatten()
-                .for_each(|it| it.forbearing_until = now + FORBEARANCE);
+        if self.replica(id).is_silent() {
+            let forbearance = self.replica(id).forbearance.renewed(now);
+            self.replicas.iter_mut().flatten().for_each(|it| it.forbearance = forbearance);
         }
         self.replica(id).heard(now, serving);
     }

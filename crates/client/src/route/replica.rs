@@ -71,6 +71,25 @@ pub(super) enum Need {
     Urgent,
 }
 
+/// The least patience with a silence, for a while after one that was only a delay.
+#[derive(Clone, Copy)]
+pub(super) struct Forbearance {
+    patience: Duration,
+    until: Instant,
+}
+
+impl Forbearance {
+    /// After one more false alarm.
+    pub(super) fn renewed(self, now: Instant) -> Self {
+        let patience = (self.at(now) * 4).clamp(PATIENCE_MAX, HANG_UP_MIN - PATIENCE_MAX);
+        Self { patience, until: now + 3 * patience }
+    }
+
+    fn at(self, time: Instant) -> Duration {
+        if time < self.until { self.patience } else { Duration::ZERO }
+    }
+}
+
 /// What the client knows of one replica.
 pub(crate) struct Replica {
     connection: Connection,
@@ -92,8 +111,7 @@ pub(crate) struct Replica {
     answered_at: Instant,
     /// The longest recent gap between its messages while it owed something.
     gap_peak: Duration,
-    /// A silence that begins before this is borne for as long as any.
-    pub(super) forbearing_until: Instant,
+    pub(super) forbearance: Forbearance,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
     hang_up_after: Duration,
@@ -117,7 +135,7 @@ impl Replica {
             quiet_since: now,
             answered_at: now,
             gap_peak: Duration::ZERO,
-            forbearing_until: now,
+            forbearance: Forbearance { patience: Duration::ZERO, until: now },
             second_look_at: None,
             redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
@@ -180,15 +198,13 @@ impl Replica {
         self.owes().then(|| self.quiet_since + self.round_trip() + gap)
     }
 
-    /// Whether, if it speaks now, it was left for a silence that was only a delay.
-    pub(super) fn was_only_late(&self, now: Instant) -> bool {
-        self.trouble == Some(Trouble::Silent) && now < self.quiet_since + 2 * PATIENCE_MAX
+    pub(super) fn is_silent(&self) -> bool {
+        self.trouble == Some(Trouble::Silent)
     }
 
     fn silent_at(&self) -> Instant {
-        let is_forbearing = self.quiet_since < self.forbearing_until;
-        let least = if is_forbearing { PATIENCE_MAX } else { PATIENCE_MIN };
-        let patience = (2 * self.gap_peak).clamp(least, PATIENCE_MAX);
+        let usual = (2 * self.gap_peak).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        let patience = usual.max(self.forbearance.at(self.quiet_since));
         self.quiet_since + self.round_trip() + patience
     }
 
