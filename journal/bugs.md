@@ -121,6 +121,7 @@ be retried. It needed no mending. Eight more restrictions took `systemd-analyze 
 | Under a long flood the other members' p99 crept from 1.1 s to over 2 s. | Each gateway in turn learnt the others' queue as a delay that is no queue, and nothing lowered it again. | No such learning while blocks queue for execution, and what was learnt decays meanwhile. | The brake's scenario, which was the first to overload for over 10 s |
 | With 900 members all overloading, a second of queue stayed inside the pipeline. | Nearly all counted as light beside a heaviest member with one whole batch in flight. | The bar falls while waits stay above twice the aim. | The same, with members by Zipf's law |
 | **A surge of six seconds on two cores had not cleared after ten minutes.** 82 million requests had been ordered for 3 million transfers. | Clients left gateways at which they merely queued. Their repeats were not counted once final, overflowed the search of the history, and were told to go elsewhere again. | [Lanes](lanes.md): repeats count until they are answered, and a client stays while its gateway answers anybody. | `bench --cores 2 --surge` |
+| The same surge from a faster load generator kept up 600 failovers a second. | Every gateway was too busy for its keep-alives, and each failover made one busier. | [Clients back off](lanes.md#the-storms-second-form) after a false alarm, and merge what they send again. | The same, on a quiet machine |
 | The lead wandered through badly placed sites. | One slow moment marked a leader as sluggish for 15 s. | It must last a second. | A rolling restart on a busy machine |
 | A snapshot's fetch gave up although its sources were well. | Its timeout ran while it made room for the ledger. | It counts only the time that it waits. | Three slow replicas at peak |
 | A stalled snapshot worker cost memory without bound. | Checkpoints queued for it, and each kept the old rows of all that changed. Ticks and peers' requests queued too, as they did for a stalled archive. | [Bounds on all three](backpressure.md#queues-behind-a-stalled-worker). | Reading, for the same target |

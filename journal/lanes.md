@@ -27,7 +27,7 @@ We built the third beside the first. The first is kept as [a patch](../experimen
 COMPARISON
 
 **How the leader decides.** We designed a controller by delay with a learnt base, as before, and then found that none is needed.
-Heavy members' parcels go while the leader's executor has under 10 ms of work (more when the beat is slow), which keeps it busy by construction whatever the noise.
+Heavy members' parcels go while the leader's executor has under 10 ms of work (more when the beat is slow, or many queue), which keeps it busy by construction whatever the noise.
 A window of what has lately become final in a little over a round trip catches slower followers, disks and links. Neither has any state but two
 averages. Light members share a lane that is never held, so at peak the throttle touches nothing: the largest bank has 950 requests in
 flight, and the bar is 2,048.
@@ -56,6 +56,40 @@ ms behind a flooder that is starved too, since most of what a bank has in flight
   from 237 to 159, for a tenth less goodput on the four cores (one run each, on a shared machine).
 - **A slower beat hid a straggler.** A replica stopped serving at 256 blocks behind, which had become 5 s. The bound is now in time as well. But at half a second, replicas on two cores went in and out of service, and a minute's surge saw 20,159 failovers. So a
   long queue stretches it, to 1.5 s at most.
+
+## The storm's second form
+
+We thought that we were done, and ran the surge once more on a machine that had fallen quiet. There the load generator was quick enough
+to send the first second's transfers nearly one by one. Every gateway's thread then took longer than a client's patience of 170 ms to go round,
+so clients left for the next, shook hands with all, and sent everything again: 600 failovers a second, for as long as we watched.
+
+| The surge's tenth second or so | Batches refused a second | Connections (1,800 at rest) | Settled a second |
+|---|---|---|---|
+| As it was | 68,000 to 125,000 | 3,300 to 6,500 | 48,000 to 81,000 |
+| Refused batches are merged; nothing is sent to a gateway that has missed a keep-alive | 53,000 to 83,000 | 6,900 to 7,400 | 56,000 to 62,000 |
+| Those that fail over are merged too | 17,000 | 5,800 | 80,000 |
+| After a false alarm, a client waits 1 s for any replica | 4,000 to 21,000 | 4,600 to 6,200 | 53,000 to 71,000 |
+| After a second false alarm, 4 s | **125 to 241** | **1,800 to 1,950** | **86,000 to 90,000** |
+
+(One to four runs each.) We first blamed the refusals, and the first three steps only made the storm cheaper. What ended it was the old cure,
+backing off. **The price:** for 3 s after a replica was silent and spoke again, a client needs 1 s to leave one that is really paused or cut
+off; after two such alarms, 4 s for the next 12. A killed one is still left at once.
+
+## How large may blocks grow?
+
+A parallel executor needs large blocks, and 10 ms of allowance starves it. A step from nothing to a million a second, for 4 s, and a flood
+beside others that use four fifths of slowed execution:
+
+| The allowance stretches with | The step's p99, ms | The others' p99 beside the flood |
+|---|---|---|
+| a 64th of the longest wait in any lane | 2,405, 1,788 | 449 (with a slower beat) |
+| a quarter of it | 594, 903 | not run: one flooder would set it to 100 ms |
+| a fraction that grows with the rate | 1,415, 880, 1,056 | not run |
+| the number of members that have waited 40 ms longer than it | 1,494, 4,114, 778 | 1,319 |
+| **the number that have waited 250 ms longer** | 856, 690, 833 | **188** |
+
+The longest wait is one flooder's own affair, and says nothing of the others. A count says whether anybody is left for whom a short pipeline is
+worth keeping. With a low bar it fed itself, since a larger allowance made more members wait that long.
 
 ## Limits
 
