@@ -60,9 +60,9 @@ Only the chosen options were built. Besides their doctored records, the new rule
 (`check/run --seconds 0 --seed 3 --rate 1000 --workers 1`). Replicas that had missed a revocation served the key too late in 12 of 140
 tries, and 824 requests were decided that should now be over bound. That binary passed the flood's rules, as it should: its gateways took turns too.
 
-At first the ordinary clients kept their full rate while execution was slowed. They retry after as little as 50 ms, so one run ordered 2.0
-million entries for 836,000 requests, and the flood, with its ninth share, took 54 s. Every promise held, but on a slower machine that would have
-tried the check's patience and not the system. They now ease to 1,000 a second for that episode.
+The ordinary clients keep their full rate while execution is slowed. They retry after as little as 50 ms, so one run ordered 2.0 million entries
+for 836,000 requests, and the flood, with its ninth share, took 54 s of the 120 allowed. For a while they eased to 1,000 a second in that episode,
+to spare slow machines. That made the workload milder although the test was not wrong, and [was undone](changed-tests.md).
 
 The two new episodes take about 25 s. Judging the doctored records four at a time took their tests from 156 s to 88, on a shared machine.
 

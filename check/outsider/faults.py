@@ -197,7 +197,6 @@ class Faults:
 
     def overload(self):
         """One member floods a slow cluster, and a minority fails in the middle of it."""
-        self.signals.slowed.value = True
         self.cluster.kill(*REPLICAS)
         self.cluster.start(*REPLICAS, slowdown_ns=SLOWDOWN_NS)
         self.wait("all seven serve", lambda: all(map(self.cluster.whole, REPLICAS)))
@@ -210,7 +209,6 @@ class Faults:
         self.wait("a flood is held back, overtaken and settled", lambda: self.flood_until_fair(start))
         self.note("must be fair", "one member floods", start)
         self.cluster.kill(*REPLICAS)
-        self.signals.slowed.value = False
 
     def flood_until_fair(self, start) -> bool:
         """A flood shows nothing if the fault took its replica away at once, so then there is another."""

@@ -16,8 +16,6 @@ from .wire import Key, Wire
 
 BATCH_MEAN, READS_PER_SECOND, TASKS_MAX, PATIENCE_S = 40, 60, 300, 120
 NO_FLOOD = -1
-# These clients retry long before they should. At their full rate they would swamp a slowed cluster by themselves.
-RATE_WHILE_SLOWED = 1_000
 
 
 @dataclass
@@ -26,7 +24,6 @@ class Signals:
 
     settled: Any  # the latest time at which a batch that has been decided was first sent
     haunted: Any  # likewise for a revocation whose key has been tried after the bound
-    slowed: Any  # whether execution is slowed on purpose
     flood: Any  # the replica to flood, until that flood has settled
     fair: Any  # when the latest flood began that was held back and overtaken
 
@@ -141,8 +138,6 @@ class Worker:
         return []
 
     async def pay(self):
-        if self.plan.signals.slowed.value and self.random.random() > RATE_WHILE_SLOWED / self.plan.rate:
-            return
         random, key, start = self.random, self.random.choice(self.cast.keys), time.monotonic()
         batch = self.batch(key, self.client, 1 if random.random() < 0.2 else random.randint(2, BATCH_MEAN * 5 // 2))
         luck = random.random()

@@ -76,9 +76,7 @@ def record(cluster: Path, out: Path, options, strike):
     operator = Key.parse((cluster / "keys/operator.key").read_text())
     cast, first, founded = asyncio.run(found(profile, recorder, operator))
     stop, shared = PROCESSES.Event(), PROCESSES.RawValue
-    signals = Signals(
-        settled=shared("d"), haunted=shared("d"), slowed=shared("b"), flood=shared("i", NO_FLOOD), fair=shared("d")
-    )
+    signals = Signals(settled=shared("d"), haunted=shared("d"), flood=shared("i", NO_FLOOD), fair=shared("d"))
     plan = Plan(out, cast, founded, options.seed, options.workers, options.rate, stop, signals)
     targets = [work] * options.workers + [neighbours.work]
     workers = [PROCESSES.Process(target=target, args=(plan, n), daemon=True) for n, target in enumerate(targets)]
