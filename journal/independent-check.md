@@ -78,5 +78,17 @@ The two new episodes take about 25 s. Judging the doctored records four at a tim
 
 ## After the last fix
 
-On `f48e7ba`, `check/run --seconds 90 --seed S` ended with "Every promise held." for each of seeds 1 to 7, on one heavily loaded machine.
-Its last run on separate machines with power loss was on `076cb36`, one fix earlier.
+All on the release binary of `5578263`, with `check/run --seconds 90 --seed S` and new seeds. Each ran once, and each ended with
+"Every promise held." It found no bug.
+
+| Seeds | Where | Clients while execution is slowed | Calls | Requests decided | Late tries of a key at a replica that had missed its revocation |
+|---|---|---|---|---|---|
+| 101 to 109 | one machine, three at a time | eased | 115,000 to 135,000 | 768,000 to 877,000 | 191 to 299 |
+| 111 to 114 | the same, four at a time | at their full rate | 144,000 to 167,000 | 793,000 to 832,000 | 151 to 263 |
+| 115 to 117 | each alone on a 4-core VM | at their full rate | 153,000 to 225,000 | 808,000 to 1,129,000 | 129 to 154 |
+| | [seven machines, with power loss](separate-machines.md#the-last-commit) | never slowed | 343,275 | 2,462,235 | 46 |
+
+At the full rate the overload episode takes about 45 s, and in seed 117 took 93. Its longest wait is allowed 120, so a slower machine may
+fail there for want of patience.
+
+Earlier, `f48e7ba` passed seeds 1 to 7 of the check as it then was.

@@ -125,6 +125,31 @@ joined just after the load, and served 2.5 s after it had its links. 234,827 cal
 certificates from an old one that was not yet dead, and would not vote below them until they were restarted. Several other runs
 were wiped while their load still ran, and so reported wrong answers. None of those is counted. Stop all seven before you start any.
 
+## The last commit
+
+The release binaries of `5578263`, on seven 4-core VMs and seven for the load, with packets of 1,500 bytes. Each run began on empty disks.
+
+**The [independent check](independent-check.md)**, for 230 s at 8,000/s, with floods of 73,728 transfers besides. The leader lost power, and then
+its successor; then 3, 2 and 1; those three were cut off for 15 s; all seven lost power; and the leader's machine was destroyed. An empty one took
+its place under load, and was trusted 2.2 s after it started. 343,275 calls, 2,831,600 acknowledgements: "Every promise held."
+(A run on `b57d76c` was stopped while it collected its evidence, to make room for this one, and has no verdict.)
+
+**The benchmark**, at 60,000/s. Every transfer was answered, none wrongly, and the digests agreed.
+
+| 60 s with no fault | Worst site's median, ms | Its p99 | The other sites' p99 | |
+|---|---|---|---|---|
+| First run | 130 | **161** | 97 to 143 | site 3 led |
+| Second, to look at steal | 136 | **169** | 78 to 136 | the worst site's replica lost 1.6 cores to its host, and its load 0.8 |
+
+**The target of 125 ms is missed here**, by more than on 8-core VMs with large packets. Steal is a likely part of that; we did not separate it from the tunnels.
+
+| One run of 110 s | Longest stall | Longest wait |
+|---|---|---|
+| The leader loses power, and 5 s later its successor does | 0.6 and 0.6 s | 0.8 and 0.9 s |
+| 3, 2 and 1 lose power half a second apart | 1.6 s | 2.2 s |
+| 1, 2 and 3 are cut off for 15 s | 0.7 s | 1.1 s, and under 0.4 after 1.8 s |
+| All seven lose power, and start after about 4 s | 8.6 s | 9.3 s, and under 0.4 after 9.9 s |
+
 ## The highest rate
 
 The highest rate with every site's p99 within 250 ms for 30 s was **1,000,000/s**, and that takes a quiet half minute on all
