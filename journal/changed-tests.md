@@ -102,7 +102,7 @@ The simulator did not change.
 
 | Change | Verdict |
 |---|---|
-| d0c2947: the outside check's ordinary clients ease from 8,000 to 1,000 a second during `overload` | **Looser, and the test was not shown to be wrong. Not restored.** By its author's account no run had failed: the flood took 54 s of the 120 allowed. But the workload of a fault test was cut, and what went is a storm of retries on a slow cluster, which is where this system has been weakest. A pass says nothing of that storm. The other episodes keep their rate. **Undone since.** |
+| d0c2947: the outside check's ordinary clients ease from 8,000 to 1,000 a second during `overload` | **Looser, and the test was not shown to be wrong.** By its author's account no run had failed: the flood took 54 s of the 120 allowed. But the workload of a fault test was cut, and what went is a storm of retries on a slow cluster, which is where this system has been weakest. A pass says nothing of that storm. The other episodes keep their rate. **Undone since.** |
 | 21a8d67: the outside check floods, hoards holds and tries revoked keys | Stricter. *Over bound* used to fail any run, and now passes only where the model demands it, as [the rules](../docs/rules.md) do. Two more episodes change what a seed means. The rule on fairness is weak: floods are repeated for up to 120 s until one is fair. That the modest member is never refused holds for every call. |
 | 54381dd: doctored records are judged four at a time | As strict. Each is loaded afresh, and must trip the same rule. |
 | c04cd47: chaos's power cut takes back writes that replaced a file's zeros | Stricter. Since the log grows in strides, its unsynced writes had mostly survived. An unsynced tail of nothing but zeros now survives whole. |
