@@ -24,7 +24,19 @@ and we stopped it. No answer was wrong, but this was a failure that feeds itself
 
 We built the third beside the first. The first is kept as [a patch](../experiments/gateway-throttle) to `e533839`.
 
-COMPARISON
+| Alternately, on a quiet machine ([commands](../docs/performance.md#before-and-after)) | Windows, `05ba69b` | Lanes, `5578263` |
+|---|---|---|
+| The others' p99 beside a flood of slowed execution, ms | 376, 386, 374 | 172, 171 |
+| Its goodput, a second | 49,500, 49,600, 48,900 | 48,900, 48,900 |
+| The others' p99 beside a flood on four cores | 356, 252, 326 | 197, 191 |
+| Its goodput | 211,000, 278,000, 258,000 | **171,000, 185,000** |
+| The others' p99 beside a burst | 132, 133, 130 | 142, 131 |
+| The worst tenth of the first second at a million a second | 1,923, 187, 307 | **499, 538, 392** |
+| A surge by everybody on two cores (another machine, one run each) | 6 s of it never cleared | a minute of it cleared, at about 100,000 a second |
+
+**We chose the lanes**, for the last row and the others' wait. They lose where CPU is short: a short pipeline means small blocks, and those cost more
+for each transfer. We had also expected them to help a burst's bystanders and a cold start, and they do not. The misses that we had measured for
+bursts were the other machine's. The last row is not the lanes' alone: it also took the changes to clients below, which the windows never had.
 
 **How the leader decides.** We designed a controller by delay with a learnt base, as before, and then found that none is needed.
 Heavy members' parcels go while the leader's executor has under 10 ms of work (more when the beat is slow, or many queue), which keeps it busy by construction whatever the noise.
