@@ -105,6 +105,8 @@ worth keeping. With a low bar it fed itself, since a larger allowance made more 
 
 ## Limits
 
+- **We dropped one special case too many.** The old throttle knew that the `ordered` and `serial` pipelines are slow by design, and the new one does not. Only the last
+  measurements showed it: at 250,000 a second their p99 went from 206 and 469 ms to 5.5 and 11 s. The likely cure is to add their delay to the trip. It is not made yet.
 - With a fast leader and a slow majority, a flood's first second can cost the others up to 0.3 s in virtual time, since the leader learns of
   that queue a round trip late. After it they wait under 250 ms.
 - Shares are equal, not in proportion to a bank's usual traffic. When all 900 overload, the largest bank gets what the smallest can use, and

@@ -89,3 +89,5 @@ have no size. That is why it missed the retry livelock that chaos found, whose c
 `kestrel-lab sim --from 1000000 --seeds 100000` first failed three: one real stall, and two in which the check was wrong (see
 [bugs](bugs.md) and [changed tests](changed-tests.md)). On `f48e7ba` none fails, with 49.5 million answers and 7.3 million reads checked.
 On `782249d`, with the clocks that start anywhere and the fair lanes, none of the 12,000 from 5,000,000 fails.
+On `5578263`, none of the 100,000 from 9,000,000 fails, with 47.9 million answers and 7.4 million reads checked, and each of the seven planted bugs
+is caught within 200 seeds.
