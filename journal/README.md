@@ -74,3 +74,8 @@ prototypes that came before the first commit.
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, judged by someone who did not change it. |
 | [Bugs](bugs.md) | Every one that was found: symptom, cause, fix, and what found it. |
+
+## Round two
+
+| | Chosen |
+|---|---|

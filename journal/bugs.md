@@ -160,3 +160,5 @@ that failed first.
 | A gateway that was cut off took all of 180,000 requests from 900 light members, to land on the next leader at once. | The bound on light members together, [a fix from separate machines](#found-on-separate-machines), had gone with the gateway's queue. | Once the shared lane holds half the budget, each member gets an equal part of that: 36,000. |
 | During another's flood, a ping could earn an idle member a pause of up to 250 ms. Found by reading, and has no test. | The time since its last answer counted as a wait even when nothing was owed. | It counts only while something is. |
 | A pulse with an absurd wait would have overflowed a sum. Likewise. | It was believed as it came. | It is believed up to a minute. |
+
+## Round two

@@ -129,3 +129,8 @@ bounded, a refusal of any other member fails the test too.
 | `the_others_wait_little_from_the_first_moment_of_a_flood` | Yes. A gateway holds a second's work for the flooder, and the others would wait behind it. | Sound. 220 ms, for the worst wait and not the p99. |
 | `a_flood_is_held_back_for_a_slow_majority_even_if_the_leader_is_fast` | Yes, if the leader heeds only its own executor. It would pass if the flooder got nothing at all. | **Only from 1.5 s on.** The 350 ms before that was fitted to the system after 300 had been tried, and covers 30% of the calls. It guards against getting worse, and records [a miss](lanes.md#limits). |
 | `two_members_that_flood_at_different_sites_get_equal_shares` | Yes, if either gets under 94% of its half, or the executor idles. **It may not tell turns from one queue:** in the last 4 s both are held to the same bound at their gateways. The lanes' own test pins the turns. | It bounds no wait. Leaving out the head start is right, since a member that is alone should get everything. |
+
+## Round two
+
+| Change | Why the old test had to change | Why the new one is as strict | Review |
+|---|---|---|---|
