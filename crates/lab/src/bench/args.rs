@@ -1,13 +1,13 @@
 //! The flags of `kestrel-lab bench`.
 
-use std::{num::NonZeroU64, path::PathBuf, str::FromStr, time::Duration};
+use std::{num::NonZeroU64, ops::RangeInclusive, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::MemberId;
 use kestrel_wan::Conditions;
 
 use super::{
-    drawn::{Plan, Population, Stream},
+    drawn::{Plan, Population, Senders, Stream},
     faults::Fault,
     read_flood::Subject,
 };
@@ -63,6 +63,9 @@ pub(super) struct LoadArgs {
     /// For how long
     #[arg(long, default_value = "30", value_parser = seconds)]
     pub(super) seconds: Duration,
+    /// Count latencies only for transfers due from then on. Every answer is still checked
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+    pub(super) measure_from: Duration,
     /// Decides every transfer [default: random]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub(super) seed: u64,
@@ -82,6 +85,9 @@ pub(super) struct LoadArgs {
     /// The last member sends this many more transfers a second
     #[arg(long, value_name = "AT:SECONDS:RATE", value_parser = stream)]
     flood: Vec<Stream>,
+    /// Share each flood evenly among this many members, counted from the last
+    #[arg(long, value_name = "N", default_value = "1")]
+    flooders: NonZeroU64,
     /// All members send this many more transfers a second
     #[arg(long, value_name = "AT:SECONDS:RATE", value_parser = stream)]
     surge: Vec<Stream>,
@@ -177,7 +183,7 @@ fn milliseconds(text: &str) -> Result<Duration> {
 
 fn stream_of(start: Duration, length: Duration, rows: f64) -> Stream {
     let [start_us, length_us] = [start, length].map(|time| time.as_micros() as u64);
-    Stream { start_us, length_us, rows: rows.round() as u64, sender: None }
+    Stream { start_us, length_us, rows: rows.round() as u64, senders: Senders::All }
 }
 
 fn burst(text: &str) -> Result<Stream> {
@@ -198,9 +204,14 @@ impl LoadArgs {
         Population::new(self.accounts, self.members)
     }
 
-    /// The member that bursts or floods, if any does. It is otherwise the lightest.
-    pub(super) fn heavy_member(&self) -> Option<MemberId> {
-        (!self.burst.is_empty() || !self.flood.is_empty()).then_some(MemberId(self.members))
+    /// The members that burst or flood, if any do. They are otherwise the lightest.
+    pub(super) fn heavy_members(&self) -> Option<RangeInclusive<MemberId>> {
+        let count = match (&self.flood[..], &self.burst[..]) {
+            ([], []) => return None,
+            ([], _) => 1,
+            _ => self.flooders.get(),
+        };
+        Some(MemberId((self.members + 1).saturating_sub(count))..=MemberId(self.members))
     }
 
     pub(super) fn overload_end_us(&self) -> Option<u64> {
@@ -209,11 +220,13 @@ impl LoadArgs {
 
     pub(super) fn plan(&self, first_client: u64) -> Result<Plan> {
         ensure!((0.0..=1.0).contains(&self.hot_share), "--hot-share is between 0 and 1");
+        ensure!(self.flooders.get() <= self.members, "there are more --flooders than --members");
         let population = self.population()?;
         let steady =
             stream_of(Duration::ZERO, self.seconds, self.rate * self.seconds.as_secs_f64());
-        let heavy = self.burst.iter().chain(&self.flood);
-        let heavy = heavy.map(|&stream| Stream { sender: self.heavy_member(), ..stream });
+        let sent_by = |count| move |&stream| Stream { senders: Senders::Last(count), ..stream };
+        let bursts = self.burst.iter().map(sent_by(1));
+        let heavy = bursts.chain(self.flood.iter().map(sent_by(self.flooders.get())));
         Ok(Plan {
             seed: self.seed,
             population,

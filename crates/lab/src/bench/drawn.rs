@@ -74,8 +74,16 @@ pub(super) struct Stream {
     pub(super) start_us: u64,
     pub(super) length_us: u64,
     pub(super) rows: u64,
-    /// The only member that sends, or `None` for all.
-    pub(super) sender: Option<MemberId>,
+    pub(super) senders: Senders,
+}
+
+/// Who sends a stream's rows.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Senders {
+    /// Every member, by Zipf's law.
+    All,
+    /// This many of the last members, in turn.
+    Last(u64),
 }
 
 /// All that decides the rows.
@@ -113,10 +121,13 @@ impl Plan {
     fn heading(&self, id: RowId) -> (u64, ClientId, Dice) {
         let mut dice = Dice::new(self.seed, id.into());
         let (stream, nth) = self.locate(id);
-        let Stream { start_us, length_us, rows, sender } = self.streams[stream];
+        let Stream { start_us, length_us, rows, senders } = self.streams[stream];
         let due_us =
             start_us + ((nth as f64 + dice.unit()) / rows as f64 * length_us as f64) as u64;
-        let member = sender.unwrap_or_else(|| self.population.member(&mut dice));
+        let member = match senders {
+            Senders::All => self.population.member(&mut dice),
+            Senders::Last(count) => MemberId(self.population.members - nth % count),
+        };
         let client = match stream as u64 {
             0 => dice.roll() % self.clients_per_member,
             further => self.clients_per_member + further - 1,
@@ -194,7 +205,7 @@ impl Traffic for Drawn {
     }
 
     fn is_heavy(&self, id: RowId) -> bool {
-        self.plan.streams[self.plan.locate(id).0].sender.is_some()
+        self.plan.streams[self.plan.locate(id).0].senders != Senders::All
     }
 
     fn attempts(&self, client: ClientId, seq: Seq) -> &[RowId] {
@@ -239,8 +250,9 @@ mod tests {
     use super::*;
 
     fn drawn() -> Drawn {
-        let steady = Stream { start_us: 0, length_us: 1_000_000, rows: 100_000, sender: None };
-        let burst = Stream { start_us: 5, length_us: 0, rows: 100, sender: Some(MemberId(9)) };
+        let steady =
+            Stream { start_us: 0, length_us: 1_000_000, rows: 100_000, senders: Senders::All };
+        let burst = Stream { start_us: 5, length_us: 0, rows: 100, senders: Senders::Last(4) };
         let population = Population::new(10_000, 90).unwrap();
         let streams = vec![steady, burst];
         let plan = Plan {
@@ -262,6 +274,14 @@ mod tests {
             assert_eq!(drawn.attempts(row.client, row.seq), [id]);
         }
         assert!(drawn.attempts(drawn.row(0).client, Seq(0)).is_empty());
+    }
+
+    #[test]
+    fn a_flood_is_shared_evenly_among_the_last_members() {
+        let drawn = drawn();
+        let heavy = || (0..drawn.rows()).filter(|&id| drawn.is_heavy(id));
+        let sent = |member| heavy().filter(|&id| drawn.heading(id).1 == MemberId(member)).count();
+        assert_eq!([86, 87, 88, 89, 90].map(sent), [0, 25, 25, 25, 25]);
     }
 
     #[test]

@@ -1,6 +1,9 @@
 //! Puts what the load saw beside what the audit found, and draws the report from both.
 
-use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use anyhow::Result;
 use kestrel_types::MemberId;
@@ -14,7 +17,7 @@ use super::{
     record,
     report::{FaultReport, HeavyReport, Report, SiteReport},
     traffic::{RowId, Traffic},
-    waits::{Moment, Sample, Samples, recovery},
+    waits::{Moment, Sample, Samples, Waits, recovery},
 };
 use crate::cluster::site_of;
 
@@ -38,6 +41,7 @@ impl<'a> Findings<'a> {
         let answers = &observed.tally.answers;
         let is_wrong =
             |id| answers.get(id).is_some_and(|(told, _)| Some(told) != audit.replay.truth(id));
+        let heavy_members = args.load.heavy_members();
         let sample = |id: RowId| {
             let (due_us, member) = traffic.heading(id);
             let answered_us = answers.get(id).map(|(_, at_us)| at_us);
@@ -49,6 +53,7 @@ impl<'a> Findings<'a> {
                 answered: answered_us.is_some(),
                 wrong: is_wrong(id),
                 heavy: traffic.is_heavy(id),
+                bystander: heavy_members.as_ref().is_none_or(|heavy| !heavy.contains(&member)),
             })
         };
         let samples =
@@ -73,10 +78,17 @@ impl<'a> Findings<'a> {
         Ok(Self { args, observed, audit, samples, timeline })
     }
 
+    fn measured_from_us(&self) -> u64 {
+        self.args.load.measure_from.as_micros() as u64
+    }
+
+    fn waits(&self, due_us: Range<u64>, test: impl Fn(&Sample) -> bool) -> Waits {
+        self.samples.measured(due_us, self.measured_from_us(), test)
+    }
+
     /// The highest p99 of any site, among the rows that fell due in a span and pass a test.
     pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>, test: fn(&Sample) -> bool) -> f64 {
-        let p99_ms =
-            |site| self.samples.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
+        let p99_ms = |site| self.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
         (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
     }
 
@@ -87,13 +99,13 @@ impl<'a> Findings<'a> {
         let all = 0..observed.end_us;
         let site = |site: usize| SiteReport {
             site,
-            waits: self.samples.waits(all.clone(), |one| usize::from(one.site) == site),
+            waits: self.waits(all.clone(), |one| usize::from(one.site) == site),
             floor_ms: delays.three_hops(site, floor.leader, observed.sites).as_micros() as f64
                 / 1e3,
-            stall_ms_max: self.samples.stall_ms(site as u8, all.clone()),
+            stall_ms_max: self.samples.stall_ms(site as u8, self.measured_from_us()..all.end),
         };
         let sites: Vec<_> = (0..observed.sites).into_par_iter().map(site).collect();
-        let mut waits = self.samples.waits(all, |_| true);
+        let mut waits = self.waits(all, |_| true);
         waits.wrong = audit.wrongs.count;
         let errors = observed.tally.errors.lock();
         let errors = errors.iter().map(|(error, rows)| format!("{rows} rows ended as: {error}"));
@@ -107,7 +119,7 @@ impl<'a> Findings<'a> {
             pace_ms_max: (observed.stats.values().map(|stats| stats.pace_max).max())
                 .map_or(0.0, |pace| pace.as_micros() as f64 / 1e3),
             faults: observed.faults.iter().map(|fault| self.fault_report(fault)).collect(),
-            heavy: args.load.heavy_member().map(|member| self.heavy_report(member)),
+            heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
             reads: observed.reads.clone(),
@@ -164,16 +176,18 @@ impl<'a> Findings<'a> {
         }
     }
 
-    fn heavy_report(&self, member: MemberId) -> HeavyReport {
+    fn heavy_report(&self, members: RangeInclusive<MemberId>) -> HeavyReport {
         let (stats, meanwhile) = (&self.observed.stats, self.samples.span_us(|one| one.heavy));
-        let overloads = stats.get(&member).map_or(0, |stats| stats.overloads);
+        let overloads = stats.iter().filter(|(member, _)| members.contains(member));
+        let overloads = overloads.map(|(_, stats)| stats.overloads).sum();
         HeavyReport {
-            member,
-            waits: self.samples.waits(meanwhile.clone(), |one| one.heavy),
+            member: *members.end(),
+            members: members.end().0 - members.start().0 + 1,
+            waits: self.waits(meanwhile.clone(), |one| one.heavy),
             overloads,
             others_overloads: stats.values().map(|stats| stats.overloads).sum::<u64>() - overloads,
-            others_p99_ms: self.samples.waits(meanwhile.clone(), |one| !one.heavy).p99_ms,
-            others_worst_site_p99_ms: self.worst_site_p99_ms(meanwhile, |one| !one.heavy),
+            others_p99_ms: self.waits(meanwhile.clone(), |one| one.bystander).p99_ms,
+            others_worst_site_p99_ms: self.worst_site_p99_ms(meanwhile, |one| one.bystander),
         }
     }
 }

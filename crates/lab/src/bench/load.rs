@@ -3,6 +3,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -120,7 +121,7 @@ impl Load {
                 errors: Mutex::default(),
             }),
             clients: Arc::default(),
-            lanes: lanes(&*traffic, end_us, args.load.heavy_member(), is_ours),
+            lanes: lanes(&*traffic, end_us, args.load.heavy_members(), is_ours),
             traffic,
             pacers: Vec::new(),
             runtime: Some(
@@ -227,21 +228,23 @@ fn tick(rate: u64) -> Duration {
     Duration::from_micros((rate / 1000).clamp(100, 1000))
 }
 
-/// A member that bursts has a lane to itself, so that queueing its rows makes no other late.
+/// Members that burst or flood have lanes of their own, so that their rows make no other late.
 fn lanes(
     traffic: &dyn Traffic,
     length_us: u64,
-    heavy: Option<MemberId>,
+    heavy: Option<RangeInclusive<MemberId>>,
     is_ours: impl Fn(MemberId) -> bool,
 ) -> Vec<Vec<RowId>> {
     let shared = (rate(traffic, length_us) / LANE_ROWS_PER_SECOND + 1).min(8);
-    let mut lanes = vec![Vec::new(); shared as usize + 1];
+    let mut lanes = vec![Vec::new(); 2 * shared as usize];
     for id in 0..traffic.rows() {
         let (_, member) = traffic.heading(id);
         if is_ours(member) {
-            lanes[if heavy == Some(member) { shared } else { member.0 % shared } as usize].push(id);
+            let is_heavy = heavy.as_ref().is_some_and(|heavy| heavy.contains(&member));
+            lanes[(u64::from(is_heavy) * shared + member.0 % shared) as usize].push(id);
         }
     }
+    lanes.retain(|lane| !lane.is_empty());
     lanes.par_iter_mut().for_each(|lane| lane.sort_by_cached_key(|&id| traffic.heading(id).0));
     lanes
 }

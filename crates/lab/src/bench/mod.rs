@@ -35,7 +35,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 pub use self::{args::Args, report::Report};
 use self::{
@@ -57,6 +57,8 @@ pub fn run(args: &Args) -> Result<Option<Report>> {
         args.load.population()?.write_genesis(&mut file)?;
         return Ok(file.flush().map(|()| None)?);
     }
+    let is_measured = args.trace.is_some() || args.load.measure_from <= args.load.seconds;
+    ensure!(is_measured, "--measure-from is later than --seconds");
     args.faults.iter().try_for_each(|fault| fault.validate(args.cluster.replicas))?;
     let (findings, ()) = crate::block_on(measure(args, async |_, _| Ok(())))?;
     findings.report().map(Some)

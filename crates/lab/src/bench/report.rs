@@ -83,10 +83,12 @@ pub(super) struct FaultReport {
     pub(super) steady_worst_site_p99_ms: Option<f64>,
 }
 
-/// The member that bursts or floods, and the others while it does.
+/// The members that burst or flood, and the others while they do.
 #[derive(Serialize)]
 pub(super) struct HeavyReport {
+    /// The last of them.
     pub(super) member: MemberId,
+    pub(super) members: u64,
     #[serde(flatten)]
     pub(super) waits: Waits,
     pub(super) overloads: u64,
@@ -136,10 +138,11 @@ impl fmt::Display for Report {
 impl Report {
     fn write_extra_load(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(heavy) = &self.heavy {
-            let HeavyReport { member, waits: Waits { offered, max_ms, .. }, overloads, .. } = heavy;
+            let HeavyReport { members, waits: Waits { offered, max_ms, .. }, overloads, .. } =
+                heavy;
             writeln!(
                 f,
-                "heavy    member {member}: {offered} transfers, longest wait {max_ms:.0} ms, held back {overloads} times"
+                "heavy    {members} sending {offered} transfers, longest wait {max_ms:.0} ms, held back {overloads} times"
             )?;
             let HeavyReport { others_p99_ms: p99, others_worst_site_p99_ms: worst, .. } = heavy;
             let overloads = heavy.others_overloads;

@@ -33,7 +33,7 @@ pub(super) trait Traffic: Send + Sync {
         (row.due_us, row.client.member)
     }
 
-    /// Whether a row is part of one member's burst or flood.
+    /// Whether a row is part of a burst or a flood.
     fn is_heavy(&self, _: RowId) -> bool {
         false
     }

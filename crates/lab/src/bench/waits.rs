@@ -16,8 +16,10 @@ pub(super) struct Sample {
     pub(super) site: u8,
     pub(super) answered: bool,
     pub(super) wrong: bool,
-    /// It is part of one member's burst or flood.
+    /// It is part of a burst or a flood.
     pub(super) heavy: bool,
+    /// Its member sends no burst or flood.
+    pub(super) bystander: bool,
 }
 
 impl Sample {
@@ -82,6 +84,22 @@ impl Samples {
         [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms] =
             [500, 990, 999, 1000].map(|per_mille| percentile_ms(&mut waits, per_mille));
         figures
+    }
+
+    /// Likewise, but the latencies are only of the rows that fell due from `measured_from_us` on.
+    pub(super) fn measured(
+        &self,
+        due_us: Range<u64>,
+        measured_from_us: u64,
+        test: impl Fn(&Sample) -> bool,
+    ) -> Waits {
+        let all = self.waits(due_us.clone(), &test);
+        if measured_from_us <= due_us.start {
+            return all;
+        }
+        let Waits { p50_ms, p99_ms, p999_ms, max_ms, .. } =
+            self.waits(measured_from_us.min(due_us.end)..due_us.end, test);
+        Waits { p50_ms, p99_ms, p999_ms, max_ms, ..all }
     }
 
     /// From when the first row that passes a test fell due, until the last had ended.
@@ -167,6 +185,7 @@ mod tests {
             answered: true,
             wrong: false,
             heavy: false,
+            bystander: true,
         };
         Samples::new(rows.into_iter().map(sample).collect())
     }
@@ -179,6 +198,12 @@ mod tests {
             [500.0, 990.0, 999.0, 1000.0]
         );
         assert_eq!(waits.rate, 500.0);
+    }
+
+    #[test]
+    fn rows_due_before_the_measurement_are_counted_but_not_timed() {
+        let waits = samples([(0, 900), (1000, 100)]).measured(0..2_000_000, 1_000_000, |_| true);
+        assert_eq!((waits.offered, waits.answered, waits.max_ms), (2, 2, 100.0));
     }
 
     #[test]
