@@ -17,7 +17,10 @@ use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::{mailbox::Budget, metrics::Metrics, service::SnapshotFiles, switchboard::Switchboard};
+use crate::{
+    mailbox::Budget, metrics::Metrics, service::SnapshotFiles, switchboard::Switchboard,
+    usage::Usage,
+};
 
 /// What may wait for the replica's thread on behalf of clients.
 const UNHANDLED_BYTES_MAX: usize = 16 << 20;
@@ -103,6 +106,11 @@ impl Gateway {
     /// Any look at the state from now on includes all that was acknowledged before this moment.
     pub(crate) fn current_at(&self) -> Option<Instant> {
         self.board.epoch.instant(self.board.status.borrow().current_at?)
+    }
+
+    /// Where charges and refusals are recorded, for the operator to see.
+    pub fn usage(&self) -> &Usage {
+        &self.board.metrics.usage
     }
 
     /// How many connections the client port has.

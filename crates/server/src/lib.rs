@@ -32,6 +32,7 @@ mod switchboard;
 mod tcp;
 mod threads;
 mod tls;
+pub mod usage;
 
 pub use admin::token_path;
 pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};

@@ -16,7 +16,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Counters, Happening};
+use crate::{Counters, Happening, usage::Usage};
 
 const HAPPENINGS_MAX: usize = 8;
 /// Closest together around the wait that a wide-area network allows.
@@ -28,6 +28,7 @@ type Label = [(&'static str, &'static str); 1];
 pub(crate) struct Metrics {
     pub(crate) blocks_executed: Counter,
     pub(crate) connections: Gauge,
+    pub(crate) usage: Usage,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -49,6 +50,7 @@ impl Metrics {
         Self {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
+            usage: Usage::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,
