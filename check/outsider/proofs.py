@@ -22,7 +22,7 @@ def keyed(name, message) -> bytes:
 
 
 def header_hash(h) -> bytes:
-    numbers = u64(h.term, h.height, h.time_us, h.requests_total)
+    numbers = u64(h.epoch, h.rules, h.next_rules, h.term, h.height, h.time_us, h.requests_total)
     return blake3(b"kestrel header v1" + h.cluster + numbers + h.parent + h.requests_root + h.state).digest()
 
 

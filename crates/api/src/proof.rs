@@ -1,8 +1,8 @@
 //! Headers and the proofs that they are final, to and from the wire. Converting does not verify.
 
 use kestrel_types::{
-    Certificate, Claim, ClusterId, Digest, Finality, Header, Height, ReplicaId, Signature, Term,
-    Timestamp,
+    Certificate, Claim, ClusterId, Digest, Epoch, Finality, Header, Height, ReplicaId,
+    RulesVersion, Signature, Term, Timestamp,
 };
 
 use crate::{Invalid, pb};
@@ -15,6 +15,9 @@ impl From<&Header> for pb::Header {
     fn from(header: &Header) -> Self {
         Self {
             cluster: header.cluster.0.0.into(),
+            epoch: header.epoch.0,
+            rules: header.rules.0,
+            next_rules: header.next_rules.0,
             term: header.term.0,
             height: header.height.0,
             time_us: header.time.0,
@@ -32,6 +35,9 @@ impl TryFrom<pb::Header> for Header {
     fn try_from(header: pb::Header) -> Result<Self, Invalid> {
         Ok(Self {
             cluster: ClusterId(digest(&header.cluster)?),
+            epoch: Epoch(header.epoch),
+            rules: RulesVersion(header.rules),
+            next_rules: RulesVersion(header.next_rules),
             term: Term(header.term),
             height: Height(header.height),
             time: Timestamp(header.time_us),

@@ -73,7 +73,11 @@ fn vectors() -> Value {
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
     let invalid =
         forgeries(&receipt(0, own(), None), &receipt(link, own(), payee), &inherited, &balance);
-    let invalid = invalid.chain([("signed for another cluster", receipt(0, foreign, None))]);
+    let later = certify(Header { epoch: Epoch(1), ..*header }, None, CLUSTER);
+    let invalid = invalid.chain([
+        ("signed for another cluster", receipt(0, foreign, None)),
+        ("signed in another membership epoch", receipt(0, later, None)),
+    ]);
 
     let vector =
         |valid| move |(name, proof)| json!({ "name": name, "valid": valid, "proof": proof });
@@ -96,6 +100,7 @@ fn forgeries(
         ("another sequence number", plain, "/request/seq", json!("2")),
         ("an index beyond the tree", plain, "/path/index", json!(1 << 20)),
         ("another time", plain, "/finality/header/time_us", json!("1")),
+        ("other rules", plain, "/finality/header/rules", json!(2)),
         ("three signers", plain, "/finality/votes", json!(votes[..3])),
         ("a repeated signer", plain, "/finality/votes/3", votes[0].clone()),
         ("a signature under another's name", plain, "/finality/votes/3/replica", json!(5)),

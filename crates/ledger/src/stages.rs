@@ -184,6 +184,9 @@ fn seal(
         let Applied { time, effects, openings } = progress.applied.into_inner().expect(DONE);
         parent = Header {
             cluster: parent.cluster,
+            epoch: parent.epoch,
+            rules: parent.next_rules,
+            next_rules: parent.next_rules,
             term: block.id.term,
             height: block.id.height,
             time,

@@ -288,6 +288,6 @@ mod tests {
         let disk = SimDisk::new();
         write(&disk).unwrap();
         let bytes = disk.read("snapshot-00000000000000000005").unwrap().unwrap();
-        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "eeb9a1749f5db54c");
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "58b85c75d5807ec8");
     }
 }

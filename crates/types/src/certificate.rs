@@ -6,7 +6,7 @@ use ed25519_dalek::Signer;
 pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Header, ReplicaId};
+use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId};
 
 /// The most replicas in a cluster.
 pub const REPLICAS_MAX: usize = 7;
@@ -88,6 +88,9 @@ pub enum Unproven {
     /// The headers do not lead to the one that was signed.
     #[error("the headers do not lead to the one that was signed")]
     BrokenChain,
+    /// The header was signed by another set of replicas than the one whose keys are known.
+    #[error("the header belongs to a membership epoch whose keys are not known here")]
+    UnknownEpoch,
 }
 
 /// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
@@ -150,6 +153,9 @@ impl Finality {
         }
         if Claim::of(last) != self.certificate.claim {
             return Err(Unproven::BrokenChain);
+        }
+        if last.epoch != Epoch::FIRST {
+            return Err(Unproven::UnknownEpoch);
         }
         self.certificate.verify(verifier)
     }

@@ -2,13 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Height, Term, Timestamp};
+use crate::{BlockId, ClusterId, Digest, Epoch, Height, RulesVersion, Term, Timestamp};
 
 /// Commits to a block, to everything before it, and to the state after it.
+///
+/// Its form is the same under all rules, so that any release can read which rules a block needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     /// The cluster.
     pub cluster: ClusterId,
+    /// Whose votes make it final.
+    pub epoch: Epoch,
+    /// The rules that executed the block, and that say what `requests_root` and `state` mean.
+    pub rules: RulesVersion,
+    /// The rules of the next block. They differ from `rules` if this block activated them.
+    pub next_rules: RulesVersion,
     /// The term of the leader that cut the block.
     pub term: Term,
     /// The block's place in the log.
@@ -35,6 +43,9 @@ impl Header {
     pub fn hash(&self) -> Digest {
         let mut hasher = blake3::Hasher::new();
         hasher.update(b"kestrel header v1").update(&self.cluster.0.0);
+        for number in [self.epoch.0, self.rules.0.into(), self.next_rules.0.into()] {
+            hasher.update(&number.to_le_bytes());
+        }
         for number in [self.term.0, self.height.0, self.time.0, self.requests_total] {
             hasher.update(&number.to_le_bytes());
         }

@@ -17,6 +17,7 @@ mod operation;
 mod outcome;
 mod receipt;
 mod record;
+mod version;
 
 pub use account::*;
 pub use block::*;
@@ -29,3 +30,4 @@ pub use operation::*;
 pub use outcome::*;
 pub use receipt::*;
 pub use record::*;
+pub use version::*;

@@ -194,6 +194,7 @@ def _root(leaf: bytes, path: proof_pb2.Path) -> bytes:
 def _header_hash(header: proof_pb2.Header) -> bytes:
     digests = (header.parent, header.requests_root, header.state)
     message = b"kestrel header v1" + _sized(header.cluster, DIGEST_BYTES)
+    message += _numbers(header.epoch, header.rules, header.next_rules)
     message += _numbers(header.term, header.height, header.time_us, header.requests_total)
     return blake3(message + b"".join(_sized(one, DIGEST_BYTES) for one in digests)).digest()
 
@@ -204,6 +205,7 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     for header in finality.descendants:
         _require(header.parent == _header_hash(last), "the headers do not form a chain")
         last = header
+    _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
     signers = [signed.replica for signed in finality.votes]

@@ -351,5 +351,5 @@ fn the_format_is_pinned() {
     let digest = |disk: &RealDisk, name| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, "witness")];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["464ef86e9b2200f6", "2c2dfc48d94be0be"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["681928b23ec755ac", "2c2dfc48d94be0be"]);
 }
