@@ -21,6 +21,9 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// One attacker of `bench --attack`, which starts it
+    #[command(hide = true)]
+    Attacker,
     /// Measure how long members wait, on real processes, and check every answer
     Bench(Box<bench::Args>),
     /// Strike random faults under load, then hold all that clients saw against the promises
@@ -40,6 +43,7 @@ enum Command {
 fn main() -> anyhow::Result<ExitCode> {
     let Cli { json, command } = Cli::parse();
     match command {
+        Command::Attacker => kestrel_lab::attack::run().map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => {
             bench::run(&args)?.map_or(Ok(ExitCode::SUCCESS), |report| print(&report, json))
         }

@@ -7,6 +7,7 @@ use kestrel_types::MemberId;
 use kestrel_wan::Conditions;
 
 use super::{
+    attack::Attack,
     drawn::{Plan, Population, Senders, Stream},
     faults::Fault,
     read_flood::Subject,
@@ -46,6 +47,13 @@ pub struct Args {
     /// handover is term-leader and start; rolling-restart does that to each replica in turn.
     #[arg(long = "fault", value_name = "SECONDS:KIND", verbatim_doc_comment)]
     pub(super) faults: Vec<Fault>,
+    /// Attack every replica beside the load, such as 2:10:fake-key
+    #[arg(long, value_name = "AT:SECONDS:KIND", long_help = Attack::help())]
+    #[arg(conflicts_with_all = ["trace", "cluster_dir"])]
+    pub(super) attack: Option<Attack>,
+    /// Attack from this many other loopback addresses, rather than from the honest members' own
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "attack")]
+    pub(super) attack_addresses: u16,
     /// Write answers.csv, log.csv, balances-N.csv and timeline.csv here
     #[arg(long, value_name = "DIR")]
     pub(super) record: Option<PathBuf>,
@@ -173,7 +181,7 @@ pub(super) struct RemoteArgs {
     pub(super) start_at: Option<Duration>,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
+pub(super) fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 

@@ -58,6 +58,7 @@ impl Audit {
     ) -> Result<Self> {
         let record_dir = args.record.clone();
         let mut replay = Replay::new(&*traffic);
+        replay.first_outsider = args.attack.as_ref().map(|_| MemberId(args.load.members + 1));
         let (header, _) = operator.header(None).await?;
         if args.remote.cluster_dir.is_some() {
             for (account, balance) in readback::balances(&operator, header.height).await? {

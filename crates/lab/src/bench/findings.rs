@@ -11,6 +11,7 @@ use rayon::prelude::*;
 
 use super::{
     args::Args,
+    attack::Withstood,
     audit::Audit,
     faults::Happened,
     observe::Observed,
@@ -122,6 +123,7 @@ impl<'a> Findings<'a> {
             heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
+            attack: self.attack_report(),
             reads: observed.reads.clone(),
             read_flood: observed.read_flood.clone(),
             feeds: observed.fed.clone(),
@@ -174,6 +176,12 @@ impl<'a> Findings<'a> {
                 self.worst_site_p99_ms(from_us..span_us.end, |_| true)
             }),
         }
+    }
+
+    fn attack_report(&self) -> Option<Withstood> {
+        let (mut report, attack) = self.observed.attack.clone().zip(self.args.attack.as_ref())?;
+        report.worst_site_p99_ms = self.worst_site_p99_ms(attack.measured_us(), |_| true);
+        Some(report)
     }
 
     fn heavy_report(&self, members: RangeInclusive<MemberId>) -> HeavyReport {

@@ -9,6 +9,7 @@
 
 mod answers;
 mod args;
+mod attack;
 mod audit;
 pub mod catchup;
 mod drawn;

@@ -186,13 +186,22 @@ impl<'a> Monitor<'a> {
 
 /// The bytes of history on the running replica that has the most.
 pub(super) fn history_bytes(cluster: &Cluster) -> u64 {
-    let bytes = |id| {
-        let files = fs::read_dir(cluster.data_dir(id)).into_iter().flatten().flatten();
-        let history =
-            files.filter(|file| file.file_name().to_string_lossy().starts_with("history"));
-        history.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
-    };
-    cluster.running().into_iter().map(bytes).max().unwrap_or(0)
+    cluster.running().into_iter().map(|id| file_bytes(cluster, id, "history")).max().unwrap_or(0)
+}
+
+/// The bytes on the disks of all replicas together.
+pub(super) fn data_bytes(cluster: &Cluster) -> u64 {
+    cluster.ids().map(|id| file_bytes(cluster, id, "")).sum()
+}
+
+fn file_bytes(cluster: &Cluster, id: ReplicaId, prefix: &str) -> u64 {
+    let files = fs::read_dir(cluster.data_dir(id)).into_iter().flatten().flatten();
+    let named = files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix));
+    named.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
+pub(super) fn peak_rss_mib(pid: u32) -> f64 {
+    mib(&fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default(), "VmHWM:")
 }
 
 /// The CPU time of this whole process, and that of its proxy's threads.

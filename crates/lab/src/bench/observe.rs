@@ -14,6 +14,7 @@ use kestrel_types::MemberId;
 
 use super::{
     args::Args,
+    attack::{Assault, Withstood},
     faults::{Happened, Striker},
     feeds::{Fed, Feeds},
     load::{Load, Tally},
@@ -34,6 +35,7 @@ pub(super) struct Observed {
     /// Of each member that this machine sent for.
     pub(super) stats: HashMap<MemberId, Stats>,
     pub(super) faults: Vec<Happened>,
+    pub(super) attack: Option<Withstood>,
     pub(super) reads: Option<Reads>,
     pub(super) read_flood: Option<Flooded>,
     pub(super) fed: Option<Fed>,
@@ -55,6 +57,9 @@ pub(super) async fn observe<T: Default>(
         0 => None,
         count => Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &load)),
     };
+    let assault = args.attack.as_ref().zip(venue.cluster.as_deref());
+    let assault = assault.map(|(attack, cluster)| Assault::prepare(attack, args, cluster));
+    let assault = OptionFuture::from(assault).await.transpose()?;
     OptionFuture::from(venue.cluster.as_deref().map(Cluster::ready)).await.transpose()?;
     let flood = args.load.read_flood.map(|subject| ReadFlood::start(&args.load, subject, venue));
     let flood = OptionFuture::from(flood).await.transpose()?;
@@ -72,9 +77,14 @@ pub(super) async fn observe<T: Default>(
         let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
         let script = OptionFuture::from(venue.cluster.as_deref().map(|own| script(own, &tally)));
         let rest = async { Ok(tokio::join!(load.drained(patience), faults)) };
-        tokio::try_join!(async { script.await.transpose() }, rest)
+        let attack = OptionFuture::from(assault.map(|assault| assault.run(start)));
+        tokio::try_join!(
+            async { script.await.transpose() },
+            async { attack.await.transpose() },
+            rest
+        )
     };
-    let (scripted, _) = tokio::select! {
+    let (scripted, attack, _) = tokio::select! {
         ended = work => ended?,
         Some(never) = OptionFuture::from(monitor.as_mut().map(Monitor::run)) => match never {},
         never = show(progress, &tally) => match never {},
@@ -89,7 +99,8 @@ pub(super) async fn observe<T: Default>(
     drop(load);
     let faults = OptionFuture::from(striker.map(Striker::finish)).await.unwrap_or_default();
     let failed = faults.iter().filter(|fault| fault.error.is_some()).map(Happened::to_string);
-    let problems = failed.chain(fed.iter().flat_map(|fed| fed.problems.clone())).collect();
+    let problems = failed.chain(fed.iter().flat_map(|fed| fed.problems.clone()));
+    let problems = problems.chain(attack.iter().flat_map(Withstood::problems)).collect();
     let (sites, history_bytes) = (venue.sites(), None);
     let observed = Observed {
         tally,
@@ -98,6 +109,7 @@ pub(super) async fn observe<T: Default>(
         gave_up_us,
         stats,
         faults,
+        attack,
         reads,
         read_flood,
         fed,

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use kestrel_types::{AccountId, Balance, ClientId, Effect, MemberId, Operation, Place, Request};
+use kestrel_types::{
+    AccountId, Balance, ClientId, Effect, MemberId, Operation, Outcome, Place, Request,
+};
 
 use super::{
     answers::{Packed, Verdict},
@@ -40,12 +42,14 @@ pub(super) struct Replay {
     /// What each row should have been told, once its number is in the log.
     truths: Vec<Packed>,
     rows_decided: RowId,
+    /// Members from this one on belong to an attack. They own nothing, and send no rows.
+    pub(super) first_outsider: Option<MemberId>,
 }
 
 impl Replay {
     pub(super) fn new(traffic: &dyn Traffic) -> Self {
         let truths = vec![Packed::default(); traffic.rows() as usize];
-        Self { books: traffic.openings().collect(), truths, rows_decided: 0 }
+        Self { books: traffic.openings().collect(), truths, rows_decided: 0, first_outsider: None }
     }
 
     pub(super) fn truth(&self, id: RowId) -> Option<Verdict> {
@@ -70,6 +74,12 @@ impl Replay {
             return;
         }
         if client.number == GAPPED_CLIENT && matches!(request.operation, Operation::Release(_)) {
+            return;
+        }
+        if self.first_outsider.is_some_and(|first| client.member >= first) {
+            if *effect == Effect::Recorded(Outcome::Settled) {
+                wrong("should have been refused");
+            }
             return;
         }
         let Some(payment) = Payment::of(&request.operation) else { return wrong("was never sent") };
@@ -110,7 +120,7 @@ impl Replay {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Amount, Height, Outcome, Refusal, Seq};
+    use kestrel_types::{Amount, Height, Refusal, Seq};
 
     use super::{super::trace::Trace, super::traffic::Row, *};
 

@@ -6,6 +6,7 @@ use kestrel_types::{Height, MemberId, ReplicaId};
 use serde::Serialize;
 
 use super::{
+    attack::Withstood,
     faults::Happened,
     feeds::Fed,
     monitor::Costs,
@@ -30,6 +31,8 @@ pub struct Report {
     /// How waits settled after the last surge or flood ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) after_overload: Option<Recovery>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) attack: Option<Withstood>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) reads: Option<Reads>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -121,6 +124,7 @@ impl fmt::Display for Report {
         writeln!(f)?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "fault    {fault}"))?;
         self.write_extra_load(f)?;
+        self.attack.iter().try_for_each(|attack| write!(f, "{attack}"))?;
         self.write_costs(f)?;
         let Self { settled, refused, repeats, height, digest, overloads, failovers, .. } = self;
         writeln!(f, "clients  {overloads} batches held back, {failovers} failovers")?;

@@ -11,7 +11,7 @@ use kestrel_types::{
 use kestrel_wan::Site;
 use tokio::time::timeout;
 
-use super::{args::Args, traffic::Traffic};
+use super::{args::Args, attack::Attack, traffic::Traffic};
 use crate::cluster::{Cluster, Genesis, PATIENCE, Spec, read_key};
 
 pub(super) struct Venue {
@@ -41,7 +41,7 @@ impl Venue {
             replicas: args.cluster.replicas,
             network: args.cluster.network(args.cluster.replicas)?,
             genesis,
-            members: 1,
+            members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
             settings: args.cluster.settings(),
             cores: args.cluster.cores,
             parent_dir: args.cluster.dir.clone().unwrap_or_else(std::env::temp_dir),

@@ -1,0 +1,124 @@
+//! Attacks made of connections and raw bytes.
+
+use std::{collections::VecDeque, convert::Infallible, io, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::{interval, sleep},
+};
+
+use super::{Attacker, REDIAL_PAUSE};
+
+/// Opens connections at a steady rate, says one thing on each, and never listens.
+pub(super) struct Churn {
+    pub(super) port: u16,
+    pub(super) per_second: u32,
+    pub(super) opening: Bytes,
+}
+
+impl Churn {
+    /// The oldest connection is closed to make room for one more.
+    const OPEN_MAX: usize = 4000;
+
+    pub(super) fn launch(self, attacker: &Arc<Attacker>) {
+        let (churn, attacker) = (Arc::new(self), attacker.clone());
+        tokio::spawn(async move {
+            let (mut open, mut ticks) =
+                (VecDeque::new(), interval(Duration::from_secs(1) / churn.per_second));
+            loop {
+                ticks.tick().await;
+                let (churn, attacker) = (churn.clone(), attacker.clone());
+                open.push_back(tokio::spawn(async move {
+                    let mut stream = attacker.connect(churn.port).await?;
+                    stream.write_all(&churn.opening).await?;
+                    attacker.effort.lock().bytes_sent += churn.opening.len() as u64;
+                    io::Result::Ok(stream)
+                }));
+                if open.len() > Self::OPEN_MAX {
+                    open.pop_front().inspect(|oldest| oldest.abort());
+                }
+            }
+        });
+    }
+}
+
+/// Keeps connections open, and opens each again when the replica closes it.
+pub(super) struct Hold {
+    pub(super) port: Port,
+    pub(super) connections: usize,
+    pub(super) opening: Bytes,
+    /// Sent again and again after the opening, unless it is empty.
+    pub(super) refrain: Bytes,
+    /// The time between one refrain and the next.
+    pub(super) pause: Duration,
+}
+
+/// Where a [`Hold`] connects.
+pub(super) enum Port {
+    /// Over TLS, with this application protocol.
+    Clients(&'static str),
+    Admin,
+}
+
+impl Hold {
+    pub(super) fn launch(self, attacker: &Arc<Attacker>) -> Result<()> {
+        let tls = match self.port {
+            Port::Clients(protocol) => Some(attacker.tls(protocol)?),
+            Port::Admin => None,
+        };
+        let hold = Arc::new(self);
+        for _ in 0..hold.connections {
+            let (hold, attacker, tls) = (hold.clone(), attacker.clone(), tls.clone());
+            tokio::spawn(async move {
+                let one_connection = async || match &tls {
+                    Some(tls) => hold.talk(attacker.connect_tls(tls).await?, &attacker).await,
+                    None => {
+                        let stream = attacker.connect(attacker.order.admin_port).await?;
+                        hold.talk(stream, &attacker).await
+                    }
+                };
+                loop {
+                    let Err(_closed) = one_connection().await;
+                    sleep(REDIAL_PAUSE).await;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    async fn talk(
+        &self,
+        stream: impl AsyncRead + AsyncWrite,
+        attacker: &Attacker,
+    ) -> io::Result<Infallible> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let speak = async {
+            let mut next = &self.opening;
+            while !next.is_empty() {
+                writer.write_all(next).await?;
+                writer.flush().await?;
+                attacker.effort.lock().bytes_sent += next.len() as u64;
+                if !self.pause.is_zero() {
+                    sleep(self.pause).await;
+                }
+                next = &self.refrain;
+            }
+            std::future::pending().await
+        };
+        let listen = async {
+            let mut buffer = vec![0; 4096];
+            loop {
+                match reader.read(&mut buffer).await? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    count => attacker.effort.lock().bytes_received += count as u64,
+                }
+            }
+        };
+        tokio::select! {
+            ended = speak => ended,
+            ended = listen => ended,
+        }
+    }
+}
