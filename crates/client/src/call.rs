@@ -2,15 +2,13 @@
 
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
-use kestrel_api::{
-    Invalid, Problem, ProblemCode,
-    pb::{ledger_client::LedgerClient, operator_client::OperatorClient},
-};
+use kestrel_api::{Invalid, Problem, ProblemCode, pb::operator_client::OperatorClient};
 use kestrel_types::{Height, ReplicaId};
 use tokio::time::{Instant, sleep, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
-use crate::{Client, Error, Obstacle, driver::View, link};
+pub(crate) use crate::link::ledger;
+use crate::{Client, Error, Obstacle, driver::Routes, link};
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
@@ -32,10 +30,6 @@ pub enum Freshness {
     Linearizable,
     /// It is final at least this far. See [`Client::token`].
     AtLeast(Height),
-}
-
-pub(crate) fn ledger(channel: Channel) -> LedgerClient<Channel> {
-    LedgerClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
 }
 
 pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
@@ -83,7 +77,7 @@ impl Client {
                 if !matches!(obstacle, Obstacle::TurnedAway(..)) {
                     obstacle = Obstacle::Unanswered(id);
                 }
-                let attempt = method(channel, shared.bearer.sign(message.clone()));
+                let attempt = method(channel, self.0.bearer.sign(message.clone()));
                 let status = match self.watch_over(id, attempt).await {
                     Some(Ok(response)) => return Ok(response.into_inner()),
                     Some(Err(status)) => status,
@@ -101,18 +95,19 @@ impl Client {
             }
         };
         let result = timeout_at(begun + shared.options.deadline, attempts).await;
-        result.unwrap_or_else(|_| Err(self.0.view.borrow().unknown(begun.elapsed(), obstacle)))
+        result
+            .unwrap_or_else(|_| Err(self.0.routes.borrow().view.unknown(begun.elapsed(), obstacle)))
     }
 
     /// The best usable replica that has not been `tried` in this round.
     async fn pick(&self, tried: &mut Vec<ReplicaId>) -> Result<(ReplicaId, Channel), Error> {
         loop {
-            let mut view = self.0.view.clone();
+            let mut routes = self.0.routes.clone();
             let untried = {
-                let known = |view: &View| !view.usable.is_empty() || view.denial().is_some();
-                let view = view.wait_for(known).await.expect("the driver outlives its client");
-                view.denial().map_or(Ok(()), Err)?;
-                view.usable.iter().find(|(id, _)| !tried.contains(id)).cloned()
+                let known = |it: &Routes| !it.channels.is_empty() || it.view.denial().is_some();
+                let routes = routes.wait_for(known).await.expect("the driver outlives its client");
+                routes.view.denial().map_or(Ok(()), Err)?;
+                routes.channels.iter().find(|(id, _)| !tried.contains(id)).cloned()
             };
             if let Some((id, channel)) = untried {
                 tried.push(id);
@@ -125,13 +120,13 @@ impl Client {
 
     /// Waits for `attempt`, unless replica `id` is given up first.
     async fn watch_over<T>(&self, id: ReplicaId, attempt: impl Future<Output = T>) -> Option<T> {
-        let (mut attempt, mut view) = (pin!(attempt), self.0.view.clone());
-        let gone = |view: &View| view.usable.iter().all(|(usable, _)| *usable != id);
+        let (mut attempt, mut routes) = (pin!(attempt), self.0.routes.clone());
+        let gone = |routes: &Routes| !routes.view.usable.contains(&id);
         for _ in 0..ATTEMPT_MAX.div_duration_f64(DOUBT_AFTER) as u32 {
             tokio::select! {
                 biased;
                 result = &mut attempt => return Some(result),
-                _ = view.wait_for(gone) => return None,
+                _ = routes.wait_for(gone) => return None,
                 () = sleep(DOUBT_AFTER) => {}
             }
             self.0.shared.doubted.fetch_or(1 << id.0, Ordering::Relaxed);

@@ -13,8 +13,9 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     Error, Obstacle, Options, Profile, Troubles,
-    driver::{Driver, Shared, View},
+    driver::{Driver, Routes},
     link::Bearer,
+    protocol::{Protocol, Shared},
     submit::Waiters,
     tls::Endpoint,
 };
@@ -32,7 +33,8 @@ pub(crate) struct Inner {
     pub(crate) shared: Arc<Shared>,
     /// Wakes the driver, and tells it by closing that the last handle is gone.
     pub(crate) nudges: mpsc::Sender<()>,
-    pub(crate) view: watch::Receiver<View>,
+    pub(crate) routes: watch::Receiver<Routes>,
+    pub(crate) bearer: Bearer,
     pub(crate) waiters: Waiters,
     pub(crate) keys: ClusterKeys,
     identity: Identity,
@@ -60,36 +62,47 @@ impl Client {
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
         let endpoints = Endpoint::all(profile)?;
-        let shared = Shared::new(options.bounded(), Bearer::new(&key), Arc::new(AtomicU64::new(0)));
-        Ok(Self::start(shared, profile.keys(), key.identity, endpoints, None))
+        let shared = Shared::new(options.bounded(), Arc::new(AtomicU64::new(0)));
+        Ok(Self::start(shared, Bearer::new(&key), profile.keys(), key.identity, endpoints, None))
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
     /// shares this one's read token.
     pub fn pinned(&self, replica: ReplicaId) -> Self {
-        let Inner { shared, keys, identity, endpoints, .. } = &*self.0;
-        let shared = Shared::new(shared.options, shared.bearer.clone(), shared.token.clone());
-        Self::start(shared, keys.clone(), *identity, endpoints.clone(), Some(replica))
+        let Inner { shared, bearer, keys, identity, endpoints, .. } = &*self.0;
+        let shared = Shared::new(shared.options, shared.token.clone());
+        Self::start(
+            shared,
+            bearer.clone(),
+            keys.clone(),
+            *identity,
+            endpoints.clone(),
+            Some(replica),
+        )
     }
 
     fn start(
         shared: Shared,
+        bearer: Bearer,
         keys: ClusterKeys,
         identity: Identity,
         endpoints: Vec<Endpoint>,
         only: Option<ReplicaId>,
     ) -> Self {
         let shared = Arc::new(shared);
-        let allowed = endpoints.iter().enumerate().map(|(index, endpoint)| {
-            only.is_none_or(|only| only.index() == index).then(|| endpoint.clone())
-        });
+        let allowed = (0..endpoints.len()).map(|id| only.is_none_or(|only| only.index() == id));
+        let allowed = Vec::from_iter(allowed);
+        let protocol = Protocol::new(Instant::now(), shared.clone(), &allowed, rand::random());
         let (nudges, nudged) = mpsc::channel(1);
-        let (publisher, view) = watch::channel(View::default());
-        tokio::spawn(Driver::new(shared.clone(), allowed.collect(), publisher).run(nudged));
+        let (publisher, routes) = watch::channel(Routes::default());
+        tokio::spawn(
+            Driver::new(protocol, bearer.clone(), endpoints.clone(), publisher).run(nudged),
+        );
         Self(Arc::new(Inner {
             shared,
             nudges,
-            view,
+            routes,
+            bearer,
             waiters: Waiters::new(),
             keys,
             identity,
@@ -100,10 +113,10 @@ impl Client {
     /// Waits until every replica that is up has been measured and the nearest chosen, which takes
     /// about two seconds. Calls work without it.
     pub async fn ready(&self) -> Result<(), Error> {
-        let (begun, mut view) = (Instant::now(), self.0.view.clone());
-        let known = view.wait_for(|view| view.settled || view.denial().is_some());
+        let (begun, mut routes) = (Instant::now(), self.0.routes.clone());
+        let known = routes.wait_for(|Routes { view, .. }| view.settled || view.denial().is_some());
         drop(tokio::time::timeout(self.0.shared.options.deadline, known).await);
-        let view = view.borrow();
+        let view = routes.borrow().view.clone();
         match view.denial() {
             Some(error) => Err(error),
             None if view.usable.is_empty() => {
@@ -127,16 +140,16 @@ impl Client {
     /// What the client has met so far.
     pub fn stats(&self) -> Stats {
         Stats {
-            replica: self.0.view.borrow().usable.first().map(|&(id, _)| id),
+            replica: self.0.routes.borrow().view.usable.first().copied(),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
-            failovers: self.0.shared.failovers.load(Ordering::Relaxed),
+            failovers: self.0.shared.failovers(),
             pace_max: Duration::from_micros(self.0.shared.pace_us_max.load(Ordering::Relaxed)),
         }
     }
 
     /// What is wrong with each replica that the client cannot use just now.
     pub fn troubles(&self) -> Troubles {
-        self.0.view.borrow().troubles.clone()
+        self.0.routes.borrow().view.troubles.clone()
     }
 
     pub(crate) fn nudge(&self) {

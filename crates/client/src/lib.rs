@@ -24,26 +24,22 @@
 //! Numbers come from a [`Sender`], from a [`Logbook`] if they must survive a crash, or from the
 //! application itself, through [`Client::submit`] or a [`Submitter`].
 //!
-//! A submission goes from `submit` into the `inbox`, where it joins a batch. One `driver` task
-//! moves batches into the `outbox`, which keeps them until they are answered, and sends them over
-//! the `link` that the `route` has chosen. Reads share the links, through `call`.
+//! A submission goes from `submit` to the [`protocol`], which batches, routes and retries it. One
+//! `driver` task runs that over a `link` to each replica. Reads share the links, through `call`.
 
 mod call;
 mod client;
 mod driver;
 mod error;
 mod feed;
-mod inbox;
-mod linger;
 mod link;
 mod logbook;
 mod operator;
 mod options;
-mod outbox;
 mod profile;
 mod proof;
+pub mod protocol;
 mod read;
-mod route;
 mod sender;
 mod statement;
 mod submit;

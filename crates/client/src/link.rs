@@ -7,13 +7,24 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{
+    Problem, ProblemCode,
+    pb::{self, ledger_client::LedgerClient},
+};
 use kestrel_types::MemberKey;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, wrappers::ReceiverStream};
 use tonic::{Status, Streaming, metadata::AsciiMetadataValue, transport::Channel};
 
-use crate::{Trouble, call::ledger, outbox::BATCHES_MAX, tls::Endpoint};
+use crate::{
+    error::Trouble,
+    protocol::{BATCHES_MAX, Event},
+    tls::Endpoint,
+};
+
+pub(crate) fn ledger(channel: Channel) -> LedgerClient<Channel> {
+    LedgerClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
+}
 
 /// The `authorization` of every call.
 #[derive(Clone)]
@@ -60,14 +71,6 @@ fn trouble(status: Status) -> Trouble {
     }
 }
 
-/// What a link reports.
-pub(crate) enum Heard {
-    Opened,
-    Response(pb::SubmitResponse),
-    /// The link is of no more use.
-    Closed(Trouble),
-}
-
 type Opening = Pin<Box<dyn Future<Output = Result<Open, Trouble>> + Send>>;
 
 struct Open {
@@ -106,25 +109,24 @@ impl Link {
         }
     }
 
-    /// Sends batches, or a ping if there are none. False if the replica has stopped reading.
-    pub(crate) fn send(&self, batches: Vec<pb::Batch>) -> bool {
-        let message = pb::SubmitRequest { batches };
+    /// False if the replica has stopped reading.
+    pub(crate) fn send(&self, message: pb::SubmitRequest) -> bool {
         matches!(&self.0, State::Open(open) if open.requests.try_send(message).is_ok())
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context<'_>) -> Poll<Heard> {
+    pub(crate) fn poll(&mut self, context: &mut Context<'_>) -> Poll<Event> {
         Poll::Ready(match &mut self.0 {
             State::Opening(opening) => match ready!(opening.as_mut().poll(context)) {
                 Ok(open) => {
                     self.0 = State::Open(Box::new(open));
-                    Heard::Opened
+                    Event::Opened
                 }
-                Err(trouble) => Heard::Closed(trouble),
+                Err(trouble) => Event::Closed(trouble),
             },
             State::Open(open) => match ready!(Pin::new(&mut open.responses).poll_next(context)) {
-                Some(Ok(response)) => Heard::Response(response),
-                Some(Err(status)) => Heard::Closed(trouble(status)),
-                None => Heard::Closed(Trouble::Unreachable("it ended the stream".into())),
+                Some(Ok(response)) => Event::Response(response),
+                Some(Err(status)) => Event::Closed(trouble(status)),
+                None => Event::Closed(Trouble::Unreachable("it ended the stream".into())),
             },
         })
     }

@@ -7,7 +7,7 @@ use kestrel_types::{Operation, Outcome, Place, Request, Seq};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Client, Error, inbox::Sink};
+use crate::{Client, Error, protocol::Sink};
 
 /// The ledger's final word on a request: durable on a majority, and the same for every retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,17 +84,7 @@ impl Client {
 
     fn enqueue(&self, sink: &Sink, number: u64, request: Request, tag: u64) -> Result<(), Error> {
         check(&request)?;
-        let shared = &self.0.shared;
-        let mut inbox = shared.inbox.lock();
-        let queued = inbox.len();
-        if queued >= shared.options.queued_max {
-            return Err(Error::QueueFull);
-        }
-        inbox.push(Instant::now(), sink, number, (request, tag));
-        // While anything is queued, the driver already knows when it will look again.
-        let is_news = queued == 0 && !inbox.watched;
-        drop(inbox);
-        if is_news {
+        if self.0.shared.enqueue(Instant::now(), sink, number, request, tag)? {
             self.nudge();
         }
         Ok(())

@@ -1,29 +1,21 @@
 //! Batches in, answers out.
 //!
-//! A [`Session`] is the hot path. It has no task of its own and makes none for a batch: whoever
+//! A [`SubmitStream`] is the hot path. It has no task of its own and makes none for a batch: whoever
 //! polls it for the next response also drives its reading. So a client that stops reading stops
 //! being read, and what it can leave unread is bounded by what it had in flight.
 
-use std::{
-    pin::Pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt};
-use kestrel_api::{
-    Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, STREAM_REQUESTS_MAX, pb,
-};
+use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
+use kestrel_gateway::{Conditions, Session, Taken};
 use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{
-    Service, access::bad_key, lookout::Pass, pace::pause_when_queued, retryable, turned_away,
-};
-use crate::gateway::Submitted;
+use super::{Service, access::bad_key, lookout::Pass, retryable, turned_away};
 
 /// How long a batch outside a stream waits for a majority.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -105,97 +97,82 @@ impl Service {
         self: &Arc<Self>,
         key: &MemberKey,
         inbound: I,
-    ) -> Result<Session<I>, Problem> {
+    ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
         let (done, finished) = mpsc::unbounded_channel();
         let mut serving = self.lookout.serving();
         if !*serving.borrow_and_update() {
             serving.mark_changed();
         }
-        Ok(Session {
+        let now = Instant::now().into_std();
+        Ok(SubmitStream {
             identity: key.identity,
+            session: Session::new(now, key.identity.member, &self.pace.lock()),
             inbound,
             ending: None,
-            owed: Owed::default(),
             done,
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
             serving,
-            last_wait: Duration::ZERO,
-            moved_at: Instant::now(),
-            pause: Duration::ZERO,
-            answered: self.answered.load(Relaxed),
             pass,
             service: self.clone(),
         })
     }
 }
 
-/// One `Submit` stream.
-pub(crate) struct Session<I> {
+/// One `Submit` stream: a [`Session`], joined to the transport, the replica and the clock.
+pub(crate) struct SubmitStream<I> {
     service: Arc<Service>,
     identity: Identity,
+    session: Session,
     inbound: I,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
-    owed: Owed,
     /// Never holds more than is owed.
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
-    /// Runs from the last response, or from when something became owed.
     keep_alive: Pin<Box<Sleep>>,
-    /// How long the last batch to be answered had waited.
-    last_wait: Duration,
-    /// When that was, or when something became owed.
-    moved_at: Instant,
-    /// The last that was asked for.
-    pause: Duration,
     serving: watch::Receiver<bool>,
-    /// The service's count at the last response.
-    answered: u64,
     pass: Pass,
 }
 
-/// What was taken in and has not been handed to the transport as a reply.
-#[derive(Default)]
-struct Owed {
-    batches: usize,
-    requests: usize,
-}
-
 /// A batch that has come to its end.
-struct Finished {
-    id: u64,
-    requests: usize,
-    taken_at: Instant,
-    result: Result<Submitted, Invalid>,
-}
+type Finished = (Taken, Result<Vec<Answer>, Problem>);
 
-impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
+impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
     /// The next response, or `None` once the stream has ended.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
-        let pong = loop {
-            let Owed { batches, requests } = self.owed;
-            if let (0, Some(ending)) = (batches, &mut self.ending) {
+        loop {
+            if let (false, Some(ending)) = (self.session.owes(), &mut self.ending) {
                 return std::mem::replace(ending, Ok(())).err().map(Err);
             }
+            let keep_alive_at = self.session.keep_alive_at().map(Instant::from_std);
+            if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
+                self.keep_alive.as_mut().reset(at);
+            }
             let open = self.ending.is_none();
-            let has_room = batches < STREAM_BATCHES_MAX && requests < STREAM_REQUESTS_MAX;
             tokio::select! {
                 biased;
-                Some(first) = self.finished.recv() => return Some(Ok(self.replies(first))),
+                Some(first) = self.finished.recv() => break self.finish(first),
                 _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
-                Ok(()) = self.serving.changed() => break false,
-                () = &mut self.keep_alive, if batches > 0 => break false,
-                message = self.inbound.next(), if open && has_room => match message {
-                    Some(Ok(message)) if message.batches.is_empty() => break true,
+                Ok(()) = self.serving.changed() => break,
+                () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
+                message = self.inbound.next(), if open && self.session.has_room() => match message {
+                    Some(Ok(message)) if message.batches.is_empty() => break self.session.ping(),
                     Some(Ok(message)) => self.take(message.batches),
                     Some(Err(problem)) => self.ending = Some(Err(problem)),
                     None => self.ending = Some(Ok(())),
                 },
             }
+        }
+        let gateway = &self.service.gateway;
+        let conditions = Conditions {
+            serving: *self.serving.borrow_and_update(),
+            queue_wait: gateway.queue_wait(),
+            connections: gateway.connections(),
         };
-        Some(Ok(pb::SubmitResponse { pong, ..self.response() }))
+        let now = Instant::now().into_std();
+        Some(Ok(self.session.respond(now, &conditions, &mut self.service.pace.lock())))
     }
 
     fn take(&mut self, batches: Vec<pb::Batch>) {
@@ -203,67 +180,28 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> Session<I> {
             self.ending = Some(Err(Invalid("a message holds at most 16384 batches").into()));
             return;
         }
-        let taken_at = Instant::now();
-        if self.owed.batches == 0 {
-            self.moved_at = taken_at;
-            self.keep_alive.as_mut().reset(taken_at + KEEP_ALIVE.max(self.pause));
-        }
-        let requests = batches.iter().map(|batch| batch.requests.len()).sum();
-        self.service.pace.lock().count(self.identity.member, requests);
-        for pb::Batch { id, client, requests } in batches {
-            let (done, count) = (self.done.clone(), requests.len());
-            let finish =
-                move |result| _ = done.send(Finished { id, requests: count, taken_at, result });
-            self.owed.batches += 1;
-            self.owed.requests += count;
-            match batch(self.identity, client, requests) {
-                Ok(batch) => self.service.gateway.submit_with(&batch, move |end| finish(Ok(end))),
-                Err(invalid) => finish(Err(invalid)),
-            }
-        }
-    }
-
-    /// One response for `first` and whatever else has finished by now.
-    fn replies(&mut self, first: Finished) -> pb::SubmitResponse {
-        /// Keeps a response to a few hundred KiB.
-        const ANSWERS_MAX: usize = 8192;
-
-        let (now, mut replies) = (Instant::now(), Vec::new());
-        let (mut next, mut answers) = (Some(first), 0);
-        while let Some(Finished { id, requests, taken_at, result }) = next {
-            self.owed.batches -= 1;
-            self.owed.requests -= requests;
-            answers += requests.max(1);
-            let mut reply = pb::BatchReply { id, ..Default::default() };
-            match result {
-                Ok(Ok(answers)) => {
-                    self.service.answered.fetch_add(1, Relaxed);
-                    (self.last_wait, self.moved_at) = (now - taken_at, now);
-                    reply.answers = answers.into_iter().map(Into::into).collect();
+        let now = Instant::now().into_std();
+        for message in batches {
+            let taken = self.session.take(now, &message, &mut self.service.pace.lock());
+            let done = self.done.clone();
+            let finish = move |end| _ = done.send((taken, end));
+            match batch(self.identity, message.client, message.requests) {
+                Ok(batch) => {
+                    self.service
+                        .gateway
+                        .submit_with(&batch, |end| finish(end.map_err(turned_away)));
                 }
-                Ok(Err(retry)) => reply.problem = Some(turned_away(retry).into()),
-                Err(invalid) => reply.problem = Some(Problem::from(invalid).into()),
+                Err(invalid) => finish(Err(invalid.into())),
             }
-            replies.push(reply);
-            next = if answers < ANSWERS_MAX { self.finished.try_recv().ok() } else { None };
         }
-        pb::SubmitResponse { replies, crowd: self.service.gateway.connections(), ..self.response() }
     }
 
-    fn response(&mut self) -> pb::SubmitResponse {
-        let now = Instant::now();
-        // A stream that is merely idle is not queueing, and its pings must not earn it a pause.
-        let unmoved = if self.owed.batches > 0 { now - self.moved_at } else { Duration::ZERO };
-        let own_wait = self.last_wait.max(unmoved);
-        let queued = own_wait.min(self.service.gateway.queue_wait());
-        self.pause = self.service.pace.lock().pause(now.into_std()).max(pause_when_queued(queued));
-        self.keep_alive.as_mut().reset(now + KEEP_ALIVE.max(self.pause));
-        let before = std::mem::replace(&mut self.answered, self.service.answered.load(Relaxed));
-        pb::SubmitResponse {
-            settling: self.answered > before,
-            not_serving: !*self.serving.borrow_and_update(),
-            pace_us: self.pause.as_micros() as u32,
-            ..Default::default()
+    /// Adds `first` to the next response, and whatever else has finished by now and fits.
+    fn finish(&mut self, first: Finished) {
+        let (now, mut next) = (Instant::now().into_std(), Some(first));
+        while let Some((batch, end)) = next {
+            let has_room = self.session.finish(now, batch, end);
+            next = if has_room { self.finished.try_recv().ok() } else { None };
         }
     }
 }

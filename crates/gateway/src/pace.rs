@@ -10,7 +10,7 @@
 //! the cluster has no CPU to spare for its messages.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 
@@ -34,27 +34,34 @@ pub(super) fn pause_when_queued(wait: Duration) -> Duration {
     (wait.saturating_sub(WAIT_PRIZED) / 4).min(PACE_MAX)
 }
 
-pub(super) struct Pace {
+/// What all streams of a gateway share.
+pub struct Pace {
+    /// Counts the batches that have been answered on any stream.
+    pub(crate) answered: u64,
     since: Instant,
     /// What each member has sent since then.
-    requests: HashMap<MemberId, usize, foldhash::fast::RandomState>,
+    requests: BTreeMap<MemberId, usize>,
     pause: Duration,
 }
 
 impl Pace {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { since: now, requests: HashMap::default(), pause: Duration::ZERO }
+    /// For a gateway that has just started.
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, requests: BTreeMap::new(), pause: Duration::ZERO, answered: 0 }
     }
 
-    pub(super) fn count(&mut self, member: MemberId, requests: usize) {
+    /// Takes note of a member's requests.
+    pub fn count(&mut self, member: MemberId, requests: usize) {
         *self.requests.entry(member).or_default() += requests;
     }
 
     /// The pause to ask for.
-    pub(super) fn pause(&mut self, now: Instant) -> Duration {
+    pub fn pause(&mut self, now: Instant) -> Duration {
         let period = now.saturating_duration_since(self.since);
         if period >= PERIOD {
-            let rates = self.requests.drain().map(|(_, sent)| sent as f64 / period.as_secs_f64());
+            let rates = std::mem::take(&mut self.requests)
+                .into_values()
+                .map(|sent| sent as f64 / period.as_secs_f64());
             let demand: f64 = rates.map(|rate| rate.min(MEMBER_MESSAGES_PER_SECOND_MAX)).sum();
             let excess = (demand - FREE_MESSAGES_PER_SECOND).max(0.0);
             (self.since, self.pause) = (now, PAUSE_PER_EXCESS.mul_f64(excess).min(CROWD_PAUSE_MAX));
@@ -69,6 +76,7 @@ mod tests {
 
     #[test]
     fn only_a_crowd_of_busy_members_is_asked_to_pause_and_only_while_it_lasts() {
+        #[expect(clippy::disallowed_methods, reason = "only differences matter")]
         let mut now = Instant::now();
         let mut pace = Pace::new(now);
         for (members, rate_each, pause) in [

@@ -4,7 +4,7 @@ use kestrel_types::{HoldId, Operation, Outcome, Place, Request, Seq};
 use parking_lot::Mutex;
 
 use super::*;
-use crate::inbox::Sink;
+use crate::protocol::Sink;
 
 const HERE: ReplicaId = ReplicaId(0);
 const THERE: ReplicaId = ReplicaId(1);

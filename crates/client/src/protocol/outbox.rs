@@ -12,10 +12,8 @@ use std::{
 use kestrel_api::pb;
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, REPLICAS_MAX, ReplicaId};
 
-use crate::{
-    Completion, Decision, Error, Obstacle, Options,
-    inbox::{Draft, Inbox},
-};
+use super::inbox::{Draft, Inbox};
+use crate::{Completion, Decision, Error, Obstacle, Options};
 
 /// The most batches held at once, well within what a replica reads from one stream.
 pub(crate) const BATCHES_MAX: usize = kestrel_api::STREAM_BATCHES_MAX / 2;

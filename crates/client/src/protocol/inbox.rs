@@ -19,7 +19,7 @@ const DRAFT_OPEN_DIVISOR: u32 = 32;
 const DRAFTS_SEARCHED: usize = 32;
 
 /// Where the completions of one [`Submitter`](crate::Submitter) go.
-pub(crate) type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;
+pub type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 
 /// Requests of one client number and one sink, in the order of their submission.
 pub(crate) struct Draft {

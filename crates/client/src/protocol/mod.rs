@@ -1,0 +1,364 @@
+//! The client's side of the `Submit` stream, as a pure state machine: [`Event`]s in, [`Command`]s
+//! out, and the time passed in. The [`Client`](crate::Client) runs it over gRPC, and the simulator
+//! runs the same code in virtual time.
+//!
+//! A request joins a batch in the `inbox`. The `outbox` keeps that batch from its first send until
+//! it is answered, and the `route` chooses the gateway that it goes to.
+
+mod inbox;
+mod linger;
+mod outbox;
+mod route;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use kestrel_api::{PACE_MAX, Problem, ProblemCode, pb};
+use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId, Request};
+use parking_lot::Mutex;
+
+pub use self::inbox::Sink;
+pub(crate) use self::outbox::BATCHES_MAX;
+use self::{
+    inbox::{Draft, Inbox},
+    linger::Linger,
+    outbox::Outbox,
+    route::{Action, Route},
+};
+use crate::{
+    error::{Delay, Error, Obstacle, Trouble, Troubles},
+    options::Options,
+};
+
+/// This many of the largest operations are still within [`kestrel_api::REQUEST_BYTES_MAX`].
+const MESSAGE_REQUESTS_MAX: usize = BATCH_REQUESTS_MAX;
+/// An overload that names no wait still gets this one.
+const OVERLOAD_WAIT_MIN: Duration = Duration::from_millis(2);
+
+/// What happened on the connection to one replica.
+#[derive(Debug)]
+pub enum Event {
+    /// The stream is open and authenticated.
+    Opened,
+    /// The replica sent this.
+    Response(pb::SubmitResponse),
+    /// The connection failed or broke.
+    Closed(Trouble),
+}
+
+/// What to do with the connection to one replica.
+#[derive(Debug)]
+pub enum Command {
+    /// Open a new one, in place of any other.
+    Dial,
+    /// Send this on its stream.
+    Send(pb::SubmitRequest),
+    /// Close it.
+    HangUp,
+}
+
+/// What the application's threads share with the [`Protocol`].
+pub struct Shared {
+    pub(crate) options: Options,
+    inbox: Mutex<Inbox>,
+    /// The highest block that the application has been told of. Pinned clients share it.
+    pub(crate) token: Arc<AtomicU64>,
+    /// One bit for each replica that a read has waited long for.
+    pub(crate) doubted: AtomicU8,
+    pub(crate) overloads: AtomicU64,
+    pub(crate) failovers: AtomicU64,
+    pub(crate) pace_us_max: AtomicU64,
+}
+
+impl Shared {
+    /// For a client that keeps the highest block that it has been told of in `token`.
+    pub fn new(options: Options, token: Arc<AtomicU64>) -> Self {
+        Self {
+            options,
+            token,
+            inbox: Mutex::new(Inbox::new(options.deadline)),
+            doubted: AtomicU8::new(0),
+            overloads: AtomicU64::new(0),
+            failovers: AtomicU64::new(0),
+            pace_us_max: AtomicU64::new(0),
+        }
+    }
+
+    /// Queues a request of the member's client `number`. Its completion goes to `sink`, with `tag`.
+    /// Returns whether the protocol must be polled for it.
+    pub fn enqueue(
+        &self,
+        now: Instant,
+        sink: &Sink,
+        number: u64,
+        request: Request,
+        tag: u64,
+    ) -> Result<bool, Error> {
+        let mut inbox = self.inbox.lock();
+        let queued = inbox.len();
+        if queued >= self.options.queued_max {
+            return Err(Error::QueueFull);
+        }
+        inbox.push(now, sink, number, (request, tag));
+        // While anything is queued, the protocol already knows when it will look again.
+        Ok(queued == 0 && !inbox.watched)
+    }
+
+    /// How often the client gave up on the replica that it was using.
+    pub fn failovers(&self) -> u64 {
+        self.failovers.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn acknowledge(&self, height: Height) {
+        self.token.fetch_max(height.0, Ordering::AcqRel);
+    }
+}
+
+/// Which replicas the client can use, and what is wrong with the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct View {
+    /// The replicas that may be asked, the best first.
+    pub usable: Vec<ReplicaId>,
+    /// The rest, unless they are unused only for being far.
+    pub troubles: Troubles,
+    /// Whether a replica has been chosen, and every one that is up has been measured.
+    pub settled: bool,
+}
+
+impl View {
+    /// The error for every call, if no replica is usable and one has said that the key is bad. A
+    /// replica says so only after a linearizable read, so the others would agree.
+    pub(crate) fn denial(&self) -> Option<Error> {
+        let mut troubles = self.troubles.0.iter().filter(|_| self.usable.is_empty());
+        troubles.find_map(|(_, trouble)| match trouble {
+            Trouble::Denied(why) => Some(Error::Unauthenticated(why.clone())),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn unknown(&self, waited: Duration, obstacle: Obstacle) -> Error {
+        let obstacle = if self.usable.is_empty() { Obstacle::NoReplica } else { obstacle };
+        Error::Unknown(Arc::new(Delay { waited, obstacle, troubles: self.troubles.clone() }))
+    }
+}
+
+/// Routes, batches and retries one member's requests. Give it events with
+/// [`handle`](Self::handle), then [`poll`](Self::poll) it and do what it says.
+pub struct Protocol {
+    shared: Arc<Shared>,
+    replicas: u8,
+    route: Route,
+    outbox: Outbox,
+    linger: Linger,
+    commands: Vec<(ReplicaId, Command)>,
+}
+
+impl Protocol {
+    /// A client of the replicas that are `allowed`, by id. `spread` is random in 0..1, and keeps
+    /// clients from acting in step.
+    pub fn new(now: Instant, shared: Arc<Shared>, allowed: &[bool], spread: f64) -> Self {
+        Self {
+            replicas: allowed.len() as u8,
+            route: Route::new(now, allowed.iter().copied(), spread),
+            outbox: Outbox::new(shared.options),
+            linger: Linger::new(now, shared.options.linger),
+            commands: Vec::new(),
+            shared,
+        }
+    }
+
+    /// Takes note of what happened on the connection to replica `id`.
+    pub fn handle(&mut self, now: Instant, id: ReplicaId, event: Event) {
+        match event {
+            Event::Opened => {
+                self.route.replica(id).opened(now);
+                self.send(id, Vec::new());
+            }
+            Event::Response(response) => self.on_response(now, id, response),
+            Event::Closed(trouble) => self.close(now, id, trouble),
+        }
+    }
+
+    /// Does all that is due, adds what must be done to `commands`, and returns when to poll again.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        commands: &mut Vec<(ReplicaId, Command)>,
+    ) -> Option<Instant> {
+        let wake_at = self.act(now);
+        commands.append(&mut self.commands);
+        wake_at
+    }
+
+    /// Whether every request has had its completion.
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.shared.inbox.lock().len() == 0
+    }
+
+    /// How things stand with each replica.
+    pub fn view(&self) -> View {
+        let troubles = Troubles(self.route.troubles());
+        View { usable: self.route.usable(), troubles, settled: self.route.is_settled() }
+    }
+
+    /// Whether the [`view`](Self::view) has changed since the last call.
+    pub fn take_view_changed(&mut self) -> bool {
+        self.route.take_changed()
+    }
+
+    fn close(&mut self, now: Instant, id: ReplicaId, trouble: Trouble) {
+        self.commands.push((id, Command::HangUp));
+        self.route.replica(id).fail(now, trouble);
+    }
+
+    /// Sends batches, or a ping if there are none.
+    fn send(&mut self, id: ReplicaId, batches: Vec<pb::Batch>) {
+        self.commands.push((id, Command::Send(pb::SubmitRequest { batches })));
+    }
+
+    fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
+        self.route.heard(now, id, !response.not_serving);
+        if response.crowd > 0 {
+            self.route.note_crowd(response.crowd);
+        }
+        if response.settling {
+            self.route.replica(id).settling(now);
+        }
+        if response.pong {
+            self.route.replica(id).ponged(now);
+        }
+        let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
+        self.route.replica(id).expect_gaps(pace);
+        if self.route.current() == Some(id) {
+            self.shared.pace_us_max.fetch_max(pace.as_micros() as u64, Ordering::Relaxed);
+            self.linger.pace = pace;
+        }
+        for reply in response.replies {
+            self.route.replica(id).answered(now);
+            if let Some(problem) = reply.problem {
+                self.on_problem(now, id, reply.id, problem.into());
+                continue;
+            }
+            let answers = reply.answers.into_iter().map(Answer::try_from);
+            let answers = answers.collect::<Result<Vec<_>, _>>().ok();
+            let Some(answers) = answers.filter(|all| self.outbox.fits(reply.id, all)) else {
+                return self.close(now, id, Trouble::Unreachable("a malformed reply".into()));
+            };
+            if answers.contains(&Answer::HistoryMissing) {
+                self.route.replica(id).pass_over(now);
+            }
+            self.outbox.answer(now, reply.id, &answers, |height| self.shared.acknowledge(height));
+        }
+    }
+
+    fn on_problem(&mut self, now: Instant, id: ReplicaId, batch: u64, problem: Problem) {
+        if problem.code == ProblemCode::Overloaded {
+            self.shared.overloads.fetch_add(1, Ordering::Relaxed);
+            self.outbox.overloaded(id, batch, now + problem.retry_after.max(OVERLOAD_WAIT_MIN));
+        } else if let Some(error) = Error::lasting(&problem) {
+            self.outbox.fail(batch, &error);
+        } else {
+            self.route.replica(id).pass_over(now);
+            self.outbox.turned_away(now, id, batch, &problem.detail);
+        }
+    }
+
+    /// Does all that is due, and returns when to look again. Sending comes between two looks at
+    /// the route: it needs the route's choice, and it starts the route's watch for silence.
+    fn act(&mut self, now: Instant) -> Option<Instant> {
+        let mut wake_at = self.steer(now);
+        self.outbox.resume(now);
+        self.give_up(now);
+        if now >= self.linger.until() && !self.route.is_swamped(now) {
+            self.shared.inbox.lock().watched = false;
+            if let sent @ 1.. = self.flush(now) {
+                self.linger.sent(now, sent);
+                wake_at = self.steer(now);
+            }
+        }
+        let (until, mut inbox) = (self.linger.until(), self.shared.inbox.lock());
+        // In a longer linger, a request's deadline might pass unseen.
+        inbox.watched = now < until && until <= now + PACE_MAX;
+        let oldest = inbox.oldest();
+        let unsent = oldest.is_some() || self.outbox.has_waiting();
+        let lingering = (inbox.watched || unsent && now <= until).then_some(until);
+        let expiry = oldest.map(|begun| begun + self.shared.options.deadline);
+        [wake_at, self.outbox.wake_at(), lingering, expiry].into_iter().flatten().min()
+    }
+
+    /// Lets the route tend the connections, and takes batches back from replicas that it gave up.
+    fn steer(&mut self, now: Instant) -> Option<Instant> {
+        let ids = (0..self.replicas).map(ReplicaId);
+        let doubted = self.shared.doubted.swap(0, Ordering::Relaxed);
+        for id in ids.clone().filter(|id| doubted >> id.0 & 1 == 1) {
+            if self.route.replica(id).doubt(now) {
+                self.send(id, Vec::new());
+            }
+        }
+        let (before, mut actions) = (self.route.current(), Vec::new());
+        let wake_at = self.route.poll(now, &mut actions);
+        for (id, action) in actions {
+            match action {
+                Action::Ping => self.send(id, Vec::new()),
+                Action::HangUp => self.commands.push((id, Command::HangUp)),
+                Action::Dial => self.commands.push((id, Command::Dial)),
+            }
+        }
+        if before.is_some_and(|id| !self.route.is_relied_on(id)) {
+            self.shared.failovers.fetch_add(1, Ordering::Relaxed);
+        }
+        for id in ids.filter(|&id| !self.route.is_relied_on(id)) {
+            self.outbox.recall(id);
+        }
+        wake_at
+    }
+
+    /// Ends the requests that are past their deadline, or all of them if the key is bad.
+    fn give_up(&mut self, now: Instant) {
+        let current = self.route.current();
+        let denial = if current.is_none() { self.view().denial() } else { None };
+        if let Some(error) = &denial {
+            self.outbox.fail_all(error);
+        }
+        let mut ended = self.outbox.expire(now);
+        let is_over =
+            |draft: &Draft| denial.is_some() || draft.begun + self.shared.options.deadline <= now;
+        let mut inbox = self.shared.inbox.lock();
+        while let Some(draft) = inbox.pop_if(is_over) {
+            ended.push((draft, self.outbox.obstacle(current)));
+        }
+        drop(inbox);
+        for (draft, obstacle) in ended {
+            let unknown = || self.view().unknown(now - draft.begun, obstacle);
+            let error = denial.clone().unwrap_or_else(unknown);
+            draft.fail(&error);
+        }
+    }
+
+    /// Sends all that the window has room for. Returns how many requests that was.
+    fn flush(&mut self, now: Instant) -> usize {
+        let Some(id) = self.route.current() else { return 0 };
+        let mut sent = 0;
+        loop {
+            let (mut batches, mut room) = (Vec::new(), MESSAGE_REQUESTS_MAX);
+            loop {
+                self.outbox.admit(&mut self.shared.inbox.lock());
+                let Some(batch) = self.outbox.send(id, room) else { break };
+                self.route.replica(id).sent(now);
+                room -= batch.requests.len();
+                batches.push(batch);
+            }
+            if batches.is_empty() {
+                break;
+            }
+            self.send(id, batches);
+            sent += MESSAGE_REQUESTS_MAX - room;
+        }
+        sent
+    }
+}
