@@ -1,6 +1,7 @@
 """The client against real replicas."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -137,15 +138,45 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
             with pytest.raises(kestrel.LogbookError, match="another process"):
                 Logbook(bank, 7, path)
         old = path.read_bytes()
-        assert old == b"kestrel logbook v1 member 1 client 7 first 1\na\n"
+        assert re.fullmatch(b"kestrel logbook v2 member 1 client 7 id [0-9a-f]{32}\na\n", old)
         path.write_bytes(old + b"tor")
         with Logbook(bank, 7, path) as logbook:
             assert logbook.submit("a", pay) == first
             assert logbook.submit("b", pay).settled
         assert (path.read_bytes(), bank.balance(101).balance) == (old + b"b\n", FUNDS - 10)
-        path.write_bytes(old)
-        with pytest.raises(kestrel.LogbookError, match="old copy"):
-            Logbook(bank, 7, path)
+        for length in range(len(old) + 1):
+            path.write_bytes(old[:length])
+            with pytest.raises(kestrel.LogbookError, match="old copy"):
+                Logbook(bank, 7, path)
+
+
+def test_a_new_logbook_takes_no_number_that_is_in_flight(cluster: Dev) -> None:
+    path = cluster.home / "logbook"
+    with cluster.client(1) as bank:
+        with Logbook(bank, 7, path) as logbook:
+            logbook.seq("in flight")
+        path.unlink()
+        for _ in range(2):
+            with pytest.raises(kestrel.LogbookError, match="emptied"):
+                Logbook(bank, 7, path)
+
+
+def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
+    cluster: Dev, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path, synced_sizes = cluster.home / "logbook", dict[int, int]()
+
+    def note_sync(descriptor: int) -> None:
+        status = os.fstat(descriptor)
+        synced_sizes[status.st_ino] = status.st_size
+
+    monkeypatch.setattr(os, "fsync", note_sync)
+    with cluster.client(1) as bank:
+        for seq, name in enumerate("abc", 1):
+            with Logbook(bank, 7, path) as logbook:
+                assert logbook.seq(name) == seq
+            assert path.parent.stat().st_ino in synced_sizes, "the file's name would be lost"
+            os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
 
 
 def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: Dev) -> None:

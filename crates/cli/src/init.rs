@@ -140,7 +140,7 @@ pub(crate) fn create(
     for key in keys {
         write_secret(&layout.key(key.identity.member), &(key.reveal() + "\n"))?;
     }
-    found(layout, sites, &mut ledger)
+    found(layout, sites, &signing_keys(sites), &mut ledger)
 }
 
 /// Founding a cluster over another would destroy its keys.
@@ -150,14 +150,22 @@ pub(crate) fn ensure_empty(dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// A new key for each replica to vote with.
+pub(crate) fn signing_keys(sites: &[Site]) -> Vec<SigningKey> {
+    sites.iter().map(|_| SigningKey::from_bytes(&rand::random())).collect()
+}
+
 /// Writes the authority, the replicas and the profile of a cluster that starts from this state.
-pub(crate) fn found(layout: &Layout, sites: &[Site], ledger: &mut Ledger) -> Result<Profile> {
+pub(crate) fn found(
+    layout: &Layout,
+    sites: &[Site],
+    signing_keys: &[SigningKey],
+    ledger: &mut Ledger,
+) -> Result<Profile> {
     let cluster = ledger.final_header().cluster;
     let authority = Authority::generate(cluster)?;
     let ca_certificate = save_authority(&authority, &layout.authority())?;
-    let signing_keys: Vec<_> =
-        sites.iter().map(|_| SigningKey::from_bytes(&rand::random())).collect();
-    let replicas = sites.iter().zip(&signing_keys).map(|(site, key)| ReplicaProfile {
+    let replicas = sites.iter().zip(signing_keys).map(|(site, key)| ReplicaProfile {
         address: site.address(site.client_port),
         public_key: key.verifying_key(),
     });
@@ -165,7 +173,7 @@ pub(crate) fn found(layout: &Layout, sites: &[Site], ledger: &mut Ledger) -> Res
 
     let first = layout.replica(ReplicaId(0));
     kestrel_node::save_snapshot(&RealDisk::new(&first)?, GENESIS_FILE, &ledger.checkpoint(), None)?;
-    for (id, key) in (0..).map(ReplicaId).zip(&signing_keys) {
+    for (id, key) in (0..).map(ReplicaId).zip(signing_keys) {
         let home = layout.replica(id);
         if home != first {
             create_private_dir(&home)?;

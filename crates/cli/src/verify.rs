@@ -23,7 +23,6 @@ const BATCH_BYTES: usize = 4 << 20;
 /// A finished backup whose last header is certified. Nothing else in it has been checked.
 pub struct Backup<D = RealDisk> {
     disk: D,
-    cluster: ClusterId,
     verifier: Box<dyn Verifier>,
     /// What it says that it holds.
     pub manifest: Manifest,
@@ -58,7 +57,7 @@ impl<D: Disk> Backup<D> {
         );
         manifest.end.verify(&verifier).context("the backup's last header is not certified")?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        Ok(Self { disk, cluster, verifier: Box::new(verifier), manifest })
+        Ok(Self { disk, verifier: Box::new(verifier), manifest })
     }
 
     /// Verifying from here executes the most.
@@ -71,12 +70,12 @@ impl<D: Disk> Backup<D> {
         self.manifest.snapshots[self.manifest.snapshots.len() - 1]
     }
 
-    /// Checks everything, executing from the snapshot at `start`. Each block is handed to `keep` on
-    /// the way, and is proven only if this returns without an error.
+    /// Checks everything, executing from the snapshot at `start`. The blocks are handed to `keep` on
+    /// the way, and are proven only if this returns without an error.
     pub fn verify(
         &self,
         start: Height,
-        keep: impl FnMut(&FinalBlock) -> io::Result<()>,
+        keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
         self.walk(start, keep).context("the backup is not sound")
     }
@@ -84,7 +83,7 @@ impl<D: Disk> Backup<D> {
     fn walk(
         &self,
         start: Height,
-        mut keep: impl FnMut(&FinalBlock) -> io::Result<()>,
+        mut keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
         let Manifest { first, end, .. } = &self.manifest;
         let mut chain = Chain { next: *first, pinned: BTreeMap::new() };
@@ -104,11 +103,10 @@ impl<D: Disk> Backup<D> {
             replay(&mut verified.ledger, &batch)?;
             for block in &batch {
                 verified.requests += block.executed.effects.len() as u64;
-                verified.certificates +=
-                    u64::from(self.is_ours(&block.executed.header) && block.certificate.is_some());
-                keep(block)?;
+                verified.certificates += u64::from(block.certificate.is_some());
             }
             bar.inc(batch.len() as u64);
+            keep(batch)?;
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
         Ok(verified)
@@ -133,16 +131,9 @@ impl<D: Disk> Backup<D> {
         chosen.context("it has no such snapshot")
     }
 
-    /// A cluster that was restored inherits blocks that other keys signed. The chain proves those.
-    fn is_ours(&self, header: &Header) -> bool {
-        header.cluster == self.cluster
-    }
-
     fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {
         let height = stored.header.height;
-        if let Some(certificate) =
-            stored.certificate.as_ref().filter(|_| self.is_ours(&stored.header))
-        {
+        if let Some(certificate) = &stored.certificate {
             certificate.verify(&*self.verifier).with_context(|| format!("block {height}"))?;
         }
         let block = stored.check(stored.header.hash());

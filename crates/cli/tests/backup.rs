@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_client::{Client, Decision, Error, Freshness, Period};
+use kestrel_client::{Client, Decision, Error, Freshness, Logbook, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
     Disk, RealDisk,
@@ -121,6 +121,74 @@ async fn a_restored_cluster_goes_on_from_the_backup_and_shuts_out_the_old_replic
     let refused = || async { old.log(ReplicaId(2)).contains("UnknownIssuer").then_some(()) };
     ensure!(eventually(refused).await.is_some(), "the old replica was not turned away");
     assert_eq!(balance(&bank).await?, left - 7);
+    Ok(())
+}
+
+/// Runs a command of the bank, whose key and whose own files are in the directory of `old`.
+fn command(cluster: &Cluster, old: &Cluster, words: &str) -> Result<Value> {
+    let output = Command::new(kestrel_binary()?)
+        .args(words.split(' ').chain(["--json", "--deadline-ms=120000"]))
+        .env("KESTREL_PROFILE", cluster.dir().join("cluster.toml"))
+        .env("KESTREL_KEY_FILE", old.dir().join("keys/member-1.key"))
+        .env("XDG_STATE_HOME", old.dir())
+        .output()?;
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_no_new_payment_gets_the_number_of_a_lost_one() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let (pay, logbook) = ("transfer --from 10 --to 20 --amount 1", old.dir().join("logbook"));
+    let pay_invoices = async |cluster: &Cluster, invoices: &[&str]| {
+        let mut logbook = Logbook::open(&cluster.client(BANK)?, 7, &logbook).await?;
+        for invoice in invoices {
+            let decision = logbook.number(invoice, payment(100))?.send().await?;
+            assert_eq!(decision.outcome, Outcome::Settled);
+        }
+        anyhow::Ok(())
+    };
+    command(&old, &old, pay)?;
+    pay_invoices(&old, &["kept"]).await?;
+    let backup = back_up(&old, &[]).await?;
+    let lost = command(&old, &old, pay)?;
+    pay_invoices(&old, &["lost"]).await?;
+
+    let new = restore(&old, backup).await?;
+    let repeat = format!("{pay} --client {} --seq {}", lost["client"], lost["seq"]);
+    for words in [pay, &repeat, &repeat] {
+        assert_eq!(command(&new, &old, words)?["outcome"], "settled");
+    }
+    pay_invoices(&new, &["new", "lost", "kept"]).await?;
+    assert_eq!(balance(&new.client(BANK)?).await?, FUNDS - 303);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result<()> {
+    let (old, decisions) = used_cluster().await?;
+    let backup = back_up(&old, &[]).await?;
+    let bank = old.client(BANK)?;
+    let lost = bank.submit(1, Seq(PAYMENTS + 1), payment(500)).await?.place;
+    let receipt = old.dir().join("receipt.json");
+    let words = format!("receipt {}:{}", lost.height, lost.index);
+    fs::write(&receipt, command(&old, &old, &words)?.to_string())?;
+
+    let new = restore(&old, backup).await?;
+    new.wipe(ReplicaId(2))?;
+    new.start(ReplicaId(2))?;
+    for id in new.ids() {
+        let bank = new.client(BANK)?.pinned(id);
+        for kept in &decisions {
+            assert_eq!(bank.receipt(kept.place).await?.outcome, Outcome::Settled);
+        }
+    }
+    let verify = Command::new(kestrel_binary()?)
+        .arg("verify")
+        .arg(&receipt)
+        .env("KESTREL_PROFILE", new.dir().join("cluster.toml"))
+        .output()?;
+    let said = String::from_utf8(verify.stdout)?;
+    assert!(!verify.status.success() && said.contains("restored"), "{said}");
     Ok(())
 }
 

@@ -9,7 +9,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let profile = Profile::load("kestrel-dev/cluster.toml")?;
     let key = fs::read_to_string("kestrel-dev/keys/member-1.key")?.trim().parse()?;
     let client = Client::new(&profile, key, Options::default())?;
-    let mut sender = client.sender(30).await?;
+    let mut sender = client.sender().await?;
 
     let transfer = Transfer::new(AccountId(103), AccountId(203), Amount(2_500));
     let payment = sender.number(Operation::Transfer(transfer));

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{ClusterKeys, Height, Identity, MemberKey, ReplicaId};
+use kestrel_types::{ClusterId, ClusterKeys, Height, Identity, MemberKey, ReplicaId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -124,6 +124,11 @@ impl Client {
             }
             None => Ok(()),
         }
+    }
+
+    /// The cluster that it speaks to.
+    pub fn cluster(&self) -> ClusterId {
+        self.0.keys.cluster
     }
 
     /// The member and key that the client acts with.

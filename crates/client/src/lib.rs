@@ -9,7 +9,7 @@
 //! let client = Client::new(&profile, key, Options::default())?;
 //!
 //! let transfer = Transfer::new(AccountId(101), AccountId(201), Amount(2_500));
-//! let payment = client.sender(1).await?.number(Operation::Transfer(transfer));
+//! let payment = client.sender().await?.number(Operation::Transfer(transfer));
 //! let decision = payment.send().await?;
 //! let account = client.balance(AccountId(101), Freshness::Session).await?;
 //! println!("{}: {} left", decision.outcome, account.balance);
@@ -32,7 +32,9 @@ mod client;
 mod driver;
 mod error;
 mod feed;
+mod lease;
 mod link;
+mod locked;
 mod logbook;
 mod operator;
 mod options;
@@ -50,6 +52,7 @@ pub use client::{Client, Stats};
 pub use error::{Delay, Error, Obstacle, Trouble, Troubles};
 pub use feed::{Credit, Feed, FeedEntry, Sent};
 pub use kestrel_types as types;
+pub use lease::Lease;
 pub use logbook::{Logbook, LogbookError};
 pub use operator::{BalancePage, LogBlock, LogPage};
 pub use options::Options;

@@ -6,27 +6,33 @@
 //! applied with the first outcome, and applies the rest.
 //!
 //! ```text
-//! kestrel logbook v1 member 1 client 7 first 41     the first line
-//! invoice-17                                        has number 41
-//! invoice-18                                        has number 42
+//! kestrel logbook v2 member 1 client 7 id 5f0c…     the heading, with 32 random hex digits
+//! invoice-17                                        has number 1
+//! invoice-18                                        has number 2
 //! invoi                                             torn, so never sent: dropped on opening
 //! ```
 //!
-//! The file and the memory grow by a name for each payment. Start a new file when no old name can
-//! come up again, as after the close of a business day.
+//! A client number belongs to one file for ever. Before the file gives out any number, it *claims*
+//! the client number: it sends its id under sequence number 0, as the reference of a transfer of
+//! nothing, which the ledger refuses and records. A file that was emptied or deleted gets a new id,
+//! so its claim is a conflict, even while all the old file's payments are still in flight.
+//!
+//! The file and the memory grow by a name for each payment. When no old name can come up again, as
+//! after the close of a business day, start a new file with a new client number.
 
 use std::{
     collections::HashMap,
-    fs::{File, TryLockError},
-    io::{self, Read, Write},
+    fs::File,
+    io::{self, Write},
     path::Path,
 };
 
-use kestrel_types::{Operation, Seq};
+use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
 
-use crate::{Client, Error, Numbered};
+use crate::{Client, Error, Numbered, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
+const CLAIM: Seq = Seq(0);
 
 /// A file that maps the application's names for its payments to one client's sequence numbers.
 pub struct Logbook {
@@ -41,7 +47,7 @@ pub enum LogbookError {
     /// The file cannot be read or written. Open it again before going on.
     #[error("the logbook's file: {0}")]
     Io(#[from] io::Error),
-    /// The ledger could not be asked how far the client has got.
+    /// The ledger could not be asked about the client number.
     #[error(transparent)]
     Ledger(#[from] Error),
     /// Another process has it open.
@@ -50,8 +56,13 @@ pub enum LogbookError {
     /// It is of another member, client number or version.
     #[error("this is not a logbook of this member and client number")]
     Foreign,
-    /// The ledger has seen numbers that the file has not, so names may be missing from it.
-    #[error("the logbook is behind the ledger: it is an old copy, or its client number is shared")]
+    /// The client number has been used in ways that the file does not record, so names may be
+    /// missing from it.
+    #[error(
+        "the logbook is behind the ledger: it was emptied, it is an old copy, or something else \
+         has used its client number. Its payments may have been made: find them in the feed \
+         before you pay any again"
+    )]
     Behind,
     /// See [`Logbook::number`].
     #[error("a payment's name is one line of 1 to {NAME_BYTES_MAX} bytes")]
@@ -59,14 +70,25 @@ pub enum LogbookError {
 }
 
 impl Logbook {
-    /// Opens or creates the logbook of the member's client `number`, which nothing else may use.
+    /// Opens the logbook of the member's client `number`, or creates it if nothing has ever used
+    /// that client number.
     pub async fn open(
         client: &Client,
         number: u64,
         path: impl AsRef<Path>,
     ) -> Result<Self, LogbookError> {
         let owner = format!("member {} client {number}", client.identity().member);
-        let names = Names::open(path.as_ref(), &owner, client.next_seq(number).await?)?;
+        let names = Names::open(path.as_ref(), &owner)?;
+        if client.next_seq(number).await? > names.next() {
+            return Err(LogbookError::Behind);
+        }
+        match client.submit(number, CLAIM, names.claim()).await {
+            Ok(_) => {}
+            // The ledger no longer knows whose the claim was, but names follow only a won claim.
+            Err(Error::TooOld) if !names.seqs.is_empty() => {}
+            Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+            Err(error) => return Err(error.into()),
+        }
         Ok(Self { client: client.clone(), number, names })
     }
 
@@ -79,49 +101,51 @@ impl Logbook {
     }
 }
 
+/// The file, all of which is durable.
 struct Names {
     /// `None` after a failed write, which may have left part of a line.
-    file: Option<File>,
+    file: Option<LockedFile>,
+    id: String,
+    /// The numbers from 1 up, with no gap.
     seqs: HashMap<Box<str>, Seq>,
-    next: Seq,
 }
 
 impl Names {
-    /// `unused` is one above the highest number that the ledger has seen.
-    fn open(path: &Path, owner: &str, unused: Seq) -> Result<Self, LogbookError> {
-        let mut file = File::options().read(true).append(true).create(true).open(path)?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => LogbookError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let prefix = format!("kestrel logbook v1 {owner} first ");
+    fn open(path: &Path, owner: &str) -> Result<Self, LogbookError> {
+        let (mut file, mut bytes) = LockedFile::open(path)?.ok_or(LogbookError::Locked)?;
+        let prefix = format!("kestrel logbook v2 {owner} id ");
         if !bytes.starts_with(prefix.as_bytes()) && !prefix.as_bytes().starts_with(&bytes) {
             return Err(LogbookError::Foreign);
         }
         bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1));
-        file.set_len(bytes.len() as u64)?;
-        if bytes.is_empty() {
-            bytes = format!("{prefix}{unused}\n").into_bytes();
-            file.write_all(&bytes)?;
-        }
-        // The last process may have died between a write and its sync.
-        file.sync_all()?;
+        file.0.set_len(bytes.len() as u64)?;
+        let text = String::from_utf8(bytes).map_err(|_| LogbookError::Foreign)?;
+        let heading = text.is_empty().then(|| format!("{prefix}{:032x}\n", rand::random::<u128>()));
+        let heading = heading.unwrap_or_default();
+        // This also syncs what the last process wrote just before it died.
+        append(&mut file, &heading)?;
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
 
-        let text = str::from_utf8(&bytes[prefix.len()..]).map_err(|_| LogbookError::Foreign)?;
-        let mut lines = text.split_terminator('\n');
-        let first = lines.next().and_then(|first| first.parse().ok());
-        let (mut next, mut seqs) = (Seq(first.ok_or(LogbookError::Foreign)?), HashMap::new());
+        let text = text + &heading;
+        let mut lines = text[prefix.len()..].split_terminator('\n');
+        let id = lines.next().unwrap_or_default().into();
+        let mut names = Self { file: Some(file), id, seqs: HashMap::new() };
         for name in lines {
-            seqs.insert(name.into(), next);
-            next = Seq(next.0.checked_add(1).ok_or(LogbookError::Foreign)?);
+            if names.seqs.insert(name.into(), names.next()).is_some() {
+                return Err(LogbookError::Foreign);
+            }
         }
-        if next < unused {
-            return Err(LogbookError::Behind);
-        }
-        Ok(Self { file: Some(file), seqs, next })
+        Ok(names)
+    }
+
+    fn claim(&self) -> Operation {
+        let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
+        let reference = Some(format!("logbook {}", self.id).into());
+        Operation::Transfer(Transfer { reference, ..nothing })
+    }
+
+    fn next(&self) -> Seq {
+        Seq(self.seqs.len() as u64 + 1)
     }
 
     fn seq(&mut self, name: &str) -> Result<Seq, LogbookError> {
@@ -132,18 +156,23 @@ impl Names {
             return Err(LogbookError::InvalidName);
         }
         let mut file = self.file.take().ok_or_else(|| io::Error::other("a write has failed"))?;
-        file.write_all(format!("{name}\n").as_bytes())?;
-        file.sync_data()?;
-        let seq = self.next;
-        (self.file, self.next) = (Some(file), Seq(seq.0 + 1));
+        append(&mut file, &format!("{name}\n"))?;
+        self.file = Some(file);
+        let seq = self.next();
         self.seqs.insert(name.into(), seq);
         Ok(seq)
     }
 }
 
+/// A name that a power cut took back would get a second number, and be paid twice.
+fn append(LockedFile(file): &mut LockedFile, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_data()
+}
+
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, os::fd::OwnedFd};
 
     use super::*;
 
@@ -153,34 +182,47 @@ mod tests {
     fn a_name_keeps_its_number_through_a_crash_at_any_byte() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("logbook");
-        let mut names = Names::open(&path, OWNER, Seq(41)).unwrap();
-        assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [41, 42, 41]);
+        let mut names = Names::open(&path, OWNER).unwrap();
+        assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [1, 2, 1]);
+        let heading = format!("kestrel logbook v2 member 1 client 7 id {}\n", names.id);
         drop(names);
-        let whole = fs::read(&path).unwrap();
-        assert_eq!(whole, b"kestrel logbook v1 member 1 client 7 first 41\na\nbb\n");
+        let whole = fs::read_to_string(&path).unwrap();
+        assert_eq!(whole, format!("{heading}a\nbb\n"));
 
         for length in 0..=whole.len() {
             fs::write(&path, &whole[..length]).unwrap();
-            let mut names = Names::open(&path, OWNER, Seq(41)).unwrap();
-            assert_eq!(["a", "bb"].map(|name| names.seq(name).unwrap().0), [41, 42]);
-            assert_eq!(fs::read(&path).unwrap(), whole);
+            let mut names = Names::open(&path, OWNER).unwrap();
+            assert_eq!(["a", "bb"].map(|name| names.seq(name).unwrap().0), [1, 2]);
+            let (text, kept_its_id) = (fs::read_to_string(&path).unwrap(), length >= heading.len());
+            assert_eq!((&text[heading.len()..], text == whole), ("a\nbb\n", kept_its_id));
         }
+    }
+
+    /// A pipe takes a write, and fails a sync.
+    #[test]
+    fn a_name_gets_no_number_until_it_is_written_and_then_synced() {
+        let (reader, writer) = io::pipe().unwrap();
+        let file = Some(LockedFile(OwnedFd::from(writer).into()));
+        let mut names = Names { file, id: String::new(), seqs: HashMap::new() };
+        for name in ["a", "a", "b"] {
+            assert!(matches!(names.seq(name), Err(LogbookError::Io(_))));
+        }
+        drop(names);
+        assert_eq!(io::read_to_string(reader).unwrap(), "a\n");
     }
 
     #[test]
     fn a_logbook_that_could_pay_twice_is_refused() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("logbook");
-        let mut names = Names::open(&path, OWNER, Seq(1)).unwrap();
+        let mut names = Names::open(&path, OWNER).unwrap();
         names.seq("a").unwrap();
         assert!(matches!(names.seq("b\nc"), Err(LogbookError::InvalidName)));
-        assert!(matches!(Names::open(&path, OWNER, Seq(2)), Err(LogbookError::Locked)));
+        assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Locked)));
         drop(names);
-        assert!(matches!(Names::open(&path, OWNER, Seq(3)), Err(LogbookError::Behind)));
-        let other = Names::open(&path, "member 1 client 70", Seq(1));
-        assert!(matches!(other, Err(LogbookError::Foreign)));
-        assert!(Names::open(&path, OWNER, Seq(2)).is_ok());
-        fs::write(&path, format!("kestrel logbook v1 {OWNER} first {}\na\n", u64::MAX)).unwrap();
-        assert!(matches!(Names::open(&path, OWNER, Seq(2)), Err(LogbookError::Foreign)));
+        assert!(matches!(Names::open(&path, "member 1 client 70"), Err(LogbookError::Foreign)));
+        assert!(Names::open(&path, OWNER).is_ok());
+        fs::write(&path, fs::read_to_string(&path).unwrap() + "a\n").unwrap();
+        assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Foreign)));
     }
 }

@@ -166,6 +166,9 @@ impl Client {
     }
 
     /// One above the highest number that the member's client `number` has used, read linearizably.
+    ///
+    /// That number may be taken all the same, by a request that is in flight or was lost in a
+    /// restore. Use this to check your own record of numbers, never in place of one.
     pub async fn next_seq(&self, number: u64) -> Result<Seq, Error> {
         let request = pb::GetClientRequest { client: number, member: None, token: None };
         let response =

@@ -1,17 +1,29 @@
 //! Sequence numbers that the application never has to touch.
+//!
+//! A payment is known by its client number and its sequence number, so only somebody who remembers
+//! every number that a client has given out may choose the next. The ledger is not such a one: it
+//! has not seen what is still in flight, and after a restore it has forgotten what came last. It
+//! can show that a number is taken, but never that one is free.
+
+use std::time::UNIX_EPOCH;
 
 use kestrel_types::{Operation, Seq};
 
-use crate::{Client, Decision, Error};
+use crate::{Client, Decision, Error, Lease};
 
-/// Gives out the numbers of one client, each once. It is the only user of its client number.
+/// The random part of a new client number. With the day above it, the whole stays below 2^53, and so
+/// is exact in any JSON reader.
+const RANDOM_BITS: u32 = 37;
+
+/// Gives out the sequence numbers of a client number that nobody else has, each once.
 ///
-/// It keeps nothing on disk. An application that may crash and then repeat a payment needs a
-/// [`Logbook`](crate::Logbook).
+/// It does not know one payment from another. An application that may crash and then repeat a
+/// payment needs a [`Logbook`](crate::Logbook).
 pub struct Sender {
     client: Client,
     number: u64,
     next: Seq,
+    lease: Option<Lease>,
 }
 
 /// An operation that is bound to its number. However often it is sent, it is applied at most once.
@@ -25,22 +37,60 @@ pub struct Numbered {
 }
 
 impl Client {
-    /// Continues the member's client `number` from the highest sequence number that it has used.
-    pub async fn sender(&self, number: u64) -> Result<Sender, Error> {
-        Ok(Sender { client: self.clone(), number, next: self.next_seq(number).await? })
+    /// A sender with a [new client number](Self::new_client_number). The ledger bounds a member's
+    /// client numbers, so a program that starts often should use [`Client::leased_sender`].
+    pub async fn sender(&self) -> Result<Sender, Error> {
+        let number = self.new_client_number().await?;
+        Ok(Sender { client: self.clone(), number, next: Seq(1), lease: None })
+    }
+
+    /// A sender that goes on where the last holder of `lease` stopped, if the ledger agrees on
+    /// where that was, and otherwise has a new client number. A ledger that is behind has a request
+    /// in doubt, which would leave a gap. One that is ahead shows that the file is an old copy.
+    pub async fn leased_sender(&self, lease: Lease) -> Result<Sender, Error> {
+        let (number, next) = match lease.numbers {
+            Some((number, next)) if self.next_seq(number).await? == next => (number, next),
+            _ => (self.new_client_number().await?, Seq(1)),
+        };
+        Ok(Sender { client: self.clone(), number, next, lease: Some(lease) })
+    }
+
+    /// A random client number that the ledger has not seen. It starts with the day, counted from
+    /// 1970, so that the operator can retire all those of past days as one span.
+    pub async fn new_client_number(&self) -> Result<u64, Error> {
+        let day = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 60 * 60);
+        loop {
+            let number = day << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+            if self.next_seq(number).await? == Seq(1) {
+                return Ok(number);
+            }
+        }
     }
 }
 
 impl Sender {
+    /// Ends the sender, and leaves its client number to no later holder of its lease.
+    pub fn abandon(mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.numbers = None);
+    }
+
     /// Binds `operation` to the next number.
     pub fn number(&mut self, operation: Operation) -> Numbered {
         let seq = self.next;
         self.next = Seq(seq.0 + 1);
+        if let Some(lease) = &mut self.lease {
+            lease.numbers = Some((self.number, self.next));
+        }
         Numbered { client: self.client.clone(), number: self.number, seq, operation }
     }
 }
 
 impl Numbered {
+    /// Its client number.
+    pub fn client_number(&self) -> u64 {
+        self.number
+    }
+
     /// Its sequence number.
     pub fn seq(&self) -> Seq {
         self.seq

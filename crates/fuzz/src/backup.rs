@@ -35,8 +35,8 @@ pub(crate) fn audit(bytes: &[u8]) {
     let ([disk], mut kept) = (disks, Vec::<FinalBlock>::new());
     let verified = Backup::on(disk, ClusterId::default(), Genuine).and_then(|backup| {
         let start = backup.oldest_snapshot();
-        let keep = |block: &FinalBlock| {
-            kept.push(block.clone());
+        let keep = |blocks| {
+            kept.extend(blocks);
             Ok(())
         };
         Ok((start, backup.verify(start, keep)?.ledger))

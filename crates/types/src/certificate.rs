@@ -91,6 +91,12 @@ pub enum Unproven {
     /// The header was signed by another set of replicas than the one whose keys are known.
     #[error("the header belongs to a membership epoch whose keys are not known here")]
     UnknownEpoch,
+    /// The header is another cluster's, and this cluster's keys have not signed it.
+    #[error(
+        "it is of cluster {0:.12}, and the profile is another's. If the ledger was restored since, \
+         this may have been lost: ask the new cluster, which proves all that it kept"
+    )]
+    OtherCluster(Digest),
 }
 
 /// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
@@ -100,6 +106,11 @@ pub trait Verifier: Send + Sync {
 
     /// Whether `signer` made `signature` on `claim`.
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
+
+    /// Whether it is known that `cluster` is not its own. This only words an error.
+    fn is_foreign(&self, _cluster: ClusterId) -> bool {
+        false
+    }
 }
 
 /// All that is needed to check a cluster's word without trusting any one replica.
@@ -119,6 +130,10 @@ impl Verifier for ClusterKeys {
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {
         let key = self.keys.get(signer.index());
         key.is_some_and(|key| key.verify_strict(&claim.message(self.cluster), signature).is_ok())
+    }
+
+    fn is_foreign(&self, cluster: ClusterId) -> bool {
+        cluster != self.cluster
     }
 }
 
@@ -157,6 +172,8 @@ impl Finality {
         if last.epoch != Epoch::FIRST {
             return Err(Unproven::UnknownEpoch);
         }
-        self.certificate.verify(verifier)
+        // A restored cluster signs the headers that it inherits, so a foreign one may well hold.
+        let foreign = verifier.is_foreign(last.cluster).then_some(last.cluster.0);
+        self.certificate.verify(verifier).map_err(|why| foreign.map_or(why, Unproven::OtherCluster))
     }
 }

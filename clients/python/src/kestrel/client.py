@@ -167,7 +167,11 @@ class Client:
         return Recorded(client, seq, model.operation(reply.request), decided)
 
     def next_seq(self, client: int) -> int:
-        """One above the highest number that `client` has used, read linearizably."""
+        """One above the highest number that `client` has used, read linearizably.
+
+        That number may be taken all the same, by a request that is in flight or was lost in a
+        restore. Use this to check your own record of numbers, never in place of one.
+        """
         request = ledger_pb2.GetClientRequest(client=client)
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)

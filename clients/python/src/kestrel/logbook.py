@@ -1,20 +1,26 @@
 """Sequence numbers that survive a crash. The file is the same as the Rust client's:
 
-kestrel logbook v1 member 1 client 7 first 41     the first line
-invoice-17                                        has number 41
-invoice-18                                        has number 42
+kestrel logbook v2 member 1 client 7 id 5f0c...   the heading, with 32 random hex digits
+invoice-17                                        has number 1
+invoice-18                                        has number 2
 invoi                                             torn, so never sent: dropped on opening
+
+A client number belongs to one file for ever. Before the file gives out any number, it claims the
+client number: it sends its id under sequence number 0, as the reference of a transfer of nothing,
+which the ledger refuses and records. A file that was emptied or deleted gets a new id, so its claim
+is a conflict, even while all the old file's payments are still in flight.
 """
 
 import fcntl
 import os
+import secrets
 import threading
 from pathlib import Path
 from typing import Self
 
 from .client import Client
-from .errors import LogbookError
-from .model import Decision, Operation
+from .errors import Conflict, LogbookError, TooOld
+from .model import Decision, Operation, Transfer
 
 
 class Logbook:
@@ -22,32 +28,37 @@ class Logbook:
 
     A name is synced to the file before anything is sent, and keeps its number ever after. So an
     application that does not know how far it got simply starts again: the ledger answers what it
-    has already applied with the first outcome, and applies the rest. Nothing else may use the
-    client number. Start a new file when no old name can come up again.
+    has already applied with the first outcome, and applies the rest. Nothing else may ever have
+    used the client number. When no old name can come up again, start a new file with a new one.
     """
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
         self._client, self._number, self._lock = client, number, threading.Lock()
         self._file = open(path, "a+b")
         try:
-            self._load(Path(path))
+            if not self._claim(self._load(Path(path))):
+                raise LogbookError(
+                    f"{path} was emptied or is an old copy, or something else has used client "
+                    f"number {number}. Its payments may have been made: find them in the feed "
+                    "before you pay any again"
+                )
         except BaseException:
             self._file.close()
             raise
 
-    def _load(self, path: Path) -> None:
+    def _load(self, path: Path) -> str:
+        """Reads the names, makes the file durable, and returns its id."""
         try:
             fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise LogbookError(f"another process is using {path}") from None
         owner = f"member {self._client.member} client {self._number}"
-        prefix, data = f"kestrel logbook v1 {owner} first ".encode(), path.read_bytes()
+        prefix, data = f"kestrel logbook v2 {owner} id ".encode(), path.read_bytes()
         if not (data.startswith(prefix) or prefix.startswith(data)):
             raise LogbookError(f"{path} is not a logbook of {owner}")
-        unused = self._client.next_seq(self._number)
         data = data[: data.rfind(b"\n") + 1]
         self._file.truncate(len(data))
-        heading = b"" if data else prefix + f"{unused}\n".encode()
+        heading = b"" if data else prefix + f"{secrets.token_hex(16)}\n".encode()
         # This also syncs what the last process wrote just before it died.
         self._append(heading)
         directory = os.open(path.absolute().parent, os.O_RDONLY)
@@ -56,11 +67,24 @@ class Logbook:
         finally:
             os.close(directory)
 
-        first, *names = (data + heading)[len(prefix) : -1].decode().split("\n")
-        self._seqs = {name: seq for seq, name in enumerate(names, int(first))}
-        self._next = int(first) + len(names)
-        if self._next < unused:
-            raise LogbookError(f"{path} is an old copy, or something else has used {owner}")
+        id, *names = (data + heading)[len(prefix) : -1].decode().split("\n")
+        self._seqs = {name: seq for seq, name in enumerate(names, 1)}
+        if len(self._seqs) != len(names):
+            raise LogbookError(f"{path} is not a logbook of {owner}")
+        return id
+
+    def _claim(self, id: str) -> bool:
+        """Whether the client number is this file's, and the file has all that the ledger has."""
+        if self._client.next_seq(self._number) > len(self._seqs) + 1:
+            return False
+        try:
+            self._client.submit(self._number, 0, Transfer(0, 0, 0, f"logbook {id}"))
+        except Conflict:
+            return False
+        except TooOld:
+            # The ledger no longer knows whose the claim was, but names follow only a won claim.
+            return bool(self._seqs)
+        return True
 
     def _append(self, data: bytes) -> None:
         try:
@@ -89,8 +113,7 @@ class Logbook:
         with self._lock:
             if name not in self._seqs:
                 self._append(f"{name}\n".encode())
-                seq, self._next = self._next, self._next + 1
-                self._seqs[name] = seq
+                self._seqs[name] = len(self._seqs) + 1
             return self._seqs[name]
 
     def submit(self, name: str, operation: Operation) -> Decision:

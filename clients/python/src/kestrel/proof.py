@@ -217,5 +217,11 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
             key.verify(signed.signature, vote)
         except (IndexError, InvalidSignature):
             why = f"the signature of replica {signed.replica} is not valid for this cluster"
+            if last.cluster != profile.cluster:
+                why = (
+                    f"it is of cluster {last.cluster.hex():.12}, and the profile is another's. If "
+                    "the ledger was restored since, this may have been lost: ask the new cluster, "
+                    "which proves all that it kept"
+                )
             raise InvalidProof(why) from None
     return signers

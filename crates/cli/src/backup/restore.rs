@@ -3,6 +3,9 @@
 //! The new cluster has its own id, authority and signing keys, so no replica of the old one can
 //! join it or vote in it. Members' keys and used numbers are part of the state and carry over, and
 //! so does the history: a retry of an old request still gets its first outcome.
+//!
+//! The new keys sign that history again, so the new profile alone proves whatever was kept. Trusting
+//! the old keys instead would prove what was lost too, and anything at all if they have leaked.
 
 use std::{
     fs,
@@ -15,11 +18,15 @@ use anyhow::{Context, Result};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
-use kestrel_types::{Block, Body, ClusterId, Digest, Executed, FinalBlock, Header, ReplicaId};
+use kestrel_types::{
+    Block, Body, Certificate, ClusterId, Digest, Executed, FinalBlock, Header, ReplicaId,
+    SigningKey, quorum,
+};
+use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
-    init::{Sites, ensure_empty, found},
+    init::{Sites, ensure_empty, found, signing_keys},
     layout::Layout,
     member::session::Cluster,
     output::show,
@@ -44,12 +51,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let backup = Backup::open(&args.backup, args.cluster.load()?.keys())?;
     let data_dir = |id: usize| layout.replica(ReplicaId(id as u8)).join("data");
     let first = RealDisk::new(data_dir(0))?;
-    let mut ledger = refound(&backup, &first).inspect_err(|_| {
+    let (cluster, keys) = (ClusterId(Digest(rand::random())), signing_keys(&sites));
+    let mut ledger = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
         // Nothing unproven is left where it could be mistaken for a replica's disk.
         let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
     })?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &data_dir(id)))?;
-    let cluster = found(&layout, &sites, &mut ledger)?.cluster.0;
+    let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
     let (height, dir) = (backup.manifest.end.header.height, layout.0.display());
     let summary = json!({
@@ -71,14 +79,30 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 }
 
 /// Verifies the backup, and writes its history to a replica's disk on the way.
-fn refound(backup: &Backup, disk: &RealDisk) -> Result<Ledger> {
+fn refound(
+    backup: &Backup,
+    disk: &RealDisk,
+    cluster: ClusterId,
+    keys: &[SigningKey],
+) -> Result<Ledger> {
     let mut history = History::open(disk.clone(), HistoryOptions::default())?;
     history.give_up_through(backup.manifest.first.previous())?;
-    let verified = backup.verify(backup.newest_snapshot(), |block| history.append(block))?;
-    let ledger = verified.ledger.refound(ClusterId(Digest(rand::random())));
+    let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
+        let certificates = blocks.par_iter_mut().filter_map(|block| block.certificate.as_mut());
+        certificates.for_each(|certificate| endorse(certificate, cluster, keys));
+        blocks.iter().try_for_each(|block| history.append(block))
+    })?;
+    let ledger = verified.ledger.refound(cluster);
     history.append(&founding_block(*ledger.final_header()))?;
     history.sync()?;
     Ok(ledger)
+}
+
+/// Replaces the old cluster's signatures with those of a majority of the new one.
+fn endorse(certificate: &mut Certificate, cluster: ClusterId, keys: &[SigningKey]) {
+    let signers = (0..).map(ReplicaId).zip(&keys[..quorum(keys.len())]);
+    certificate.signatures =
+        signers.map(|(id, key)| (id, certificate.claim.sign(cluster, key))).collect();
 }
 
 /// The empty block that joins the two clusters' histories.

@@ -64,20 +64,20 @@ pub(super) fn start_traffic(layout: &Layout, network: &mut Network, rate: u32) -
 }
 
 async fn pay(client: Client, robot: u64, rate: f64) {
-    const CLIENT_NUMBER: u64 = 1;
-    let mut seq = loop {
-        match client.next_seq(CLIENT_NUMBER).await {
-            Ok(seq) => break seq,
+    let number = loop {
+        match client.new_client_number().await {
+            Ok(number) => break number,
             Err(_) => sleep(Duration::from_secs(1)).await,
         }
     };
+    let mut seq = Seq(1);
     let (submitter, start, mut due) = (client.submitter(|_| {}), Instant::now(), 0.0);
     loop {
         sleep(Duration::from_millis(5)).await;
         while due < start.elapsed().as_secs_f64() {
             due += 1.0 / rate;
             // While the client's queue is full, transfers are left out but their numbers are not.
-            if submitter.submit(CLIENT_NUMBER, seq, transfer(robot), 0).is_ok() {
+            if submitter.submit(number, seq, transfer(robot), 0).is_ok() {
                 seq = Seq(seq.0 + 1);
             }
         }

@@ -1,29 +1,16 @@
 //! Sends one request, under a number that the user gave or that is found for them.
 //!
 //! Two commands that took the same number for equal transfers would both be told "settled" of one
-//! payment. So each command holds a client number of its own while it runs: a random one, kept in
-//! a locked file. Later commands use it again, because the ledger bounds a member's clients,
-//! unless its request may still be on its way: the ledger would then offer that number a second time.
+//! payment. So each command has a client number of its own while it runs, under a [`Lease`].
 
-use std::{
-    env,
-    fs::{self, File, TryLockError},
-    io::{self, Read, Write},
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{env, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, bail};
-use kestrel_client::{Decision, Error, Freshness};
+use anyhow::{Context, Result};
+use kestrel_client::{Decision, Error, Freshness, Lease};
 use kestrel_types::{Operation, Outcome, Place, Seq};
 use serde_json::{Value, json};
 
 use super::session::Session;
-
-/// The most commands of one user that can send at once.
-const LEASES_MAX: usize = 256;
-/// How often a number that was found is given up because an earlier command's request took it.
-const CONFLICTS_MAX: usize = 4;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]
@@ -73,68 +60,24 @@ impl Numbering {
         if let Some((client, seq)) = self.given() {
             return Ok(send(client, seq).await);
         }
-        let lease = lease_directory().and_then(|directory| Lease::take(&directory));
-        let mut lease = lease.context("no client number: give --client and --seq")?;
-        let client = lease.client;
-        for _ in 0..CONFLICTS_MAX {
-            let seq = session.wait("a fresh number", session.client.next_seq(client)).await;
-            let seq = seq.context("nothing was sent")?;
-            lease.withhold().context("nothing was sent")?;
-            let submitted = send(client, seq).await;
-            if !matches!(submitted.result, Err(Error::Unknown(_) | Error::Unauthenticated(_))) {
-                // Failing costs only a client number, and must not hide the outcome.
-                let _ = lease.pass_on();
-            }
-            if submitted.result != Err(Error::Conflict) {
-                return Ok(submitted);
-            }
+        let lease = take_lease(session).context("no client number: give --client and --seq")?;
+        let sender = session.wait("a fresh number", session.client.leased_sender(lease)).await;
+        let mut sender = sender.context("nothing was sent")?;
+        let fresh = sender.number(operation.clone());
+        let submitted = send(fresh.client_number(), fresh.seq()).await;
+        if submitted.result.is_err() {
+            // The user takes the client number over, to repeat the request or to look into it.
+            sender.abandon();
         }
-        bail!("nothing was applied: something else is using client number {client}")
+        Ok(submitted)
     }
 }
 
-fn lease_directory() -> Result<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(Into::into);
+fn take_lease(session: &Session) -> Result<Lease> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    Ok(state.context("there is no home directory")?.join("kestrel"))
-}
-
-/// A client number that no other running command has, and under which nothing is in doubt.
-struct Lease {
-    client: u64,
-    /// Locked. It names the number for as long as the next command may have it.
-    file: File,
-}
-
-impl Lease {
-    fn take(directory: &Path) -> Result<Self> {
-        fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-        for slot in 0..LEASES_MAX {
-            let path = directory.join(format!("client-number-{slot}"));
-            let mut file = File::options().read(true).append(true).create(true).open(path)?;
-            match file.try_lock() {
-                Err(TryLockError::WouldBlock) => continue,
-                locked => locked?,
-            }
-            let mut text = String::new();
-            file.read_to_string(&mut text)?;
-            // Far above what an application would choose, and exact in any JSON reader.
-            let fresh = |_| rand::random_range(1u64 << 32..1 << 48);
-            return Ok(Self { client: text.trim().parse().unwrap_or_else(fresh), file });
-        }
-        bail!("{LEASES_MAX} commands are already sending")
-    }
-
-    /// Keeps the number from later commands, however this one ends.
-    fn withhold(&mut self) -> io::Result<()> {
-        self.file.set_len(0)?;
-        self.file.sync_all()
-    }
-
-    /// Lets a later command have the number that was withheld.
-    fn pass_on(&mut self) -> io::Result<()> {
-        self.file.write_all(self.client.to_string().as_bytes())
-    }
+    let directory = state.context("there is no home directory")?.join("kestrel");
+    Lease::take(&session.client, &directory).with_context(|| directory.display().to_string())
 }
 
 /// A decision for programs and for people.

@@ -30,7 +30,7 @@ async fn each_submission_gets_its_own_kind_of_answer() {
     let recorded = bank.status(7, Seq(1), Freshness::Session).await.unwrap().unwrap();
     assert_eq!((recorded.operation, recorded.decision), (pay(5), first));
     assert_eq!(bank.status(7, Seq(3), Freshness::Linearizable).await, Ok(None));
-    assert_eq!(bank.sender(7).await.unwrap().number(pay(1)).seq(), Seq(3));
+    assert_eq!(bank.next_seq(7).await, Ok(Seq(3)));
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod answers;
 mod commands;
 mod failover;
+mod numbering;
 
 use kestrel_lab::cluster::{Cluster, Spec};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Transfer};

@@ -57,7 +57,7 @@ struct Load {
 
 impl Load {
     async fn start(cluster: &Cluster) -> Result<Self> {
-        let mut sender = client(cluster)?.sender(1).await?;
+        let mut sender = client(cluster)?.sender().await?;
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
         let task = tokio::spawn(async move {

@@ -64,7 +64,7 @@ async fn a_stall_is_named_even_while_every_replica_is_in_touch() -> Result<()> {
     cluster.ids().for_each(|id| cluster.set(id, "execution.slowdown_ns=1000000000000"));
     restart_in_turn(&cluster, cluster.ids()).await?;
     let member = client(&cluster)?;
-    let _never = member.sender(1).await?.number(one_cent()).send();
+    let _never = member.sender().await?.number(one_cent()).send();
     assert_eq!(status_says(&cluster, "too few replicas finish them").await, Some(1));
     Ok(())
 }

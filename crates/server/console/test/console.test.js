@@ -118,7 +118,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows("#receipt", "has not been used");
     await pose(9);
     await lookUp("");
-    await shows("#receipt", /member 10\d, client 1/);
+    await shows("#receipt", /member 10\d, client \d/);
   });
 
   if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT, fullPage: true });

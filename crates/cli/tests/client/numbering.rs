@@ -1,0 +1,86 @@
+//! No two payments get one number, and no payment gets two.
+
+use std::fs;
+
+use kestrel_client::{Client, Freshness, Lease, Logbook, LogbookError};
+use kestrel_types::{Outcome, Seq};
+
+use crate::{BANK, FUNDS, PAYER, launch, pay};
+
+async fn paid(bank: &Client) -> i64 {
+    FUNDS - bank.balance(PAYER, Freshness::Linearizable).await.unwrap().balance.0
+}
+
+/// The ledger cannot see a request that is still on its way, as from a process that has just died.
+#[tokio::test]
+async fn a_new_sender_takes_no_number_that_is_in_flight() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let in_flight = bank.sender().await.unwrap().number(pay(5));
+    let equal = bank.sender().await.unwrap().number(pay(5));
+    for payment in [equal, in_flight] {
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+    }
+    assert_eq!(paid(&bank).await, 10);
+}
+
+#[tokio::test]
+async fn a_lease_hands_a_client_number_on_only_while_the_ledger_agrees() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let number = async || {
+        let lease = Lease::take(&bank, cluster.dir()).unwrap();
+        bank.leased_sender(lease).await.unwrap().number(pay(5))
+    };
+    let first = number().await;
+    assert_eq!(first.send().await.unwrap().outcome, Outcome::Settled);
+    let in_flight = number().await;
+    assert_eq!((in_flight.client_number(), in_flight.seq()), (first.client_number(), Seq(2)));
+
+    let third = number().await;
+    for payment in [&third, &in_flight] {
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+    }
+    // A process that has a copy of the lease goes on from there.
+    let copied = bank.submit(third.client_number(), Seq(2), pay(5));
+    for answer in [copied.await, number().await.send().await] {
+        assert_eq!(answer.unwrap().outcome, Outcome::Settled);
+    }
+    assert_eq!(paid(&bank).await, 25);
+}
+
+#[tokio::test]
+async fn a_new_logbook_takes_no_number_that_is_in_flight() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let _in_flight = logbook.number("invoice-1", pay(5)).unwrap();
+    drop(logbook);
+    fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
+    }
+}
+
+#[tokio::test]
+async fn a_logbook_that_has_lost_any_name_is_refused() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let pay_invoices = async || {
+        let mut logbook = Logbook::open(&bank, 7, &path).await?;
+        for invoice in ["invoice-1", "invoice-2"] {
+            assert_eq!(logbook.number(invoice, pay(5))?.send().await?.outcome, Outcome::Settled);
+        }
+        Ok(())
+    };
+    pay_invoices().await.unwrap();
+    let whole = fs::read(&path).unwrap();
+    for length in 0..whole.len() {
+        fs::write(&path, &whole[..length]).unwrap();
+        let result = pay_invoices().await;
+        assert!(matches!(result, Err(LogbookError::Behind)), "cut at {length}: {result:?}");
+    }
+    fs::write(&path, whole).unwrap();
+    pay_invoices().await.unwrap();
+    assert_eq!(paid(&bank).await, 10);
+}
