@@ -5,7 +5,8 @@
 
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Hold, HoldId, KeyId,
-    LINKED_TRANSFERS_MAX, MemberId, Operation, Request, Seq, TEXT_BYTES_MAX, Transfer,
+    LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
+    TEXT_BYTES_MAX, Transfer,
 };
 
 use crate::{
@@ -32,6 +33,13 @@ fn text(text: String) -> Result<Box<str>, Invalid> {
 /// Checks a currency's code.
 pub fn currency(code: &str) -> Result<Currency, Invalid> {
     code.parse().map_err(|_| Invalid("a currency is three capital letters, such as EUR"))
+}
+
+fn replicas(ids: &[u32]) -> Result<Box<[ReplicaId]>, Invalid> {
+    if ids.len() > REPLICAS_MAX || ids.iter().any(|id| *id as usize >= REPLICAS_MAX) {
+        return Err(Invalid("there are at most 7 replicas, numbered from 0"));
+    }
+    Ok(ids.iter().map(|id| ReplicaId(*id as u8)).collect())
 }
 
 fn required(transfer: Option<pb::Transfer>) -> Result<Transfer, Invalid> {
@@ -145,6 +153,10 @@ impl From<&Admin> for pb::Admin {
                 currency: currency.to_string(),
                 cap: cap.map(|cap| cap.0),
             }),
+            Admin::ActivateRules { rules, ref without } => {
+                let without = without.iter().map(|replica| replica.0.into()).collect();
+                Command::ActivateRules(pb::ActivateRules { rules: rules.0, without })
+            }
         };
         Self { command: Some(command) }
     }
@@ -186,6 +198,9 @@ impl TryFrom<pb::Admin> for Admin {
                 currency: currency(&set.currency)?,
                 cap: set.cap.map(Amount),
             },
+            Command::ActivateRules(pb::ActivateRules { rules, without }) => {
+                Self::ActivateRules { rules: RulesVersion(rules), without: replicas(&without)? }
+            }
         })
     }
 }
@@ -220,6 +235,7 @@ mod tests {
             Admin::SetOverdraft { account, limit: amount },
             Admin::SetDebitCap { member, currency, cap: Some(Amount(0)) },
             Admin::SetDebitCap { member, currency, cap: None },
+            Admin::ActivateRules { rules: RulesVersion(2), without: [ReplicaId(6)].into() },
         ];
         let payments = [
             Operation::Transfer(Transfer::new(account, AccountId(u64::MAX), amount)),

@@ -124,6 +124,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
     let confirm = Box::new(Confirm { id: HoldId(8), transfer: pay(4, 20) });
     let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
     let (member, key, account, currency) = (MemberId(3), KeyId(6), AccountId(9), Currency::EUR);
+    let without = [ReplicaId(1), ReplicaId(5)].into();
     vec![
         ("a transfer", 1, Operation::Transfer(pay(3, 100))),
         ("a refused transfer", 1, Operation::Transfer(pay(3, u64::MAX))),
@@ -143,6 +144,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("an overdraft", Admin::SetOverdraft { account: AccountId(2), limit: Amount(40) }),
         admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
         admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
+        admin("a refused activation", Admin::ActivateRules { rules: RulesVersion(2), without }),
     ]
 }
 

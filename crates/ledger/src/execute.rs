@@ -7,6 +7,7 @@
 
 use kestrel_types::{
     AccountId, Batch, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
+    RulesVersion,
 };
 
 use crate::{
@@ -32,8 +33,13 @@ pub(crate) struct Prepared {
 }
 
 impl Prepared {
-    pub(crate) fn new(block: &Block, directory: &Directory, lanes: Lanes) -> Self {
-        let body = block.open();
+    pub(crate) fn new(
+        block: &Block,
+        rules: RulesVersion,
+        directory: &Directory,
+        lanes: Lanes,
+    ) -> Self {
+        let body = block.open(rules);
         let mut ids: Vec<[AccountId; 2]> =
             Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
         body.requests().for_each(|(_, request)| {

@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use kestrel_types::{Block, ClusterId, Digest, Effect, Executed, Header, Height};
+use kestrel_types::{
+    Block, ClusterId, Digest, Effect, Executed, Header, Height, RulesVersion, UpgradeNeeded,
+};
 use parking_lot::RwLock;
 
 use crate::{
@@ -60,46 +62,78 @@ impl Ledger {
         &self.headers[0]
     }
 
-    /// Executes blocks speculatively. Nothing in their bytes can make this fail.
+    /// Executes blocks speculatively, each under the rules that its parent names. Nothing in their
+    /// bytes can make this fail, except that one activates rules above `rules_max` or unknown to
+    /// this build. No block is executed under those, and the ledger must then be thrown away.
     ///
     /// # Panics
     ///
     /// If their heights do not follow the [`tip`](Self::tip)'s one by one.
+    pub fn try_execute(
+        &mut self,
+        blocks: &[Block],
+        rules_max: RulesVersion,
+    ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
+        self.execute_by(blocks, rules_max, |rules, block, _| execute(rules, block))
+    }
+
+    /// [`try_execute`](Self::try_execute) for tests and benchmarks, which make their own blocks.
+    ///
+    /// # Panics
+    ///
+    /// Also if a block activates rules that this build does not know.
     pub fn execute(&mut self, blocks: &[Block]) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, |rules, block, _| execute(rules, block))
+        self.try_execute(blocks, RulesVersion::KNOWN_MAX).expect("the rules are known")
     }
 
     /// Executes blocks that are known to be final, and makes them so. `states` is the `state` of
-    /// each header but the last.
+    /// each header but the last. It fails as [`try_execute`](Self::try_execute) does.
     ///
-    /// Those are taken on trust, which saves most of the hashing. All else is computed, so if the
-    /// last header is the certified one, then so is each that it chains to, and so is the state.
+    /// The states are taken on trust, which saves most of the hashing. All else is computed, so if
+    /// the last header is the certified one, then so is each that it chains to, and so is the state.
     /// If it is not, the ledger must be thrown away.
     ///
     /// # Panics
     ///
     /// If there are speculative blocks, if `blocks` do not follow the final one, or if they are not
     /// one more than `states`.
-    pub fn redo(&mut self, blocks: &[Block], states: &[Digest]) -> Vec<Arc<Executed>> {
+    pub fn redo(
+        &mut self,
+        blocks: &[Block],
+        states: &[Digest],
+        rules_max: RulesVersion,
+    ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
         assert_eq!(self.headers.len(), 1, "no block is speculative");
         assert_eq!(blocks.len(), states.len() + 1, "only the last state is computed");
-        let executed = self.run(blocks, states, |rules, block, _| execute(rules, block));
-        self.headers[0] = executed[states.len()].header;
-        self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
-        self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
-        executed
+        let mut executed = Vec::new();
+        while executed.len() < blocks.len() {
+            let (blocks, states) = (&blocks[executed.len()..], &states[executed.len()..]);
+            executed.extend(self.run(blocks, states, |rules, block, _| execute(rules, block)));
+            self.headers[0] = executed[executed.len() - 1].header;
+            self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
+            self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
+            self.tip().require_rules(rules_max)?;
+        }
+        Ok(executed)
     }
 
     pub(crate) fn execute_by(
         &mut self,
         blocks: &[Block],
+        rules_max: RulesVersion,
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
-    ) -> Vec<Arc<Executed>> {
-        let executed = self.run(blocks, &[], executor);
-        self.headers.extend(executed.iter().map(|executed| executed.header));
-        executed
+    ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
+        let mut executed = Vec::new();
+        while executed.len() < blocks.len() {
+            let run = self.run(&blocks[executed.len()..], &[], &executor);
+            self.headers.extend(run.iter().map(|executed| executed.header));
+            executed.extend(run);
+            self.tip().require_rules(rules_max)?;
+        }
+        Ok(executed)
     }
 
+    /// Executes at least the first of the blocks, and none that follows an activation.
     fn run(
         &mut self,
         blocks: &[Block],
@@ -109,6 +143,7 @@ impl Ledger {
         let parent = *self.tip();
         let heights = (parent.height.0 + 1..).map(Height).take(blocks.len());
         assert!(blocks.iter().map(|block| block.id.height).eq(heights), "blocks follow the tip");
+        assert!(parent.next_rules.is_known(), "no block is executed under unknown rules");
 
         let Self { state, forest, openings, pool, .. } = self;
         let stages = Stages { state, forest, openings, trusted };
@@ -171,7 +206,8 @@ impl Ledger {
         let last = *self.final_header();
         self.rollback(last.height);
         let (height, requests_root) = (last.height.next(), Digest::default());
-        self.headers[0] = Header { cluster, height, parent: last.hash(), requests_root, ..last };
+        let (rules, parent) = (last.next_rules, last.hash());
+        self.headers[0] = Header { cluster, rules, height, parent, requests_root, ..last };
         self
     }
 }

@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use kestrel_types::{
-    Block, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, Transfer,
+    Block, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, RulesVersion,
+    Transfer,
 };
 
 use crate::{
@@ -108,9 +109,10 @@ impl Ledger {
         rival: &dyn Rival,
         requests_min: usize,
     ) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, |rules, block, lanes| {
+        let executed = self.execute_by(blocks, RulesVersion::KNOWN_MAX, |rules, block, lanes| {
             execute(rules, block, rival, requests_min, lanes)
-        })
+        });
+        executed.expect("the rules are known")
     }
 }
 

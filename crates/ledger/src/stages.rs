@@ -16,7 +16,7 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use kestrel_types::{
-    Block, Body, Digest, Effect, Executed, Header, Opening, Timestamp,
+    Block, Body, Digest, Effect, Executed, Header, Opening, RulesVersion, Timestamp,
     merkle::{self, Node},
     request_leaves,
 };
@@ -59,6 +59,7 @@ struct Progress {
 
 struct Applied {
     time: Timestamp,
+    next_rules: RulesVersion,
     effects: Vec<Effect>,
     openings: Vec<Opening>,
 }
@@ -74,7 +75,8 @@ pub(crate) struct Stages<'a> {
 }
 
 impl Stages<'_> {
-    /// Executes the `blocks` that follow `parent`.
+    /// Executes the `blocks` that follow `parent`, up to the first that activates new rules. So all
+    /// the stages of one run work under the same rules, however far they are ahead of each other.
     pub(crate) fn run(
         self,
         parent: Header,
@@ -82,9 +84,10 @@ impl Stages<'_> {
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
         lanes: Lanes,
     ) -> Vec<Executed> {
-        let Self { state, forest, openings, trusted } = self;
+        let Self { state, forest, openings, mut trusted } = self;
         let state = &mut *state.write();
         let (limits, mut time) = (forest.charter.limits, parent.time);
+        let version = parent.next_rules;
         let directory = state.accounts.slots().directory().clone();
         let progress: Vec<_> = blocks.iter().map(|_| Progress::default()).collect();
         let planter = Planter::new(forest);
@@ -93,19 +96,36 @@ impl Stages<'_> {
         // block it is preparing. No task prepares the first, so only that one's work is shared.
         let prepare = &|nth: usize| {
             let lanes = if nth == 0 { lanes } else { Lanes::ONE };
-            progress[nth].prepared.get_or_init(|| Prepared::new(&blocks[nth], &directory, lanes))
+            progress[nth]
+                .prepared
+                .get_or_init(|| Prepared::new(&blocks[nth], version, &directory, lanes))
         };
         lanes.scope(|tasks| {
             (1..blocks.len()).for_each(|nth| tasks.offer(move || _ = prepare(nth)));
             for (nth, progress) in progress.iter().enumerate() {
                 let prepared = prepare(nth);
                 time = time.max(prepared.body.time);
-                let mut rules = Rules { state, limits, now: time, openings };
+                let support = &prepared.body.support;
+                let mut rules = Rules {
+                    state,
+                    limits,
+                    version,
+                    next_version: version,
+                    support,
+                    now: time,
+                    openings,
+                };
                 rules.expire_holds();
                 let effects = executor(&mut rules, prepared, lanes);
-                let applied = Applied { time, effects, openings: rules.openings.take() };
+                let next_rules = rules.next_version;
+                let ends_run = next_rules != version;
+                let applied =
+                    Applied { time, next_rules, effects, openings: rules.openings.take() };
                 let (effects, planter) =
                     (&progress.applied.get_or_init(|| applied).effects, &planter);
+                if ends_run {
+                    trusted = &trusted[..nth.min(trusted.len())];
+                }
                 if let Some(nth) = nth.checked_sub(trusted.len()) {
                     let committed = state.tables_mut().map(|table| table.commit());
                     tasks.spawn(move || {
@@ -117,6 +137,9 @@ impl Stages<'_> {
                         .requests_root
                         .get_or_init(|| requests_root(&prepared.body, effects, lanes));
                 });
+                if ends_run {
+                    break;
+                }
             }
         });
         seal(parent, blocks, progress, [trusted, &planter.into_digests()].concat())
@@ -180,20 +203,21 @@ fn seal(
     digests: Vec<Digest>,
 ) -> Vec<Executed> {
     const DONE: &str = "every task has ended";
-    let sealed = blocks.iter().zip(progress).enumerate().map(|(nth, (block, progress))| {
-        let Applied { time, effects, openings } = progress.applied.into_inner().expect(DONE);
+    let sealed = blocks.iter().zip(progress).zip(digests).map(|((block, progress), state)| {
+        let Applied { time, next_rules, effects, openings } =
+            progress.applied.into_inner().expect(DONE);
         parent = Header {
             cluster: parent.cluster,
             epoch: parent.epoch,
             rules: parent.next_rules,
-            next_rules: parent.next_rules,
+            next_rules,
             term: block.id.term,
             height: block.id.height,
             time,
             requests_total: parent.requests_total + effects.len() as u64,
             parent: parent.hash(),
             requests_root: progress.requests_root.into_inner().expect(DONE),
-            state: digests[nth],
+            state,
         };
         let body = progress.prepared.into_inner().expect(DONE).body;
         Executed { block: block.clone(), body, header: parent, effects, openings }

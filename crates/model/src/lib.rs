@@ -13,9 +13,10 @@ use std::collections::BTreeMap;
 use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currency, Digest, Effect,
-    Executed, Header, HoldId, KeyId, MemberId, Opening, Operation, Outcome, Request, requests_root,
+    Executed, Header, HoldId, KeyId, MemberId, Opening, Operation, Outcome, Request, RulesVersion,
+    requests_root,
 };
-pub use traffic::{Shape, Traffic, block, key};
+pub use traffic::{Shape, Traffic, attested_block, block, key};
 
 /// A whole ledger. Each list is in the order of its table's leaves.
 #[derive(Clone)]
@@ -35,6 +36,8 @@ pub struct Model {
     members: Vec<(MemberId, Box<str>)>,
     /// What genesis and the operator have created. Balances must always add up to it.
     money: Vec<(Currency, i128)>,
+    /// What the last block attests.
+    support: Vec<Option<RulesVersion>>,
     secret: [u8; 32],
     limits: Limits,
 }
@@ -76,6 +79,7 @@ impl Model {
             keys: keys.collect(),
             members: genesis.members.iter().map(|one| (one.id, one.name.clone())).collect(),
             money: Vec::new(),
+            support: Vec::new(),
             secret: genesis.secret,
             limits: genesis.limits,
         };
@@ -92,7 +96,8 @@ impl Model {
     ///
     /// If money is not conserved.
     pub fn execute(&mut self, block: &Block) -> Executed {
-        let (parent, body) = (self.header, block.open());
+        let (parent, body) = (self.header, block.open(self.header.next_rules));
+        (self.header.rules, self.support) = (parent.next_rules, body.support.0.clone());
         let before: BTreeMap<_, _> =
             self.accounts.iter().map(|one| (one.id, one.balance)).collect();
         self.header.time = parent.time.max(body.time);

@@ -6,7 +6,7 @@ use kestrel_types::{
     AccountStatus::{Closed, Frozen, Open},
     Admin, Amount, Confirm, Currency, HoldId, MemberId, Operation,
     Refusal::{self, *},
-    Transfer,
+    RulesVersion, Transfer,
 };
 
 use crate::{Hold, Model};
@@ -63,7 +63,8 @@ impl Model {
 
     fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
         let amount = i128::from(transfer.amount.0);
-        refuse_if([(amount == 0, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
+        let is_too_small = amount == 0 || (amount == 1 && self.header.rules == RulesVersion::TRIAL);
+        refuse_if([(is_too_small, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
         let from = self.account(transfer.from).ok_or(UnknownPayer)?;
         let to = self.account(transfer.to).ok_or(UnknownPayee)?;
         let position = *self.position(from.owner, from.currency);
@@ -178,6 +179,18 @@ impl Model {
             Admin::SetDebitCap { member, currency, cap } => {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
+            }
+            Admin::ActivateRules { rules, ref without } => {
+                let mut counted = self.support.clone();
+                let mut ids = 0..;
+                counted
+                    .retain(|_| ids.next().is_some_and(|id| without.iter().all(|it| it.0 != id)));
+                refuse_if([
+                    (rules <= self.header.next_rules, RulesNotNewer),
+                    (2 * counted.len() <= self.support.len(), RulesUnsupported),
+                    (counted.iter().any(|it| it.is_none_or(|it| it < rules)), RulesUnsupported),
+                ])?;
+                self.header.next_rules = rules;
             }
         }
         Ok(())

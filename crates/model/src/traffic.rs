@@ -4,7 +4,7 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits, Quota};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, ClientId, Confirm, Currency, Height, Hold,
     HoldId, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Parcel, ReplicaId,
-    Request, Seq, Term, Ticket, Timestamp, Transfer, codec,
+    Request, RulesVersion, Seq, Support, Term, Ticket, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -21,10 +21,21 @@ pub fn key(member: MemberId, key: KeyId) -> MemberKey {
 
 /// A block of term 1 that holds `batches`.
 pub fn block(height: Height, time: Timestamp, batches: &[Batch]) -> Block {
+    attested_block(height, time, &Support::default(), batches)
+}
+
+/// The same, from a leader that says which rules the replicas can run.
+pub fn attested_block(
+    height: Height,
+    time: Timestamp,
+    support: &Support,
+    batches: &[Batch],
+) -> Block {
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: height.0 };
     let parcel = Parcel { ticket, bytes: batches.iter().flat_map(codec::encode).collect() };
     let salt = blake3::hash(&height.0.to_le_bytes()).into();
-    Block { id: BlockId { term: Term(1), height }, bytes: Block::pack(time, &salt, &[parcel]) }
+    let bytes = Block::pack_with(time, &salt, support, &[parcel]);
+    Block { id: BlockId { term: Term(1), height }, bytes }
 }
 
 /// How large and how varied some traffic is.
@@ -76,7 +87,8 @@ impl Traffic {
         Genesis { secret, limits, members: members.collect(), accounts, ..Genesis::default() }
     }
 
-    /// A block for this height. A few are empty, damaged, or stamped by a mad clock.
+    /// A block for this height. A few are empty, damaged, or stamped by a mad clock. Sooner or
+    /// later one activates the trial rules.
     pub fn block(&mut self, height: Height) -> Block {
         self.now += self.random.random_range(0..3) * 1000;
         let time = match self.random.random_range(0..2000) {
@@ -93,9 +105,17 @@ impl Traffic {
             1 => {
                 *bytes[32..].choose_mut(&mut self.random).expect("not empty") = self.random.random()
             }
+            // Damage could name rules that nobody knows, so only sound blocks attest any.
+            2..8 => return attested_block(height, Timestamp(time), &self.support(), &batches),
             _ => {}
         }
         Block { id, bytes: bytes.into() }
+    }
+
+    fn support(&mut self) -> Support {
+        let (old, new) = (Some(RulesVersion::NEWEST), Some(RulesVersion::TRIAL));
+        let one = |_| [None, old, new, new, new, new, new, new][self.random.random_range(0..8)];
+        Support((0..3).map(one).collect())
     }
 
     fn batch(&mut self) -> Batch {
@@ -153,7 +173,7 @@ impl Traffic {
     fn admin(&mut self) -> Admin {
         let (member, account, amount) = (self.member(), self.account(), self.amount());
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..26) {
             0..2 => {
                 let name = "x".repeat(self.random.random_range(63..67)).into();
                 Admin::AddMember { member: MemberId(member.0 + 1), name }
@@ -164,6 +184,12 @@ impl Traffic {
             9..13 => Admin::SetFrozen { account, frozen: self.random.random_bool(0.3) },
             13 => Admin::CloseAccount { account },
             14..17 => Admin::Issue { account, amount },
+            24..26 => {
+                let rules = [RulesVersion::NEWEST, RulesVersion::TRIAL, RulesVersion(u32::MAX)];
+                let rules = *rules.choose(&mut self.random).expect("not empty");
+                let without = (0..4).filter(|_| self.random.random_bool(0.2)).map(ReplicaId);
+                Admin::ActivateRules { rules, without: without.collect() }
+            }
             17..21 => Admin::SetOverdraft { account, limit: amount },
             _ => {
                 let cap = self.random.random_bool(0.8).then_some(amount);

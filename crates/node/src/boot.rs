@@ -34,8 +34,11 @@ pub fn boot<D: Disk>(
     quarantine::check(&disk)?;
     let (mut log, mut contents) =
         Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
-    let mut history = History::open(disk.clone(), options.history)?;
     let mut shelf = Shelf::open(disk.clone())?;
+    // To an older release a snapshot under newer rules looks damaged, and would be set aside.
+    let rules_max = config.rules_max;
+    shelf.files().try_for_each(|file| file.summary().anchor.header().require_rules(rules_max))?;
+    let mut history = History::open(disk.clone(), options.history)?;
 
     let (ledger, finality) = load(&mut shelf, &mut contents, &history.reader(), &options, genesis)?;
     let start = *ledger.final_header();
@@ -44,6 +47,7 @@ pub fn boot<D: Disk>(
         let message = format!("the ledger belongs to cluster {found}, and not to {expected}");
         return Err(Fatal::Unusable(message));
     }
+    start.require_rules(rules_max)?;
     let blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
@@ -55,7 +59,7 @@ pub fn boot<D: Disk>(
     };
 
     history.skip_to(start);
-    let mut execution = ExecutionWorker::new(ledger, finality, &options);
+    let mut execution = ExecutionWorker::new(ledger, finality, rules_max, &options);
     let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
     execution.ledger().set_options(options.ledger);
     // The next snapshot will remove the older one, which that replay may have needed.
@@ -83,7 +87,7 @@ pub fn boot<D: Disk>(
         execution,
         history: history.reader(),
         archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
-        snapshots: SnapshotWorker::new(shelf, verifier, &options, save)?,
+        snapshots: SnapshotWorker::new(shelf, verifier, rules_max, &options, save)?,
     })
 }
 

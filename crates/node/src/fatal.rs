@@ -3,6 +3,7 @@
 use std::io;
 
 use kestrel_replica::Divergence;
+use kestrel_types::UpgradeNeeded;
 
 const REBUILD: &str = "To rebuild this replica from its peers, move its data directory aside and \
                        start it again. The file `diverged` in that directory holds the evidence";
@@ -17,6 +18,9 @@ pub enum Fatal {
     /// The files are sound but not for this replica, this cluster or this version.
     #[error("{0}")]
     Unusable(String),
+    /// The cluster has moved on to rules that this replica cannot run.
+    #[error("{0}, and start the replica again. Its data is sound: leave that as it is")]
+    Upgrade(#[from] UpgradeNeeded),
     /// This replica computed another result than a majority did.
     #[error("{0}. {REBUILD}")]
     Diverged(Box<Divergence>),
@@ -27,6 +31,9 @@ pub enum Fatal {
 
 impl From<io::Error> for Fatal {
     fn from(error: io::Error) -> Self {
+        if let Some(upgrade) = error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            return Self::Upgrade(*upgrade);
+        }
         match error.kind() {
             io::ErrorKind::Unsupported => Self::Unusable(error.to_string()),
             _ => Self::Disk(error),

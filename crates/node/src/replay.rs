@@ -70,7 +70,8 @@ fn redo(
 ) -> Result<Vec<FinalBlock>, Fatal> {
     let trusted = run[..run.len() - 1].iter().filter_map(|logged| logged.header);
     let states: Vec<_> = trusted.map(|header| header.state).collect();
-    let done = check_all(disk, run, execution.ledger().redo(&blocks(run), &states))?;
+    let rules_max = execution.rules_max;
+    let done = check_all(disk, run, execution.ledger().redo(&blocks(run), &states, rules_max)?)?;
     execution.note_final(&done);
     Ok(done)
 }
@@ -81,7 +82,8 @@ fn execute(
     log: &[Logged],
     execution: &mut ExecutionWorker,
 ) -> Result<Vec<FinalBlock>, Fatal> {
-    check_all(disk, log, execution.ledger().execute(&blocks(log)))
+    let rules_max = execution.rules_max;
+    check_all(disk, log, execution.ledger().try_execute(&blocks(log), rules_max)?)
 }
 
 fn is_certified(logged: &Logged) -> bool {

@@ -61,7 +61,10 @@ struct Limits {
 impl Replica {
     pub(crate) fn on_submit(&mut self, submission: Submission) {
         let shared = self.forwarder.shared_requests();
-        match self.open_to_members().and_then(|()| self.admission.offer(&submission, shared)) {
+        // Rules only get newer, so those of whichever block takes the batch will read it.
+        let is_readable = submission.rules_min <= self.chain.final_header().next_rules;
+        let open = self.open_to_members().and(is_readable.then_some(()).ok_or(Retry::NotInRules));
+        match open.and_then(|()| self.admission.offer(&submission, shared)) {
             Ok(lane) => self.forwarder.push(lane, submission),
             Err(retry) => self.out.push(Command::Reply(Reply::Retry(submission.call, retry))),
         }
@@ -173,7 +176,8 @@ mod tests {
 
     fn batch(member: u64, requests: u32) -> Submission {
         let (call, member) = (CallId(0), MemberId(member));
-        Submission { call, member, requests, weight: requests.into(), bytes: Bytes::new() }
+        let (rules_min, bytes) = (Default::default(), Bytes::new());
+        Submission { call, member, requests, weight: requests.into(), rules_min, bytes }
     }
 
     /// Offers batches of 1,000 until one is refused, and returns how many were not.

@@ -11,11 +11,11 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{Answer, Effect, FinalBlock, Height, Place};
+use kestrel_types::{Answer, Effect, Executed, FinalBlock, Height, Place};
 
 use crate::{
-    ArchiveJob, CallId, Command, Freshness, Replica, Reply, Retry, Submission, Unresolved,
-    admit::RETRY_AFTER,
+    ArchiveJob, CallId, Command, Freshness, Lane, Notice, Replica, Reply, Retry, Submission,
+    Unresolved, admit::RETRY_AFTER,
 };
 
 /// The most reads that may wait at once.
@@ -41,20 +41,38 @@ impl Replica {
         let (executed, now) = (&block.executed, self.now());
         let height = executed.header.height;
         self.throttle.on_final(executed.block.bytes.len());
-        for (ticket, first) in &executed.body.tickets {
+        self.report_rules(executed);
+        for (ticket, read) in &executed.body.tickets {
             self.cutter.forget(ticket);
             if !self.forwarder.issued(ticket) {
                 continue;
             }
             self.reads.pass_barrier(ticket.number, height, now);
             self.on_barrier_final();
-            let mut index = *first;
-            for batch in self.forwarder.finish(ticket.number) {
+            let mut index = read.start;
+            let mut batches = self.forwarder.finish(ticket.number).into_iter().peekable();
+            while let Some(batch) = batches.next_if(|it| index + it.requests <= read.end) {
                 let place = Place { height, index };
                 index += batch.requests;
                 let effects = &executed.effects[place.index as usize..index as usize];
                 self.answer_batch(batch, place, effects);
             }
+            // The ledger stopped reading at this batch, which is no fault of those behind it.
+            if let Some(unread) = batches.next() {
+                self.admission.release(&unread);
+                self.out.push(Command::Reply(Reply::Retry(unread.call, Retry::NotInRules)));
+                batches.for_each(|batch| self.forwarder.push(Lane::Shared, batch));
+            }
+        }
+    }
+
+    fn report_rules(&mut self, Executed { header, body, .. }: &Executed) {
+        let (rules, height) = (header.next_rules, header.height);
+        if rules != header.rules {
+            self.notice(Notice::RulesActivated { rules, from: height.next() });
+        }
+        if body.unread_bytes > 0 {
+            self.notice(Notice::Unread { height, bytes: body.unread_bytes });
         }
     }
 

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, Certificate, Claim, Header, Incarnation, Promise, Provenance, ReplicaId, Signature,
-    Verifier,
+    Block, Certificate, Claim, Header, Incarnation, Promise, Provenance, ReplicaId, RulesVersion,
+    Signature, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct Config {
     pub signer: Signer,
     /// Checks the others', and knows how many there are.
     pub verifier: Arc<dyn Verifier>,
+    /// The newest rules that it can run.
+    pub rules_max: RulesVersion,
     /// Its timers and bounds.
     pub tuning: Tuning,
 }

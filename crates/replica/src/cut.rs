@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use kestrel_types::{Block, Parcel, ReplicaId, Term, Ticket, Timestamp, quorum};
+use kestrel_types::{Block, Parcel, ReplicaId, Support, Term, Ticket, Timestamp, quorum};
 
 use crate::{Lane, Pipeline, Replica, lanes::Lanes, order::Order};
 
@@ -56,7 +56,7 @@ impl Replica {
         while self.block_due().is_some_and(|due| due <= self.now()) {
             let bytes_max = self.brake.block_bytes_max(self.tuning.block_bytes_max);
             let parcels = self.cutter.lanes.take(bytes_max, self.room_for_heavy());
-            let bytes = self.cutter.pack(self.now(), self.block_time(), &parcels);
+            let bytes = self.cutter.pack(self.now(), self.block_time(), &self.attest(), &parcels);
             self.brake.charge(self.now(), bytes.len());
             self.order.as_mut().expect("only a leader has a block due").propose(bytes);
             self.order();
@@ -109,6 +109,13 @@ impl Replica {
         Timestamp(self.clock.wall.0.clamp(earliest, latest))
     }
 
+    /// Which rules the replicas can run. That takes room in a block only during an upgrade.
+    fn attest(&self) -> Support {
+        let support = self.peers.support(self.now());
+        let in_force = Some(self.chain.final_header().next_rules);
+        if support.0.iter().any(|newest| *newest > in_force) { support } else { Support::default() }
+    }
+
     fn window_has_room(&self) -> bool {
         let blocks_max = match self.tuning.pipeline {
             Pipeline::Speculative | Pipeline::Ordered => self.tuning.window_blocks_max,
@@ -144,11 +151,17 @@ impl Cutter {
         }
     }
 
-    fn pack(&mut self, now: Duration, time: Timestamp, parcels: &[Parcel]) -> Bytes {
+    fn pack(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        support: &Support,
+        parcels: &[Parcel],
+    ) -> Bytes {
         self.cut_at = now;
         self.setter = if self.setter == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         self.blocks_cut += 1;
         let salt = blake3::keyed_hash(&self.entropy, &self.blocks_cut.to_le_bytes());
-        Block::pack(time, salt.as_bytes(), parcels)
+        Block::pack_with(time, salt.as_bytes(), support, parcels)
     }
 }

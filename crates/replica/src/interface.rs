@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_types::{
     Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
-    Height, MemberId, Place, Record, ReplicaId, Term, Timestamp, codec,
+    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timestamp, codec,
 };
 
 use crate::{Envelope, Message, Route};
@@ -35,6 +35,8 @@ pub struct Submission {
     pub(crate) requests: u32,
     /// The requests that it counts as against any limit: a link counts once for each transfer.
     pub(crate) weight: u64,
+    /// The oldest rules that can read it.
+    pub(crate) rules_min: RulesVersion,
     pub(crate) bytes: Bytes,
 }
 
@@ -43,7 +45,8 @@ impl Submission {
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, requests) = (batch.client.member, batch.requests.len() as u32);
         let weights = batch.requests.iter().map(|it| it.operation.transfers().len().max(1) as u64);
-        Self { call, member, requests, weight: weights.sum(), bytes: codec::encode(batch).into() }
+        let (rules_min, bytes) = (batch.rules_min(), codec::encode(batch).into());
+        Self { call, member, requests, weight: weights.sum(), rules_min, bytes }
     }
 
     /// The length of the encoded batch, in bytes.
@@ -159,6 +162,12 @@ pub enum Retry {
     /// A read waited too long for its height or its barrier.
     #[error("this replica could not get recent enough in time: try another")]
     Stalled,
+    /// The batch holds an operation of later rules. It is retryable because this replica may not
+    /// have seen their activation yet, while another has taken the same batch.
+    #[error(
+        "the rules in force here lack an operation of this batch: newer ones must be activated"
+    )]
+    NotInRules,
 }
 
 /// Work on the log.
@@ -267,6 +276,10 @@ pub enum Notice {
     Trusted(TrustedBy),
     /// The operator vouched for a disk that is known to have gone back.
     VouchRefused,
+    /// The ledger has these rules from this height on.
+    RulesActivated { rules: RulesVersion, from: Height },
+    /// A final block holds bytes that its rules cannot read. Some replica has a bug.
+    Unread { height: Height, bytes: usize },
     /// Parcels were sent to the leader again.
     Resent { parcels: u64 },
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Height, Incarnation, MemberId, Parcel, ReplicaId, Term, Timestamp,
-    Vote,
+    Block, BlockId, Certificate, Height, Incarnation, MemberId, Parcel, ReplicaId, RulesVersion,
+    Term, Timestamp, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +117,8 @@ pub struct Pulse {
     pub echo: Option<Duration>,
     /// What the sender can do.
     pub standing: Standing,
+    /// The newest rules that it can run.
+    pub rules_max: RulesVersion,
     /// Its term, if it leads that term.
     pub leads: Option<Term>,
     /// The end of its log.

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, Term, Timestamp};
+use kestrel_types::{Incarnation, ReplicaId, RulesVersion, Support, Term, Timestamp};
 
 use crate::{
     Challenge, Command, Endpoint, Envelope, Message, Pulse, Replica, Route, Standing, Tuning,
@@ -19,6 +19,8 @@ const SAMPLES_MIN: usize = 8;
 
 pub(crate) struct Peers {
     pub(crate) me: Endpoint,
+    /// The newest rules that this replica can run.
+    rules_max: RulesVersion,
     /// By id. This replica's own entry stays blank.
     peers: Vec<Peer>,
     /// A peer that has been silent for this long is taken to be gone.
@@ -82,6 +84,7 @@ impl Replica {
             wall: self.clock.wall,
             echo: None,
             standing: self.standing(),
+            rules_max: self.peers.rules_max,
             leads: self.is_leader().then_some(self.promise.term),
             ordered: self.chain.end().height,
             final_height: header.height,
@@ -134,9 +137,14 @@ impl Replica {
 }
 
 impl Peers {
-    pub(crate) fn new(me: Endpoint, replicas: usize, tuning: &Tuning) -> Self {
+    pub(crate) fn new(
+        me: Endpoint,
+        replicas: usize,
+        rules_max: RulesVersion,
+        tuning: &Tuning,
+    ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
-        Self { me, peers, silence: tuning.election_timeout + 2 * tuning.pulse_interval }
+        Self { me, rules_max, peers, silence: tuning.election_timeout + 2 * tuning.pulse_interval }
     }
 
     pub(crate) fn replicas(&self) -> usize {
@@ -182,6 +190,13 @@ impl Peers {
         heard.map(move |(pulse, at)| {
             Timestamp(pulse.wall.0.saturating_add((now - *at).as_micros() as u64))
         })
+    }
+
+    /// The newest rules that each replica can run, going by those that are live.
+    pub(crate) fn support(&self, now: Duration) -> Support {
+        let theirs = |id| self.live_pulse(id, now).map(|pulse| pulse.rules_max);
+        let of = |id| if id == self.me.replica { Some(self.rules_max) } else { theirs(id) };
+        Support(self.all().map(of).collect())
     }
 
     /// How many live peers are trusted.

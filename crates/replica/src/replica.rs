@@ -74,7 +74,7 @@ pub struct Replica {
 impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
-        let Config { id, incarnation, entropy, signer, verifier, tuning } = config;
+        let Config { id, incarnation, entropy, signer, verifier, rules_max, tuning } = config;
         let Recovered { provenance, promise, final_header, certificate, blocks } = recovered;
         let me = Endpoint { replica: id, incarnation };
         let now = clock.monotonic;
@@ -90,7 +90,7 @@ impl Replica {
             chain: Chain::new(final_header, blocks, now),
             reads: Reads::new(final_header.height),
             recency: Recency::default(),
-            peers: Peers::new(me, verifier.replicas(), &tuning),
+            peers: Peers::new(me, verifier.replicas(), rules_max, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             writer: Writer::default(),
             unarchived: Unarchived::default(),

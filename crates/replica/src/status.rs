@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Header, Height, Provenance, ReplicaId, Term, quorum};
+use kestrel_types::{Header, Height, Provenance, ReplicaId, Support, Term, quorum};
 use serde::{Deserialize, Serialize};
 
 use crate::{Clock, Replica};
@@ -76,6 +76,8 @@ pub struct Status {
     pub gateway_window_requests: u64,
     /// The replicas that its roll call would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
+    /// The newest rules that it and each live peer can run.
+    pub support: Support,
     /// The other replicas.
     pub peers: Vec<PeerStatus>,
 }
@@ -132,6 +134,7 @@ impl Replica {
             window_bytes: self.chain.bytes(),
             gateway_window_requests: self.admission.share_requests(),
             waiting_for: if standing == Standing::Suspect { self.absent() } else { Vec::new() },
+            support: self.peers.support(now),
             peers: self.peers.others().map(peer).collect(),
         }
     }

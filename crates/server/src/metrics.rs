@@ -119,6 +119,7 @@ impl Metrics {
             Retry::CatchingUp => "catching_up",
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
+            Retry::NotInRules => "not_in_rules",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }
@@ -206,6 +207,12 @@ fn describe(notice: Notice) -> (&'static str, String) {
             ("trusted", format!("trusted: {why}"))
         }
         Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
+        Notice::RulesActivated { rules, from } => {
+            ("rules_activated", format!("rules version {rules} are in force from height {from}"))
+        }
+        Notice::Unread { height, bytes } => {
+            ("unread", format!("{bytes} bytes of block {height} are unreadable: this is a bug"))
+        }
         Notice::Resent { parcels } => ("resent", format!("sent {parcels} parcels again")),
     }
 }

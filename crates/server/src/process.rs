@@ -152,6 +152,7 @@ fn boot(
         entropy: rand::random(),
         signer: Box::new(move |claim| claim.sign(cluster, &signing_key)),
         verifier: Arc::new(config.keys()),
+        rules_max: config.rules_max(),
         tuning: config.tuning(),
     };
     let options = node_options(config);

@@ -43,6 +43,7 @@ impl World {
                 keys.sign(claim, replica)
             }),
             verifier: self.keys.clone(),
+            rules_max: kestrel_types::RulesVersion::NEWEST,
             tuning: self.scenario.tuning.clone(),
         };
         let options = self.scenario.options(machine.boots);

@@ -1,21 +1,21 @@
 //! A block at each stage of its life: ordered, executed, final.
 //!
 //! ```text
-//! Block.bytes   = time, salt, [Parcel]      or nothing, for a new leader's first block
-//! Parcel.bytes  = Batch, Batch, ...         or nothing, for a barrier
+//! Block.bytes   = time, salt, [Parcel], Support?   or nothing, for a new leader's first block
+//! Parcel.bytes  = Batch, Batch, ...                or nothing, for a barrier
 //! ```
 //!
 //! Batches are encoded once, by their gateway, and decoded once on each replica, by execution.
 //! Ordering sees only bytes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Balance, Batch, Certificate, ClientId, Effect, Header, Height, Incarnation,
-    MemberId, ReplicaId, Request, Term, Timestamp, codec,
+    MemberId, ReplicaId, Request, RulesVersion, Support, Term, Timestamp, codec,
 };
 
 /// Names one parcel among all that any gateway ever sends.
@@ -72,16 +72,28 @@ pub struct Body {
     pub time: Timestamp,
     /// See [`Salt`].
     pub salt: Salt,
+    /// Which rules the replicas could run.
+    pub support: Support,
     /// The batches of all parcels, in order.
     pub batches: Vec<Batch>,
-    /// Each parcel, with the index of its first request.
-    pub tickets: Vec<(Ticket, u32)>,
+    /// Each parcel, with the indexes of those of its requests that were read.
+    pub tickets: Vec<(Ticket, Range<u32>)>,
+    /// How much of the block was not read. Only a bug makes this more than zero.
+    pub unread_bytes: usize,
 }
 
 impl Block {
-    /// The bytes of a block that holds these parcels.
+    /// The bytes of a block that holds these parcels, and in which no rules can be activated.
     pub fn pack(time: Timestamp, salt: &Salt, parcels: &[Parcel]) -> Bytes {
         codec::encode(&(time, salt, parcels)).into()
+    }
+
+    /// The bytes of a block that also says which rules the replicas can run.
+    pub fn pack_with(time: Timestamp, salt: &Salt, support: &Support, parcels: &[Parcel]) -> Bytes {
+        if support.0.is_empty() {
+            return Self::pack(time, salt, parcels);
+        }
+        codec::encode(&(time, salt, parcels, support)).into()
     }
 
     /// Whether `blocks` could follow `parent` in a log: heights in a row, and terms that never fall
@@ -93,20 +105,35 @@ impl Block {
         blocks.iter().try_fold(parent, follow).is_some_and(|last| last.term <= term_max)
     }
 
-    /// Decodes the block. This cannot fail, because a block that stopped one replica would stop
-    /// them all: whatever is malformed is left out, alike everywhere.
-    pub fn open(&self) -> Body {
-        let (time, salt, parcels): (_, _, Vec<(Ticket, &[u8])>) =
-            codec::decode(&self.bytes).unwrap_or_default();
+    /// Decodes the block as `rules` read it.
+    ///
+    /// This cannot fail, because a block that stopped one replica would stop them all. A parcel is
+    /// read up to its first batch that is malformed or that holds an operation of later rules. To a
+    /// release that predates an operation those two are the same, so all releases read alike. The
+    /// [`Body`] says where each parcel ended, and its gateway answers for the rest.
+    pub fn open(&self, rules: RulesVersion) -> Body {
+        type Parts<'a> = (Timestamp, Salt, Vec<(Ticket, &'a [u8])>);
+        let Ok(((time, salt, parcels), rest)) = codec::decode_prefix::<Parts<'_>>(&self.bytes)
+        else {
+            return Body { unread_bytes: self.bytes.len(), ..Body::default() };
+        };
         let mut body = Body { time, salt, ..Body::default() };
+        match codec::decode(rest) {
+            Ok(support) => body.support = support,
+            Err(codec::Malformed) => body.unread_bytes = rest.len(),
+        }
         let mut index = 0;
         for (ticket, mut bytes) in parcels {
-            body.tickets.push((ticket, index));
-            while let Ok((batch, rest)) = codec::decode_prefix::<Batch>(bytes) {
+            let first = index;
+            while let Ok((batch, rest)) = codec::decode_prefix::<Batch>(bytes)
+                && batch.rules_min() <= rules
+            {
                 index += batch.requests.len() as u32;
                 body.batches.push(batch);
                 bytes = rest;
             }
+            body.tickets.push((ticket, first..index));
+            body.unread_bytes += bytes.len();
         }
         body
     }

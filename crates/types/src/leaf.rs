@@ -147,6 +147,10 @@ impl Message {
                 self.tag(24).numbers([member.0]).bytes(&currency.letters());
                 self.tag(cap.is_some().into()).numbers([cap.unwrap_or_default().0])
             }
+            Admin::ActivateRules { rules, ref without } => {
+                self.tag(31).numbers([rules.0.into(), without.len() as u64]);
+                without.iter().fold(self, |message, replica| message.numbers([replica.0.into()]))
+            }
         }
     }
 

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, MemberId, Seq};
+use crate::{
+    AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, MemberId, ReplicaId,
+    RulesVersion, Seq,
+};
 
 /// The most requests in one batch.
 pub const BATCH_REQUESTS_MAX: usize = 1024;
@@ -107,6 +110,18 @@ pub enum Admin {
     /// Bounds what a member has paid other members since genesis or holds for them, net of what
     /// they have paid it. `None` lifts the bound.
     SetDebitCap { member: MemberId, currency: Currency, cap: Option<Amount> },
+    /// Puts newer rules in force from the next block on, if every replica but those in `without`
+    /// is up and can run them. Those must be a minority, and stop until they are upgraded.
+    ActivateRules { rules: RulesVersion, without: Box<[ReplicaId]> },
+}
+
+impl Batch {
+    /// The oldest rules that have all of its operations.
+    #[inline]
+    pub fn rules_min(&self) -> RulesVersion {
+        let each = self.requests.iter().map(|request| request.operation.since());
+        each.fold(RulesVersion::V1, Ord::max)
+    }
 }
 
 impl Transfer {
@@ -116,7 +131,39 @@ impl Transfer {
     }
 }
 
+impl Admin {
+    /// The rules that introduced this command.
+    #[inline]
+    pub fn since(&self) -> RulesVersion {
+        match self {
+            Self::AddMember { .. }
+            | Self::AddKey { .. }
+            | Self::RevokeKey { .. }
+            | Self::OpenAccount { .. }
+            | Self::SetFrozen { .. }
+            | Self::CloseAccount { .. }
+            | Self::Issue { .. }
+            | Self::SetOverdraft { .. }
+            | Self::SetDebitCap { .. }
+            | Self::ActivateRules { .. } => RulesVersion::V1,
+        }
+    }
+}
+
 impl Operation {
+    /// The rules that introduced this operation. Older ones never read it.
+    #[inline]
+    pub fn since(&self) -> RulesVersion {
+        match self {
+            Self::Transfer(_)
+            | Self::Linked(_)
+            | Self::Hold(_)
+            | Self::Confirm(_)
+            | Self::Release(_) => RulesVersion::V1,
+            Self::Admin(admin) => admin.since(),
+        }
+    }
+
     /// The transfers that move money between accounts if this operation settles.
     #[inline]
     pub fn payments(&self) -> &[Transfer] {

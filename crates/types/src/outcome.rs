@@ -108,6 +108,8 @@ refusals! {
     OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that.";
     InvalidName "invalid_name" None, "The member's name is too long.";
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
+    RulesNotNewer "rules_not_newer" None, "Those rules, or newer ones, are already in force.";
+    RulesUnsupported "rules_unsupported" None, "A replica is down, or cannot run those rules.";
 }
 
 impl fmt::Display for Outcome {

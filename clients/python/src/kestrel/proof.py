@@ -176,6 +176,8 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "set_debit_cap":
             cap = bytes([it.HasField("cap")]) + _numbers(it.cap)
             return b"\x18" + _numbers(it.member) + _currency(it.currency) + cap
+        case "activate_rules":
+            return b"\x1f" + _numbers(it.rules, len(it.without), *it.without)
     raise InvalidProof("the operator's command is unknown")
 
 

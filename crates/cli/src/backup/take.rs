@@ -11,7 +11,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, codec};
+use kestrel_types::{Height, MemberId, RulesVersion, codec};
 use serde_json::json;
 
 use crate::{init::ensure_empty, member::session::Connection};
@@ -40,6 +40,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
     let (_, end) = client.header(None).await?;
     let end = end.context("the cluster has certified no block yet")?;
+    end.header.require_rules(RulesVersion::KNOWN_MAX)?;
 
     let from = if args.recent { newest.next() } else { Height(1) };
     let first = copy_blocks(client, &disk, from, end.header.height).await?;

@@ -100,7 +100,13 @@ impl Blocks {
         let effects = vec![Effect::Recorded(Outcome::Settled); batches.len()];
         let signatures = vec![(ReplicaId(0), Signature::from_bytes(&[0; 64])); 4];
         FinalBlock {
-            executed: Arc::new(Executed { body: block.open(), block, header, effects, openings }),
+            executed: Arc::new(Executed {
+                body: block.open(header.rules),
+                block,
+                header,
+                effects,
+                openings,
+            }),
             certificate: Some(Certificate { claim: Claim::of(&header), signatures }),
         }
     }

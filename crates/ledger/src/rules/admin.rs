@@ -2,7 +2,7 @@
 
 use kestrel_types::{
     AccountId, AccountStatus, Admin, Amount, Currency, Digest, Identity, KeyId, MemberId, Refusal,
-    TEXT_BYTES_MAX,
+    ReplicaId, RulesVersion, TEXT_BYTES_MAX,
 };
 
 use super::{Rules, Verdict, payments::require_open, require};
@@ -26,7 +26,17 @@ impl Rules<'_> {
             Admin::Issue { account, amount } => self.issue(account, amount),
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
+            Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
         }
+    }
+
+    /// The verdict must not depend on which rules this build knows: an older release has to reach
+    /// the same one, and only then stop.
+    fn activate(&mut self, rules: RulesVersion, without: &[ReplicaId]) -> Verdict {
+        require(rules > self.next_version, Refusal::RulesNotNewer)?;
+        require(self.support.allows(rules, without), Refusal::RulesUnsupported)?;
+        self.next_version = rules;
+        Ok(())
     }
 
     /// New money is nobody's payment, so it moves no position.

@@ -4,6 +4,9 @@
 //! a link must reverse the transfers before the one that fails. Where several rules are broken,
 //! the refusal is the first in the order of the code, which is part of the contract.
 //!
+//! One body of code holds every version of the rules. Where they differ it asks
+//! [`Rules::version`], and what a released version does never changes: see `docs/versions.md`.
+//!
 //! No arithmetic here can overflow. A currency's money and credit together fit an `i64`, no account
 //! goes below its overdraft, and so every balance, hold and position lies within that sum.
 
@@ -12,7 +15,7 @@ mod dedup;
 mod holds;
 mod payments;
 
-use kestrel_types::{MemberId, Opening, Operation, Refusal, Timestamp};
+use kestrel_types::{MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp};
 
 use crate::{
     Limits,
@@ -30,6 +33,12 @@ pub(crate) type Guess = [Slot; 2];
 pub(crate) struct Rules<'a> {
     pub(crate) state: &'a mut State,
     pub(crate) limits: Limits,
+    /// The rules of this block.
+    pub(crate) version: RulesVersion,
+    /// Those of the next, so far.
+    pub(crate) next_version: RulesVersion,
+    /// Which rules the block's leader attests that the replicas can run.
+    pub(crate) support: &'a Support,
     /// The block's time.
     pub(crate) now: Timestamp,
     pub(crate) openings: &'a mut Openings,

@@ -1,7 +1,8 @@
 //! Transfers, alone and linked.
 
 use kestrel_types::{
-    AccountId, AccountStatus, Balance, LINKED_TRANSFERS_MAX, MemberId, Opening, Refusal, Transfer,
+    AccountId, AccountStatus, Balance, LINKED_TRANSFERS_MAX, MemberId, Opening, Refusal,
+    RulesVersion, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, require};
@@ -82,7 +83,8 @@ impl Rules<'_> {
         transfer: &Transfer,
         guess: Guess,
     ) -> Result<[Slot; 2], Refusal> {
-        require(transfer.amount.0 != 0, Refusal::ZeroAmount)?;
+        let amount_min = if self.version >= RulesVersion::TRIAL { 2 } else { 1 };
+        require(transfer.amount.0 >= amount_min, Refusal::ZeroAmount)?;
         require(transfer.from != transfer.to, Refusal::SameAccount)?;
         let from = self.find(transfer.from, guess[0]).ok_or(Refusal::UnknownPayer)?;
         let to = self.find(transfer.to, guess[1]).ok_or(Refusal::UnknownPayee)?;

@@ -7,6 +7,7 @@ mod proofs;
 mod redo;
 mod rollback;
 mod rules;
+mod versions;
 
 use std::sync::Arc;
 

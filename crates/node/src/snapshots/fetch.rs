@@ -12,7 +12,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Draft, Summary},
 };
-use kestrel_types::{Finality, Height, ReplicaId, Verifier};
+use kestrel_types::{Finality, Height, ReplicaId, RulesVersion, Verifier};
 
 use super::{
     SnapshotOptions,
@@ -21,7 +21,7 @@ use super::{
     shelf::FETCHING,
     sources::Sources,
 };
-use crate::Work;
+use crate::{Fatal, Work};
 
 /// A download is given up once no chunk has come for this many times the patience.
 pub(super) const STALLS_MAX: u32 = 4;
@@ -35,6 +35,7 @@ pub(super) struct Fetch<D: Disk> {
     above: Height,
     options: SnapshotOptions,
     verifier: Arc<dyn Verifier>,
+    rules_max: RulesVersion,
     ledger: kestrel_ledger::Options,
     ran_at: Duration,
     /// How long it has waited for peers. All its timers run on this clock.
@@ -70,12 +71,14 @@ impl<D: Disk> Fetch<D> {
         above: Height,
         options: SnapshotOptions,
         verifier: Arc<dyn Verifier>,
+        rules_max: RulesVersion,
         ledger: kestrel_ledger::Options,
     ) -> Self {
         Self {
             above,
             options,
             verifier,
+            rules_max,
             ledger,
             ran_at: now,
             waited: Duration::ZERO,
@@ -96,7 +99,7 @@ impl<D: Disk> Fetch<D> {
     }
 
     /// Takes in a peer's reply.
-    pub(super) fn hear(&mut self, peer: ReplicaId, reply: Reply, disk: &D) -> io::Result<()> {
+    pub(super) fn hear(&mut self, peer: ReplicaId, reply: Reply, disk: &D) -> Result<(), Fatal> {
         match reply {
             _ if self.shunned.contains(&peer) => {}
             Reply::Offer { heights, newest } => {
@@ -205,7 +208,7 @@ impl<D: Disk> Fetch<D> {
     }
 
     /// Begins to download what a peer offers, if that is better than carrying on.
-    fn consider(&mut self, peer: ReplicaId, summary: &Summary, disk: &D) -> io::Result<()> {
+    fn consider(&mut self, peer: ReplicaId, summary: &Summary, disk: &D) -> Result<(), Fatal> {
         let offered = summary.anchor.header().height;
         if let Some(Download { finality, sources, .. }) = &self.download {
             let is_better = offered > finality.header.height && self.may_trade_up;
@@ -214,6 +217,7 @@ impl<D: Disk> Fetch<D> {
             }
         }
         let proven = summary.anchor.finality().filter(|it| it.verify(&*self.verifier).is_ok());
+        proven.map_or(Ok(()), |proven| proven.header.require_rules(self.rules_max))?;
         let restore = proven.and_then(|_| begin_restore(summary, self.ledger));
         let Some((finality, restore)) = proven.cloned().zip(restore) else {
             self.shun(peer);

@@ -7,7 +7,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Anchor, Draft, SnapshotFile, Summary},
 };
-use kestrel_types::{Finality, Height, codec};
+use kestrel_types::{Finality, Height, RulesVersion, codec};
 
 use crate::Fatal;
 
@@ -84,6 +84,7 @@ pub fn load_snapshot(
         _ => error.into(),
     })?;
     let file = file.ok_or_else(damaged)?;
+    file.summary().anchor.header().require_rules(RulesVersion::KNOWN_MAX)?;
     let ledger = restore(&file, options)?.ok_or_else(damaged)?;
     Ok((ledger, file.summary().anchor.finality().cloned()))
 }

@@ -20,7 +20,7 @@ pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};
 use kestrel_store::{Disk, snapshot::Anchor};
-use kestrel_types::{Finality, Verifier, codec};
+use kestrel_types::{Finality, RulesVersion, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 pub(crate) use shelf::Shelf;
@@ -70,6 +70,7 @@ pub struct SnapshotWorker<D: Disk> {
     options: SnapshotOptions,
     ledger: kestrel_ledger::Options,
     verifier: Arc<dyn Verifier>,
+    rules_max: RulesVersion,
     shelf: Shelf<D>,
     peers: Vec<Route>,
     saving: Option<Saving<D>>,
@@ -86,6 +87,7 @@ impl<D: Disk> SnapshotWorker<D> {
     pub(crate) fn new(
         shelf: Shelf<D>,
         verifier: Arc<dyn Verifier>,
+        rules_max: RulesVersion,
         options: &Options,
         save: Option<SnapshotWork>,
     ) -> Result<Self, Fatal> {
@@ -93,6 +95,7 @@ impl<D: Disk> SnapshotWorker<D> {
             options: options.snapshots,
             ledger: options.ledger,
             verifier,
+            rules_max,
             shelf,
             peers: Vec::new(),
             saving: None,
@@ -205,7 +208,9 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
                 SnapshotWork::Job(SnapshotJob::Fetch(above)) => {
                     let (verifier, ledger) = (self.verifier.clone(), self.ledger);
-                    self.fetch = Some(Fetch::new(now, above, self.options, verifier, ledger));
+                    let fetch =
+                        Fetch::new(now, above, self.options, verifier, self.rules_max, ledger);
+                    self.fetch = Some(fetch);
                 }
                 SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {
                     self.receive(now, route, &bytes, out)?;

@@ -223,6 +223,7 @@ impl Site {
             id: ReplicaId(id),
             incarnation: Incarnation(100 + u64::from(id)),
             entropy: [id; 32],
+            rules_max: Default::default(),
             signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
             verifier: Arc::new(Credulous),
             tuning: tuning.clone(),
@@ -249,7 +250,8 @@ impl Site {
     }
 
     fn execute(&mut self, block: Block) -> Executed {
-        let (parent, body) = (self.headers.last().expect("genesis stays"), block.open());
+        let parent = self.headers.last().expect("genesis stays");
+        let body = block.open(parent.next_rules);
         assert_eq!(block.id.height, parent.height.next());
         let effects = vec![Effect::Recorded(Outcome::Settled); body.requests().count()];
         let header = Header {

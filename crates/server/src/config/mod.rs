@@ -18,7 +18,9 @@ use std::{
 
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
-use kestrel_types::{ClusterId, ClusterKeys, Digest, ReplicaId, SigningKey, VerifyingKey};
+use kestrel_types::{
+    ClusterId, ClusterKeys, Digest, ReplicaId, RulesVersion, SigningKey, VerifyingKey,
+};
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
 
@@ -107,6 +109,7 @@ pub struct TlsFiles {
 pub(crate) struct Execution {
     pub(crate) threads: Option<NonZeroUsize>,
     pub(crate) slowdown_ns: u64,
+    trial_rules: bool,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -258,6 +261,11 @@ impl Config {
 
     pub(crate) fn link_mbit(&self) -> u32 {
         self.tuning.link_mbit.unwrap_or(1000)
+    }
+
+    /// The newest rules that the replica runs.
+    pub(crate) fn rules_max(&self) -> RulesVersion {
+        if self.execution.trial_rules { RulesVersion::TRIAL } else { RulesVersion::NEWEST }
     }
 
     pub(crate) fn tuning(&self) -> Tuning {

@@ -69,7 +69,7 @@ fn each_mistake_names_its_key_and_its_mend() {
         ("peers=['a:1']", "peers", "one for each replica"),
         ("peers=['a:1', 'b', 'c:1']", "peers", "`b` has no port"),
         ("listen.admin=nowhere", "listen.admin", "socket address"),
-        ("execution.thread=2", "execution.thread", "expected `threads`"),
+        ("execution.thread=2", "execution.thread", "expected one of `threads`"),
         ("execution.threads=0", "execution.threads", "nonzero"),
         ("tuning.pipeline=fast", "tuning.pipeline", "`speculative`"),
         ("tuning.election_timeout_ms=1", "tuning.election_timeout_ms", "give at least"),

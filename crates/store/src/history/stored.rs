@@ -58,7 +58,7 @@ impl StoredBlock {
     /// Decodes it all, unless the results do not fit the block.
     pub fn decode(&self) -> Option<FinalBlock> {
         let block = self.block();
-        let body = block.open();
+        let body = block.open(self.header.rules);
         let (effects, openings) = results::decode(&body, &self.results).ok()?;
         let executed = Arc::new(Executed { block, body, header: self.header, effects, openings });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{FinalBlock, Header, Height, Timestamp};
+use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timestamp};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -215,6 +215,11 @@ impl<D: Disk> History<D> {
     fn salvage(&mut self, old: Serial) -> io::Result<()> {
         let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
+        // Blocks under newer rules would not decode, and be dropped as if they were damaged.
+        let mut headers = segment::scan(&bytes).filter_map(|(_, block)| Some(block?.header));
+        headers
+            .try_for_each(|it| it.require_rules(RulesVersion::KNOWN_MAX))
+            .map_err(io::Error::other)?;
         let mut blocks = segment::scan(&bytes)
             .map(|(length, block)| Some((block?.decode()?, length)))
             .peekable();

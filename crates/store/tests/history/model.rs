@@ -76,7 +76,7 @@ impl Chain {
         let bytes =
             Block::pack(Timestamp(time), &[7; 32], &[Parcel { ticket, bytes: bytes.into() }]);
         let block = Block { id: BlockId { term: Term(1), height }, bytes };
-        let (body, mut touched) = (block.open(), BTreeSet::new());
+        let (body, mut touched) = (block.open(Default::default()), BTreeSet::new());
         let mut effects = Vec::new();
         for (index, (client, request)) in (0..).zip(body.requests()) {
             let outcome = match rng.random_range(0..10) {

@@ -1,0 +1,98 @@
+//! Activating new rules, and what a block's rules read of it.
+
+use kestrel_ledger::Ledger;
+use kestrel_model::attested_block;
+use kestrel_types::*;
+
+use crate::{SMALL, start};
+
+const OLD: RulesVersion = RulesVersion::NEWEST;
+const NEW: RulesVersion = RulesVersion::TRIAL;
+const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
+
+fn batch(first_seq: u64, operations: &[Operation]) -> Batch {
+    let numbered = operations.iter().cloned().zip(first_seq..);
+    let requests = numbered.map(|(operation, seq)| Request { seq: Seq(seq), operation }).collect();
+    Batch { client: ClientId { member: MemberId::OPERATOR, number: 0 }, key: KeyId(0), requests }
+}
+
+fn admin(admin: Admin) -> Operation {
+    Operation::Admin(Box::new(admin))
+}
+
+fn activate(rules: RulesVersion) -> Operation {
+    admin(Admin::ActivateRules { rules, without: [].into() })
+}
+
+fn pay_one() -> Operation {
+    Operation::Transfer(Transfer::new(AccountId(100), AccountId(101), Amount(1)))
+}
+
+/// Block 2 of these activates `rules`. The trial rules refuse the payment that each ends with.
+fn upgrade_to(rules: RulesVersion) -> (Ledger, Vec<Block>) {
+    let (owner, currency) = (MemberId::OPERATOR, Currency::EUR);
+    let open = |id| admin(Admin::OpenAccount { account: AccountId(id), owner, currency });
+    let issue = admin(Admin::Issue { account: AccountId(100), amount: Amount(9) });
+    let batches = [
+        batch(0, &[open(100), open(101), issue, pay_one()]),
+        batch(4, &[activate(rules), activate(rules), pay_one()]),
+        batch(7, &[pay_one()]),
+    ];
+    let support = Support(vec![Some(rules); 3]);
+    let block = |(batch, height)| attested_block(Height(height), Timestamp(0), &support, &[batch]);
+    (start(0, SMALL, 1).1, batches.into_iter().zip(1..).map(block).collect())
+}
+
+#[test]
+fn new_rules_start_with_the_block_after_their_activation() {
+    let (mut ledger, blocks) = upgrade_to(NEW);
+    let executed = ledger.try_execute(&blocks, NEW).unwrap();
+    let rules: Vec<_> = executed.iter().map(|it| (it.header.rules, it.header.next_rules)).collect();
+    assert_eq!(rules, [(OLD, OLD), (OLD, NEW), (NEW, NEW)]);
+    let refused = |refusal| Effect::Recorded(Outcome::Refused(refusal));
+    assert_eq!(executed[1].effects, [SETTLED, refused(Refusal::RulesNotNewer), SETTLED]);
+    assert_eq!(executed[2].effects, [refused(Refusal::ZeroAmount)]);
+
+    ledger.rollback(Height(1));
+    assert_eq!(ledger.tip().next_rules, OLD, "an activation is undone with its block");
+}
+
+#[test]
+fn no_block_is_executed_under_rules_that_are_too_new() {
+    let unknown = RulesVersion(OLD.0 + 1);
+    for (rules, rules_max) in [(NEW, OLD), (unknown, OLD), (unknown, NEW)] {
+        let expected = Some(UpgradeNeeded { rules, height: Height(3) });
+        let (mut ledger, blocks) = upgrade_to(rules);
+        assert_eq!(ledger.try_execute(&blocks, rules_max).err(), expected);
+        assert_eq!(ledger.tip().height, Height(2));
+
+        let (mut ledger, blocks) = upgrade_to(rules);
+        assert_eq!(ledger.redo(&blocks, &[Digest::default(); 2], rules_max).err(), expected);
+        assert_eq!(ledger.tip().height, Height(2));
+    }
+}
+
+#[test]
+fn a_block_says_what_it_did_not_read() {
+    let sound = codec::encode(&batch(0, &[pay_one(), pay_one()]));
+    let mut unknown = codec::encode(&batch(2, &[Operation::Release(HoldId(1))]));
+    let tag = unknown.len() - 2;
+    unknown[tag] = 100;
+    let ticket = |number| Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number };
+    let parcels = [
+        Parcel { ticket: ticket(0), bytes: [&sound[..], &unknown, &sound].concat().into() },
+        Parcel { ticket: ticket(1), bytes: sound.clone().into() },
+    ];
+    let bytes = Block::pack(Timestamp(0), &[0; 32], &parcels);
+    let block = Block { id: BlockId::default(), bytes };
+
+    let body = block.open(OLD);
+    assert_eq!(body.tickets, [(ticket(0), 0..2), (ticket(1), 2..4)]);
+    assert_eq!(body.unread_bytes, unknown.len() + sound.len());
+
+    let before_any_operation = block.open(RulesVersion(0));
+    assert_eq!(before_any_operation.tickets, [(ticket(0), 0..0), (ticket(1), 0..0)]);
+
+    let torn = Block { bytes: block.bytes.slice(..50), ..block };
+    assert_eq!(torn.open(OLD), Body { unread_bytes: 50, ..Body::default() });
+}
