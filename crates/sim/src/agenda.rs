@@ -33,6 +33,15 @@ impl<T> Agenda<T> {
         self.at(self.now + delay, happening);
     }
 
+    /// Moves time on to the next happening if that is before `limit`, and to `limit` otherwise.
+    pub(crate) fn advance_before(&mut self, limit: Moment) -> Option<T> {
+        if self.planned.first_key_value().is_some_and(|((moment, _), _)| *moment < limit) {
+            return self.advance();
+        }
+        self.now = limit;
+        None
+    }
+
     /// Moves time on to the next happening.
     pub(crate) fn advance(&mut self) -> Option<T> {
         let ((moment, _), happening) = self.planned.pop_first()?;

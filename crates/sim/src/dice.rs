@@ -20,6 +20,11 @@ impl Dice {
         self.0.random()
     }
 
+    /// In 0..1.
+    pub(crate) fn fraction(&mut self) -> f64 {
+        self.0.random()
+    }
+
     pub(crate) fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.0.random_bool(probability)
     }

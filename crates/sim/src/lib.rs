@@ -5,21 +5,26 @@
 //! cluster busy while the `nemesis` breaks things, and the `oracle` holds everything that happens
 //! against the six promises. Equal seeds give equal runs, to the last message.
 //!
+//! The [`timed`] simulation runs the same replicas under heavy load, with CPU time and bandwidth.
+//!
 //! Left out: threads, sockets, TLS and the API. `kestrel-lab chaos` covers those.
 
 mod agenda;
 mod clients;
+mod cpu;
 mod dice;
 mod host;
 mod keys;
 mod machine;
 mod marks;
+mod members;
 mod nemesis;
 mod network;
 mod oracle;
 mod phases;
 mod process;
 mod scenario;
+pub mod timed;
 mod trace;
 mod violation;
 mod workload;

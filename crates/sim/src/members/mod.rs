@@ -1,0 +1,243 @@
+//! Member banks as they are in production: the real client's [`Protocol`] at one end of each
+//! stream, and the gateway's real [`Session`](kestrel_gateway::Session) at the other. This module
+//! stands in for what lies between: connections, handshakes and the thread that serves members.
+//!
+//! Its host carries the [`Step`]s on its own agenda, takes the [`Submitted`] batches to its
+//! replicas, and brings back their replies and their statuses.
+
+mod port;
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use kestrel_api::pb;
+use kestrel_client::{
+    Completion, Options, Trouble,
+    protocol::{Command, Event, Protocol, Shared, Sink},
+};
+use kestrel_types::{ClientId, ReplicaId, Request};
+
+pub(crate) use self::port::Submitted;
+use self::port::{Port, StreamId};
+use crate::{
+    agenda::{Agenda, Moment},
+    cpu::{Costs, Cpu},
+};
+
+/// TCP's, TLS's and HTTP/2's, before the gateway begins to work on a connection.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+
+/// An entry of the host's agenda.
+pub(crate) struct Step(StepKind);
+
+enum StepKind {
+    Wake {
+        client: usize,
+    },
+    ToClient {
+        client: usize,
+        gateway: ReplicaId,
+        stream: StreamId,
+        event: Box<Event>,
+    },
+    ToGateway {
+        gateway: ReplicaId,
+        stream: StreamId,
+        packet: Packet,
+    },
+    KeepAlive {
+        gateway: ReplicaId,
+        stream: StreamId,
+    },
+    /// The thread that serves members is free for the next stream.
+    Turn {
+        gateway: ReplicaId,
+    },
+}
+
+enum Packet {
+    Connect { client: usize, id: ClientId, delay: Duration },
+    HandshakeDone,
+    Message(pb::SubmitRequest),
+    Close,
+}
+
+struct Client {
+    id: ClientId,
+    /// One way, to each replica.
+    delays: Vec<Duration>,
+    shared: Arc<Shared>,
+    protocol: Protocol,
+    streams: Vec<Option<StreamId>>,
+    wake_at: Option<Moment>,
+}
+
+/// The members' clients, and the client port of each replica.
+pub(crate) struct Members {
+    clock: Epoch,
+    clients: Vec<Client>,
+    ports: Vec<Port>,
+    streams_opened: u64,
+    sink: Sink,
+    /// The ends of all requests, with the tags that they were submitted with.
+    pub(crate) completions: mpsc::Receiver<Completion>,
+    /// For the host to take.
+    pub(crate) submitted: Vec<Submitted>,
+}
+
+/// Turns moments into the instants that the client and the sessions count in.
+#[derive(Clone, Copy)]
+struct Epoch(Instant);
+
+impl Members {
+    pub(crate) fn new(replicas: usize, costs: Costs) -> Self {
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "only differences of instants have an effect"
+        )]
+        let clock = Epoch(Instant::now());
+        let (ended, completions) = mpsc::channel();
+        let sink = move |all: &[Completion]| all.iter().for_each(|one| _ = ended.send(one.clone()));
+        Self {
+            clock,
+            clients: Vec::new(),
+            ports: (0..replicas as u8).map(|id| Port::new(ReplicaId(id), costs, clock)).collect(),
+            streams_opened: 0,
+            sink: Arc::new(sink),
+            completions,
+            submitted: Vec::new(),
+        }
+    }
+
+    /// Starts a client that is `delays` away from the replicas. `spread` is random in 0..1.
+    pub(crate) fn join<H: From<Step>>(
+        &mut self,
+        id: ClientId,
+        delays: Vec<Duration>,
+        spread: f64,
+        agenda: &mut Agenda<H>,
+    ) {
+        let options = Options { deadline: Duration::from_hours(24), ..Options::default() };
+        let options = Options { queued_max: usize::MAX, ..options };
+        let shared = Arc::new(Shared::new(options, Arc::default()));
+        let now = self.clock.at(agenda.now());
+        let protocol = Protocol::new(now, shared.clone(), &vec![true; delays.len()], spread);
+        let streams = vec![None; delays.len()];
+        self.clients.push(Client { id, delays, shared, protocol, streams, wake_at: None });
+        self.wake(self.clients.len() - 1, agenda.now(), agenda);
+    }
+
+    pub(crate) fn submit<H: From<Step>>(
+        &mut self,
+        client: usize,
+        (request, tag): (Request, u64),
+        agenda: &mut Agenda<H>,
+    ) {
+        let (Client { id, shared, .. }, now) = (&self.clients[client], agenda.now());
+        let is_news = shared.enqueue(self.clock.at(now), &self.sink, id.number, request, tag);
+        if is_news.expect("the queue has no bound") {
+            self.wake(client, now, agenda);
+        }
+    }
+
+    pub(crate) fn port(&mut self, gateway: ReplicaId) -> &mut Port {
+        &mut self.ports[gateway.index()]
+    }
+
+    /// How often clients gave up on the replica that they were using.
+    pub(crate) fn failovers(&self) -> u64 {
+        self.clients.iter().map(|client| client.shared.failovers()).sum()
+    }
+
+    /// How many handshakes the replicas were asked for.
+    pub(crate) fn handshakes(&self) -> u64 {
+        self.streams_opened
+    }
+
+    /// `cpus` are the replicas', by id.
+    pub(crate) fn step<H: From<Step>>(
+        &mut self,
+        Step(step): Step,
+        cpus: &mut [Cpu],
+        agenda: &mut Agenda<H>,
+    ) {
+        let now = agenda.now();
+        match step {
+            StepKind::Wake { client } => {
+                if self.clients[client].wake_at.take_if(|at| *at == now).is_some() {
+                    self.poll(client, agenda);
+                }
+            }
+            StepKind::ToClient { client, gateway, stream, event } => {
+                let Client { protocol, streams, .. } = &mut self.clients[client];
+                if streams[gateway.index()] == Some(stream) {
+                    protocol.handle(self.clock.at(now), gateway, *event);
+                    self.poll(client, agenda);
+                }
+            }
+            StepKind::ToGateway { gateway, stream, packet } => {
+                self.port(gateway).receive(stream, packet, &mut cpus[gateway.index()], agenda);
+            }
+            StepKind::KeepAlive { gateway, stream } => {
+                self.port(gateway).keep_alive(stream, agenda)
+            }
+            StepKind::Turn { gateway } => {
+                let (port, cpu) = (&mut self.ports[gateway.index()], &mut cpus[gateway.index()]);
+                port.take_turn(cpu, &mut self.submitted, agenda);
+            }
+        }
+    }
+
+    fn poll<H: From<Step>>(&mut self, client: usize, agenda: &mut Agenda<H>) {
+        let Client { id, delays, protocol, streams, .. } = &mut self.clients[client];
+        let mut commands = Vec::new();
+        let wake_at = protocol.poll(self.clock.at(agenda.now()), &mut commands);
+        for (gateway, command) in commands {
+            let (slot, delay) = (&mut streams[gateway.index()], delays[gateway.index()]);
+            let mut send = |stream, delay, packet| {
+                agenda.after(delay, Step(StepKind::ToGateway { gateway, stream, packet }).into());
+            };
+            match (command, *slot) {
+                (Command::Send(message), Some(open)) => send(open, delay, Packet::Message(message)),
+                (Command::Send(_), None) => {}
+                (command @ (Command::HangUp | Command::Dial), _) => {
+                    slot.take().into_iter().for_each(|open| send(open, delay, Packet::Close));
+                    if matches!(command, Command::Dial) {
+                        self.streams_opened += 1;
+                        let stream = *slot.insert(StreamId(self.streams_opened));
+                        let after = delay * (2 * HANDSHAKE_ROUND_TRIPS + 1);
+                        send(stream, after, Packet::Connect { client, id: *id, delay });
+                    }
+                }
+            }
+        }
+        if let Some(at) = wake_at {
+            // The instant that it names must have passed by then.
+            self.wake(client, self.clock.moment(at) + Duration::from_nanos(1), agenda);
+        }
+    }
+
+    fn wake<H: From<Step>>(&mut self, client: usize, at: Moment, agenda: &mut Agenda<H>) {
+        let (wake_at, at) = (&mut self.clients[client].wake_at, at.max(agenda.now()));
+        if wake_at.is_none_or(|planned| at < planned) {
+            *wake_at = Some(at);
+            agenda.at(at, Step(StepKind::Wake { client }).into());
+        }
+    }
+}
+
+impl Epoch {
+    fn at(self, moment: Moment) -> Instant {
+        self.0 + moment
+    }
+
+    fn moment(self, instant: Instant) -> Moment {
+        instant - self.0
+    }
+}
+
+fn reset() -> Event {
+    Event::Closed(Trouble::Unreachable("the connection was reset".into()))
+}

@@ -1,0 +1,215 @@
+//! Does for each replica what the server does in production, and charges for it.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_replica::{
+    ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, RaftKind,
+    RaftMessage, Reply, SnapshotJob, Submission,
+};
+use kestrel_types::{Block, Digest, Height, ReplicaId};
+
+use super::{Cluster, workers};
+use crate::{
+    agenda::Moment,
+    cpu::Thread,
+    dice::ms,
+    members::{Step, Submitted},
+};
+
+/// How often the server looks at its replica's status.
+const STATUS_INTERVAL: Duration = ms(5);
+/// What a message takes on a link, besides the blocks or batches in it.
+const MESSAGE_OVERHEAD_BYTES: usize = 200;
+
+pub(super) enum Happening {
+    Event(usize, Box<Event>),
+    /// The protocol's thread takes a turn.
+    Run(usize),
+    /// A thread has done the work that led to these commands.
+    Obey(usize, Vec<Command>),
+    Members(Step),
+}
+
+impl From<Step> for Happening {
+    fn from(step: Step) -> Self {
+        Self::Members(step)
+    }
+}
+
+impl Cluster {
+    pub(super) fn step(&mut self, happening: Happening) {
+        match happening {
+            Happening::Event(site, _) | Happening::Run(site) | Happening::Obey(site, _)
+                if self.sites[site].halted => {}
+            Happening::Event(site, event) => {
+                self.sites[site].events.push(*event);
+                self.run_replica(site);
+            }
+            Happening::Run(site) => {
+                if self.sites[site].due.take_if(|due| *due == self.now).is_some() {
+                    self.run_replica(site);
+                }
+            }
+            Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
+            Happening::Members(step) => {
+                self.members.step(step, &mut self.cpus, &mut self.agenda);
+                for Submitted { gateway, call, batch } in
+                    std::mem::take(&mut self.members.submitted)
+                {
+                    self.tell(gateway.index(), Event::Submit(Submission::new(call, &batch)));
+                }
+                self.collect_answers();
+            }
+        }
+    }
+
+    pub(super) fn deliver_at(&mut self, moment: Moment, site: usize, event: Event) {
+        self.agenda.at(moment, Happening::Event(site, Box::new(event)));
+    }
+
+    pub(super) fn wake(&mut self, site: usize, moment: Moment) {
+        let moment = moment.max(self.now).max(self.cpus[site].free_at(Thread::Protocol));
+        if self.sites[site].due.is_none_or(|due| moment < due) {
+            self.sites[site].due = Some(moment);
+            self.agenda.at(moment, Happening::Run(site));
+        }
+    }
+
+    fn run_replica(&mut self, id: usize) {
+        let (now, clock, costs) = (self.now, self.clock(), self.setup.costs);
+        let site = &mut self.sites[id];
+        if now < self.cpus[id].free_at(Thread::Protocol) {
+            return self.wake(id, now);
+        }
+        let mut cost = Duration::ZERO;
+        for event in site.events.drain(..) {
+            cost += match event {
+                Event::Message(_) => costs.peer_message,
+                Event::Submit(_) => costs.batch,
+                Event::Executed(_) => costs.block,
+                _ => Duration::ZERO,
+            };
+            site.replica.handle(clock, event);
+        }
+        let commands = site.replica.poll(clock);
+        let sends = commands.iter().filter(|command| matches!(command, Command::Send(_))).count();
+        let done =
+            self.cpus[id].charge(now, Thread::Protocol, cost + costs.peer_message * sends as u32);
+        if !commands.is_empty() {
+            self.agenda.at(done, Happening::Obey(id, commands));
+        }
+        if site.status_due <= now {
+            site.status_due = now + STATUS_INTERVAL;
+            let port = self.members.port(ReplicaId(id as u8));
+            port.publish(&site.replica.status(clock), &mut self.agenda);
+        }
+        let deadline = site.replica.deadline();
+        if deadline < Duration::MAX {
+            self.wake(id, deadline);
+        }
+    }
+
+    fn obey(&mut self, id: usize, command: Command) {
+        let (now, site, costs) = (self.now, &mut self.sites[id], self.setup.costs);
+        match command {
+            Command::Send(envelope) => self.carry(envelope),
+            Command::Reply(reply) => self.reply(id, reply),
+            Command::Log(LogJob::Write(write, _) | LogJob::Trust(write)) => {
+                let written = self.cpus[id].charge(now, Thread::Log, costs.block);
+                site.synced_at = site.synced_at.max(written + site.sync_time);
+                let synced_at = site.synced_at;
+                self.deliver_at(synced_at, id, Event::Synced(write));
+            }
+            Command::Execute(ExecutionJob::Execute(block)) => self.execute(id, block),
+            Command::Execute(ExecutionJob::Rollback(to)) => {
+                site.headers.truncate(to.0 as usize + 1)
+            }
+            Command::Archive(job) => self.archive(id, job),
+            Command::Snapshot(SnapshotJob::Fetch(_)) => self.tell(id, Event::SnapshotFetched(None)),
+            Command::Notice(notice) => self.notices.push((id, notice)),
+            Command::Halt(_) => self.kill(id),
+            _ => {}
+        }
+    }
+
+    fn execute(&mut self, id: usize, block: Block) {
+        let site = &mut self.sites[id];
+        let mut executed = self.results.execute(block, &site.headers);
+        site.headers.push(executed.header);
+        if site.corrupt {
+            Arc::make_mut(&mut executed).header.state = Digest([1; 32]);
+        }
+        let transfers = executed.body.requests().map(|(_, it)| it.operation.transfers().len());
+        let cost = self.setup.costs.block + site.request_time * transfers.sum::<usize>() as u32;
+        let done = self.cpus[id].charge(self.now, Thread::Execution, cost);
+        self.deliver_at(done, id, Event::Executed(executed));
+    }
+
+    fn archive(&mut self, id: usize, job: ArchiveJob) {
+        let (now, site, costs) = (self.now, &mut self.sites[id], self.setup.costs);
+        match job {
+            ArchiveJob::Append(blocks) => {
+                site.history.extend(blocks.iter().cloned());
+                let height = Height(site.history.len() as u64);
+                let requests: usize = blocks.iter().map(|block| block.executed.effects.len()).sum();
+                let cost = costs.block + costs.archive * requests as u32;
+                let done = self.cpus[id].charge(now, Thread::Archive, cost);
+                self.deliver_at(done, id, Event::Archived(height));
+            }
+            ArchiveJob::Resolve(batch) => {
+                let done = self.cpus[id].charge(now, Thread::Archive, costs.lookup);
+                let reply = Command::Reply(Reply::Answered(batch.call, workers::resolve(&batch)));
+                self.agenda.at(done, Happening::Obey(id, vec![reply]));
+                self.deliver_at(done, id, Event::Resolved(batch.call));
+            }
+            ArchiveJob::Serve(route, after) => {
+                let run = site.history.iter().skip(after.0 as usize);
+                let blocks = run.clone().map(|block| block.executed.block.clone()).collect();
+                let certificates = run.filter_map(|block| block.certificate.clone()).collect();
+                let run = FinalBlocks { after, blocks, certificates };
+                self.carry(route.carry(Message::FinalBlocks(run)));
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&mut self, id: usize, reply: Reply) {
+        let (Reply::Answered(call, _) | Reply::Readable(call, _) | Reply::Retry(call, _)) = reply;
+        let port = self.members.port(ReplicaId(id as u8));
+        if port.made(call) {
+            return port.reply(reply, &mut self.agenda);
+        }
+        let earlier = self.calls[call.0 as usize].reply.replace((reply, self.now));
+        assert!(earlier.is_none(), "a call gets one reply");
+    }
+
+    /// Signals have a connection of their own, and so pass whatever queues on the link.
+    fn carry(&mut self, envelope: Envelope) {
+        let (from, to) = (envelope.route.from.replica.index(), envelope.route.to.replica.index());
+        if self.sites[from].cut_off || self.sites[to].cut_off {
+            return;
+        }
+        let mut arrival = self.now + self.setup.delays.one_way(from, to);
+        if !envelope.message.is_signal() {
+            let sender = &mut self.sites[from];
+            let seconds =
+                sender.uplink.map_or(0.0, |it| size(&envelope.message) as f64 / it as f64);
+            sender.uplink_free_at =
+                sender.uplink_free_at.max(self.now) + Duration::from_secs_f64(seconds);
+            arrival += (sender.uplink_free_at - self.now) + self.sites[to].jam;
+        }
+        self.deliver_at(arrival, to, Event::Message(envelope));
+    }
+}
+
+fn size(message: &Message) -> usize {
+    let payload = match message {
+        Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. })
+        | Message::FinalBlocks(FinalBlocks { blocks, .. }) => {
+            blocks.iter().map(|block| block.bytes.len()).sum()
+        }
+        Message::Forward(_, parcel) => parcel.bytes.len(),
+        _ => 0,
+    };
+    MESSAGE_OVERHEAD_BYTES + payload
+}

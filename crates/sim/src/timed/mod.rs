@@ -1,0 +1,236 @@
+//! The timed simulation: how long things take, under load.
+//!
+//! It runs the production replica, client and gateway sessions. Every message, block, handshake and
+//! lookup costs CPU time, and links have a bandwidth. The ledger and the disks are stand-ins, which
+//! is what lets a run carry millions of transfers. Nothing is lost unless a script says so, and
+//! time is virtual, so each figure is exact and the same on any machine.
+//!
+//! The scripts are in `tests/scenarios`, and [`overload`] draws more from seeds.
+
+mod host;
+mod load;
+pub mod overload;
+mod site;
+mod workers;
+
+use std::time::Duration;
+
+use kestrel_replica::{CallId, Clock, Event, Freshness, Notice, Reply, Status, Submission, Tuning};
+use kestrel_types::{
+    AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
+    Timestamp, Transfer,
+};
+use kestrel_wan::Delays;
+
+use self::{host::Happening, load::Banks, workers::Results};
+pub use self::{load::Payment, site::Site};
+pub use crate::cpu::Costs;
+use crate::{
+    agenda::Agenda,
+    cpu::Cpu,
+    dice::{Dice, ms},
+    members::Members,
+};
+
+/// What a timed cluster is made of.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Every replica's.
+    pub tuning: Tuning,
+    /// The network. There is a replica at each of its sites.
+    pub delays: Delays,
+    /// What work costs.
+    pub costs: Costs,
+    /// How many cores each replica has.
+    pub cores: u32,
+    /// How many members run the real client. They are numbered from 1.
+    pub members: u64,
+    /// Draws their traffic.
+    pub seed: u64,
+}
+
+impl Default for Setup {
+    /// The reference network, free CPU and no members.
+    fn default() -> Self {
+        let (tuning, costs) = Default::default();
+        Self {
+            tuning,
+            delays: Delays::reference(),
+            costs,
+            cores: u32::from(u8::MAX),
+            members: 0,
+            seed: 0,
+        }
+    }
+}
+
+/// A cluster in virtual time.
+pub struct Cluster {
+    /// The time since it was started.
+    pub now: Duration,
+    /// By id.
+    pub sites: Vec<Site>,
+    /// The calls that a script has made at replicas directly, with no client in between.
+    pub calls: Vec<Call>,
+    /// The transfers that members have sent through their clients.
+    pub payments: Vec<Payment>,
+    /// What each site has announced.
+    pub notices: Vec<(usize, Notice)>,
+    setup: Setup,
+    agenda: Agenda<Happening>,
+    dice: Dice,
+    cpus: Vec<Cpu>,
+    members: Members,
+    banks: Banks,
+    results: Results,
+}
+
+/// A batch or a read that was given to a replica directly.
+pub struct Call {
+    /// The replica.
+    pub site: usize,
+    /// The batch's member, or 0 for a read.
+    pub member: u64,
+    /// The batch's size.
+    pub requests: u64,
+    /// When it was made.
+    pub made_at: Duration,
+    /// The reply, and when it came.
+    pub reply: Option<(Reply, Duration)>,
+}
+
+/// Any transfer: the stand-in for execution settles them all.
+pub fn transfer() -> Transfer {
+    Transfer::new(AccountId(1), AccountId(2), Amount(1))
+}
+
+impl Cluster {
+    /// A cluster with the default [`Setup`] but for its tuning.
+    pub fn new(tuning: &Tuning) -> Self {
+        Self::with(Setup { tuning: tuning.clone(), ..Setup::default() })
+    }
+
+    /// A new cluster that has had time to place its leader, and whose members are connected.
+    pub fn with(setup: Setup) -> Self {
+        let (replicas, costs) = (setup.delays.sites(), setup.costs);
+        let site = |id| Site::new(id, replicas, &setup.tuning, costs.execute);
+        let mut cluster = Self {
+            now: Duration::ZERO,
+            sites: (0..replicas as u8).map(site).collect(),
+            calls: Vec::new(),
+            payments: Vec::new(),
+            notices: Vec::new(),
+            agenda: Agenda::new(),
+            dice: Dice::new(setup.seed),
+            cpus: (0..replicas).map(|_| Cpu::new(setup.cores)).collect(),
+            members: Members::new(replicas, costs),
+            banks: Banks::new(setup.members),
+            results: Results::default(),
+            setup,
+        };
+        (0..replicas).for_each(|site| cluster.wake(site, Duration::ZERO));
+        cluster.run(ms(5000), |_| {});
+        cluster.connect_members();
+        cluster
+    }
+
+    /// Runs for `time`, calling `each_ms` once a millisecond.
+    pub fn run(&mut self, time: Duration, mut each_ms: impl FnMut(&mut Self)) {
+        for _ in 0..time.as_millis() {
+            each_ms(self);
+            let until = self.now + ms(1);
+            while let Some(happening) = self.agenda.advance_before(until) {
+                self.now = self.agenda.now();
+                self.step(happening);
+            }
+            self.now = until;
+        }
+    }
+
+    /// Gives a replica a batch of transfers, and returns the index of the call.
+    pub fn submit(&mut self, site: usize, member: u64, requests: u64) -> usize {
+        self.submit_all(site, member, requests, Operation::Transfer(transfer()))
+    }
+
+    /// Likewise, with this many requests for the same operation.
+    pub fn submit_all(
+        &mut self,
+        site: usize,
+        member: u64,
+        requests: u64,
+        operation: Operation,
+    ) -> usize {
+        let request = Request { seq: Seq(0), operation };
+        let client = ClientId { member: MemberId(member), number: workers::UNCOUNTED };
+        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
+    }
+
+    /// Gives a replica a read, and returns the index of the call.
+    pub fn read(&mut self, site: usize, freshness: Freshness) -> usize {
+        self.call(site, 0, 0, |call| Event::Read(call, freshness))
+    }
+
+    /// Gives a replica any event.
+    pub fn tell(&mut self, site: usize, event: Event) {
+        self.deliver_at(self.now, site, event);
+    }
+
+    /// Ends a replica's process for good. Its machine resets the connections that it had.
+    pub fn kill(&mut self, site: usize) {
+        self.sites[site].halted = true;
+        self.members.port(ReplicaId(site as u8)).close(true, &mut self.agenda);
+    }
+
+    /// Stops a replica's process for a while. Its connections stay open.
+    pub fn pause(&mut self, site: usize, time: Duration) {
+        self.cpus[site].suspend(self.now + time);
+    }
+
+    /// What a replica says of itself.
+    pub fn status(&self, site: usize) -> Status {
+        self.sites[site].replica.status(self.clock())
+    }
+
+    /// The leader as `site` knows it.
+    pub fn leader(&self, site: usize) -> Option<usize> {
+        self.status(site).leader.map(ReplicaId::index)
+    }
+
+    /// How often members' clients have given up on the replica that they were using.
+    pub fn failovers(&self) -> u64 {
+        self.members.failovers()
+    }
+
+    /// How many connections they have opened.
+    pub fn handshakes(&self) -> u64 {
+        self.members.handshakes()
+    }
+
+    fn call(
+        &mut self,
+        site: usize,
+        member: u64,
+        requests: u64,
+        event: impl FnOnce(CallId) -> Event,
+    ) -> usize {
+        let call = self.calls.len();
+        self.calls.push(Call { site, member, requests, made_at: self.now, reply: None });
+        self.tell(site, event(CallId(call as u64)));
+        call
+    }
+
+    fn clock(&self) -> Clock {
+        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+    }
+}
+
+impl Call {
+    /// How long it took to be answered, if it was.
+    pub fn latency(&self) -> Option<Duration> {
+        match self.reply {
+            Some((Reply::Answered(..) | Reply::Readable(..), at)) => Some(at - self.made_at),
+            _ => None,
+        }
+    }
+}

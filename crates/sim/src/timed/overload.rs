@@ -1,0 +1,165 @@
+//! The check for metastable failure (Bronson et al., HotOS 2021): an overload that keeps itself
+//! going after its cause is gone, as when retries cost more than the work that they retry.
+//!
+//! A seed draws a cluster, an overload and perhaps a fault in the middle of it. Afterwards:
+//!
+//! - the backlog must drain at half of the model's capacity or better;
+//! - two seconds after that and after the fault, latency must be back to normal;
+//! - and the cluster must have ordered at most half as much again as it was offered.
+
+use std::time::Duration;
+
+use super::{Cluster, Costs, Setup};
+use crate::{
+    dice::{Dice, ms, us},
+    violation::{Violation, ensure},
+};
+
+/// The members' usual traffic, which goes on throughout.
+const USUAL_RATE: u64 = 10_000;
+/// For the faults, and for a failover or two.
+const GRACE: Duration = ms(5000);
+const SETTLING: Duration = ms(2000);
+/// How far above its level before the overload the p99 may stay.
+const NORMAL_WITHIN: Duration = ms(20);
+
+/// One overload.
+#[derive(Clone, Debug)]
+pub struct Overload {
+    /// The cluster.
+    pub setup: Setup,
+    /// The transfers a second on top of the usual traffic.
+    pub rate: u64,
+    /// How long they go on.
+    pub length: Duration,
+    /// How many members send them, or `None` for all.
+    pub flooders: Option<u64>,
+    /// What happens half way through.
+    pub fault: Option<Fault>,
+}
+
+/// Something that goes wrong, and mends itself after a while.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// A replica's process is stopped.
+    Pause(usize, Duration),
+    /// A replica is cut off from the others.
+    CutOff(usize, Duration),
+}
+
+impl Overload {
+    /// The overload of a seed.
+    pub fn draw(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let costs = Costs {
+            member_message: dice.pick(&[us(25), us(25), us(75)]),
+            execute: dice.pick(&[us(3), us(6), us(20)]),
+            lookup: dice.pick(&[us(100), us(100), ms(5)]),
+            ..Costs::MEASURED
+        };
+        let (cores, members) = (dice.pick(&[2, 2, 4]), dice.pick(&[70, 300, 900]));
+        let setup = Setup { costs, cores, members, seed, ..Setup::default() };
+        let (site, time) = (dice.pick(&[3, 3, 1, 6]), dice.spread(ms(100), ms(2000)));
+        Self {
+            rate: capacity(&setup) * dice.within(2..=6),
+            length: ms(dice.within(400..=1200)),
+            flooders: dice.pick(&[None, None, Some(1), Some(20)]),
+            fault: dice.pick(&[
+                None,
+                Some(Fault::Pause(site, time)),
+                Some(Fault::CutOff(site, time)),
+            ]),
+            setup,
+        }
+    }
+
+    /// Runs it, and checks that the cluster recovers.
+    pub fn run(&self) -> Result<Cluster, Violation> {
+        let mut cluster = Cluster::with(self.setup.clone());
+        cluster.run(ms(1500), |cluster| cluster.offer(USUAL_RATE));
+        let start = cluster.now;
+        let normal = cluster.worst_p99(|payment| payment.due_at + ms(1000) < start);
+
+        let half_capacity = capacity(&self.setup) / 2 - USUAL_RATE;
+        let allowed = GRACE + self.length.mul_f64(self.rate as f64 / half_capacity as f64);
+        while cluster.now < start + self.duration() || has_backlog(&cluster) {
+            ensure!(
+                cluster.now < start + allowed,
+                NeverLost,
+                "{allowed:?} after the overload began, {} of {} transfers have no answer; {}",
+                cluster.unanswered(),
+                cluster.payments.len(),
+                waste(&cluster),
+            );
+            cluster.run(ms(100), |cluster| self.press(cluster, cluster.now - start));
+        }
+
+        let drained = cluster.now;
+        cluster.run(SETTLING + ms(1500), |cluster| self.press(cluster, cluster.now - start));
+        let later = drained + SETTLING..drained + SETTLING + ms(500);
+        let p99 = cluster.worst_p99(|payment| later.contains(&payment.due_at));
+        ensure!(
+            p99 <= normal + NORMAL_WITHIN,
+            NeverLost,
+            "{SETTLING:?} after the backlog, the p99 is {p99:?} against {normal:?} before"
+        );
+        let is_frugal = 2 * ordered(&cluster) <= 3 * cluster.payments.len() as u64;
+        ensure!(is_frugal, NeverLost, "{}", waste(&cluster));
+        Ok(cluster)
+    }
+
+    /// How long it takes for both the load and the fault to end.
+    fn duration(&self) -> Duration {
+        let Some(Fault::Pause(_, time) | Fault::CutOff(_, time)) = self.fault else {
+            return self.length;
+        };
+        self.length.max(self.length / 2 + time)
+    }
+
+    /// One millisecond's traffic and faults, `elapsed` after the overload began.
+    fn press(&self, cluster: &mut Cluster, elapsed: Duration) {
+        cluster.offer(USUAL_RATE);
+        let (members, half_way) = (self.setup.members, ms(self.length.as_millis() as u64 / 2));
+        match self.flooders {
+            _ if elapsed >= self.length => {}
+            None => cluster.offer(self.rate),
+            Some(count) => {
+                (0..count).for_each(|n| cluster.offer_from(members - n, self.rate / count))
+            }
+        }
+        match self.fault {
+            Some(Fault::Pause(site, time)) if elapsed == half_way => cluster.pause(site, time),
+            Some(Fault::CutOff(site, time)) => {
+                cluster.sites[site].cut_off = (half_way..half_way + time).contains(&elapsed);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The transfers a second that the model's executor and cores could carry, in endless blocks.
+fn capacity(Setup { costs, cores, .. }: &Setup) -> u64 {
+    let each = costs.execute.max((costs.execute + costs.archive + costs.request) / *cores);
+    Duration::from_secs(1).div_duration_f64(each) as u64
+}
+
+/// Whether more is unanswered than half a second of the usual traffic.
+fn has_backlog(cluster: &Cluster) -> bool {
+    cluster.unanswered() as u64 > USUAL_RATE / 2
+}
+
+fn ordered(cluster: &Cluster) -> u64 {
+    let totals =
+        (0..cluster.sites.len()).map(|site| cluster.status(site).final_header.requests_total);
+    totals.max().unwrap_or_default()
+}
+
+fn waste(cluster: &Cluster) -> String {
+    format!(
+        "{} requests were ordered for {} transfers, with {} failovers and {} handshakes",
+        ordered(cluster),
+        cluster.payments.len(),
+        cluster.failovers(),
+        cluster.handshakes(),
+    )
+}

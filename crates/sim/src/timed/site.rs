@@ -1,0 +1,91 @@
+//! One machine of a timed cluster, with the knobs that scenarios turn.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning};
+use kestrel_types::{
+    Claim, FinalBlock, Header, Incarnation, Promise, Provenance, ReplicaId, Signature, Verifier,
+};
+
+use crate::{agenda::Moment, dice::us};
+
+/// A replica and its machine.
+pub struct Site {
+    /// It neither sends to the other replicas nor hears from them.
+    pub cut_off: bool,
+    /// How much later all but signals reach it, as behind a jam.
+    pub jam: Duration,
+    /// How long its disk takes for a sync.
+    pub sync_time: Duration,
+    /// How long it takes to execute one transfer.
+    pub request_time: Duration,
+    /// What it can send to all other replicas together, in bytes a second.
+    pub uplink: Option<u64>,
+    /// Makes execution compute a wrong state.
+    pub corrupt: bool,
+    /// Whether its replica has stopped, or was killed.
+    pub halted: bool,
+
+    pub(super) replica: Replica,
+    /// What waits for the protocol's thread.
+    pub(super) events: Vec<Event>,
+    /// That thread's next run that is on the agenda.
+    pub(super) due: Option<Moment>,
+    pub(super) status_due: Moment,
+    pub(super) uplink_free_at: Moment,
+    pub(super) synced_at: Moment,
+    /// Every header from genesis, speculative ones too.
+    pub(super) headers: Vec<Header>,
+    pub(super) history: Vec<FinalBlock>,
+}
+
+/// Takes every signature for good. Forged ones are the fault simulator's business.
+struct Credulous(usize);
+
+impl Verifier for Credulous {
+    fn replicas(&self) -> usize {
+        self.0
+    }
+
+    fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
+        true
+    }
+}
+
+impl Site {
+    pub(super) fn new(id: u8, replicas: usize, tuning: &Tuning, request_time: Duration) -> Self {
+        let config = Config {
+            id: ReplicaId(id),
+            incarnation: Incarnation(100 + u64::from(id)),
+            entropy: [id; 32],
+            rules_max: Default::default(),
+            signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+            verifier: Arc::new(Credulous(replicas)),
+            tuning: tuning.clone(),
+        };
+        let recovered = Recovered {
+            provenance: Provenance::WentBack,
+            promise: Promise::default(),
+            final_header: Header::default(),
+            certificate: None,
+            blocks: Vec::new(),
+        };
+        Self {
+            cut_off: false,
+            jam: Duration::ZERO,
+            sync_time: us(250),
+            request_time,
+            uplink: None,
+            corrupt: false,
+            halted: false,
+            replica: Replica::new(config, recovered, Clock::default()),
+            events: Vec::new(),
+            due: None,
+            status_due: Moment::ZERO,
+            uplink_free_at: Moment::ZERO,
+            synced_at: Moment::ZERO,
+            headers: vec![Header::default()],
+            history: Vec::new(),
+        }
+    }
+}

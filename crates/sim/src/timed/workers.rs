@@ -1,0 +1,67 @@
+//! Stand-ins for execution and the history. They keep no balances and no files, so that a run can
+//! carry millions of transfers, but they do tell a repeat from a first attempt.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kestrel_replica::Unresolved;
+use kestrel_types::{
+    Answer, Block, BlockId, ClientId, Digest, Effect, Executed, Header, Outcome, Place, Seq,
+};
+
+/// The requests of clients with this number are never taken for repeats.
+pub(super) const UNCOUNTED: u64 = 0;
+
+/// What all replicas' executors share. A block's id names the whole log up to there, so each block
+/// is executed once, by the first replica to get it.
+#[derive(Default)]
+pub(super) struct Results {
+    executed: BTreeMap<BlockId, Arc<Executed>>,
+    /// The block that each number was first used in. Clients count from 0.
+    used: BTreeMap<ClientId, Vec<Option<BlockId>>>,
+}
+
+impl Results {
+    /// Executes `block` on top of `headers`, which run from genesis.
+    pub(super) fn execute(&mut self, block: Block, headers: &[Header]) -> Arc<Executed> {
+        let parent = headers.last().expect("genesis stays");
+        assert_eq!(block.id.height, parent.height.next(), "blocks are executed in order");
+        if let Some(known) = self.executed.get(&block.id) {
+            return known.clone();
+        }
+        let (id, body) = (block.id, block.open(parent.next_rules));
+        let effects = body.requests().map(|(client, it)| self.effect(client, it.seq, id, headers));
+        let effects = Vec::from_iter(effects);
+        let header = Header {
+            term: id.term,
+            height: id.height,
+            parent: parent.hash(),
+            requests_total: parent.requests_total + effects.len() as u64,
+            state: Digest::default(),
+            ..*parent
+        };
+        let executed = Arc::new(Executed { block, body, header, effects, openings: Vec::new() });
+        self.executed.entry(id).or_insert(executed).clone()
+    }
+
+    fn effect(&mut self, client: ClientId, seq: Seq, block: BlockId, headers: &[Header]) -> Effect {
+        if client.number != UNCOUNTED {
+            let used = self.used.entry(client).or_default();
+            used.resize(used.len().max(seq.0 as usize + 1), None);
+            let first = &mut used[seq.0 as usize];
+            let is_below =
+                |id: BlockId| headers.get(id.height.0 as usize).map(Header::id) == Some(id);
+            if first.is_some_and(|first| first == block || is_below(first)) {
+                return Effect::Duplicate;
+            }
+            // A deposed leader may yet execute blocks that will never be final.
+            *first = Some(block).max(*first);
+        }
+        Effect::Recorded(Outcome::Settled)
+    }
+}
+
+/// The answers to a batch that holds repeats.
+pub(super) fn resolve(batch: &Unresolved) -> Vec<Answer> {
+    let places = (batch.first.index..).map(|index| Place { index, ..batch.first });
+    places.take(batch.effects.len()).map(|place| Answer::Final(Outcome::Settled, place)).collect()
+}

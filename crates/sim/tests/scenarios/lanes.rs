@@ -1,0 +1,89 @@
+//! Ways in which one member's lane could reach into everybody else's.
+
+use kestrel_replica::{Freshness, Tuning};
+use kestrel_sim::timed::{Cluster, transfer};
+use kestrel_types::{LINKED_TRANSFERS_MAX, Operation};
+
+use crate::{MS, assert_within, trickle, worst_latency};
+
+const FLOODER: u64 = 99;
+
+/// A cluster that takes 50,000 transfers a second.
+fn slow_cluster(tuning: &Tuning) -> Cluster {
+    let mut cluster = Cluster::new(tuning);
+    cluster.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    cluster.run(1000 * MS, trickle);
+    cluster
+}
+
+#[test]
+fn a_flood_of_linked_transfers_is_no_lighter_than_one_of_single_ones() {
+    let mut cluster = slow_cluster(&Tuning::default());
+    let link = Operation::Linked(vec![transfer(); LINKED_TRANSFERS_MAX].into());
+    cluster.run(2000 * MS, |cluster| {
+        trickle(cluster);
+        cluster.submit_all(6, FLOODER, 64, link.clone());
+    });
+    assert_within(worst_latency(&mut cluster, |call| call.member != FLOODER), 0..=250);
+}
+
+#[test]
+fn a_flood_through_every_gateway_does_not_fill_the_leader_for_the_others() {
+    let mut cluster = slow_cluster(&Tuning { gateway_bytes_max: 1 << 18, ..Tuning::default() });
+    cluster.run(3000 * MS, |cluster| {
+        trickle(cluster);
+        (0..7).for_each(|site| _ = cluster.submit(site, FLOODER, 1000));
+    });
+    let since = cluster.now - 2000 * MS;
+    let others = worst_latency(&mut cluster, |call| call.member != FLOODER && call.made_at > since);
+    assert_within(others, 0..=220);
+}
+
+#[test]
+fn a_leader_that_has_stepped_down_keeps_no_queue() {
+    let mut cluster = slow_cluster(&Tuning::default());
+    cluster.run(200 * MS, |cluster| _ = cluster.submit(3, FLOODER, 1000));
+    cluster.sites[3].cut_off = true;
+    cluster.run(5000 * MS, |_| {});
+    assert_eq!(cluster.leader(3), None);
+    assert_within(cluster.status(3).queue_wait, 0..=0);
+}
+
+#[test]
+fn a_read_whose_barrier_was_lost_does_not_wait_behind_a_flood() {
+    let mut cluster = slow_cluster(&Tuning::default());
+    let flood =
+        |cluster: &mut Cluster| (0..6).for_each(|site| _ = cluster.submit(site, FLOODER, 1000));
+    cluster.run(500 * MS, flood);
+    cluster.sites[6].cut_off = true;
+    let read = cluster.read(6, Freshness::Linearizable);
+    cluster.run(10 * MS, flood);
+    cluster.submit(6, FLOODER, 1024);
+    cluster.sites[6].cut_off = false;
+    cluster.run(2500 * MS, flood);
+    assert_within(cluster.calls[read].latency().expect("it is answered"), 0..=1300);
+}
+
+/// The leader never holds the shared lane up, so all of it reaches each new leader at once.
+#[test]
+fn an_outage_does_not_let_light_members_pile_up_without_bound() {
+    let mut cluster = Cluster::new(&Tuning::default());
+    cluster.sites[6].cut_off = true;
+    cluster
+        .run(9000 * MS, |cluster| _ = cluster.submit(6, cluster.now.as_millis() as u64 % 900, 20));
+    // Half of the gateway's budget is 37 for each, which is two batches.
+    assert_eq!(cluster.calls.iter().filter(|call| call.reply.is_none()).count(), 2 * 900);
+    let newcomer = cluster.submit(6, 900, 20);
+    cluster.run(MS, |_| {});
+
+    cluster.sites[6].cut_off = false;
+    cluster.run(3000 * MS, |_| {});
+    assert!(cluster.calls.iter().all(|call| call.reply.is_some()));
+    assert!(cluster.calls[newcomer].latency().is_some());
+    let burst = [1000; 40].map(|requests| cluster.submit(6, FLOODER, requests));
+    cluster.run(3000 * MS, |_| {});
+    assert!(
+        burst.iter().all(|call| cluster.calls[*call].latency().is_some()),
+        "the bound has lifted"
+    );
+}
