@@ -35,11 +35,21 @@ class Position(NamedTuple):
     cap: int | None = None
 
 
+class Limits(NamedTuple):
+    ranges_max: int = 4_096
+    holds_max: int = 4_096
+    transfers_per_second: int = 80_000
+    history_bytes_per_day: int = 256 * 10**9
+    weight: int = 1
+    suspended: bool = False
+
+
 class Hold(NamedTuple):
     payer: int
     payee: int
     amount: int
     expires_us: int
+    is_internal: bool
 
 
 class Movement(NamedTuple):
@@ -121,20 +131,25 @@ class Ledger:
         return name, self[name] or Position()
 
     def _shift(self, source, target, paid=0, held=0):
+        """Another member's account may be missing as `target` of a hold, or of a link that will be refused."""
         a, b = self["account", source], self["account", target]
         self._change(source, balance=a.balance - paid, held=a.held + held)
-        self._change(target, balance=b.balance + paid)
-        if a.owner != b.owner:
-            (name, ours), (their_name, theirs) = self._position(a), self._position(b)
+        if b and paid:
+            self._change(target, balance=b.balance + paid)
+        if not b or a.owner != b.owner:
+            name, ours = self._position(a)
             self.draft[name] = Position(ours.net_debit + paid, ours.held + held, ours.cap)
-            self.draft[their_name] = Position(theirs.net_debit - paid, theirs.held, theirs.cap)
+        if b and paid and a.owner != b.owner:
+            name, theirs = self._position(b)
+            self.draft[name] = theirs._replace(net_debit=theirs.net_debit - paid)
 
     def _pay(self, t, leg=0):
         self._shift(payer(t), t.to, paid=t.amount)
         return [Movement(leg, payer(t), t.to, t.amount, t.reference)]
 
     def _end_hold(self, name):
-        self._shift(self[name].payer, self[name].payee, held=-self[name].amount)
+        hold = self[name]
+        self._shift(hold.payer, hold.payee if hold.is_internal else None, held=-hold.amount)
         self.draft[name] = None
 
     def _usable(self, *accounts):
@@ -142,36 +157,52 @@ class Ledger:
         require(pb.ACCOUNT_STATE_CLOSED not in states, "account_closed")
         require(pb.ACCOUNT_STATE_FROZEN not in states, "account_frozen")
 
-    def _payable(self, member, t):
-        a, b = self["account", payer(t)], self["account", t.to]
-        require(t.amount, "zero_amount")
-        require(payer(t) != t.to, "same_account")
-        require(a, "unknown_payer")
-        require(b, "unknown_payee")
-        require(a.owner == member, "not_owner")
+    def _own(self, member, number) -> Account | None:
+        account = self["account", number]
+        return account if account and account.owner == member else None
+
+    def _own_accounts_agree(self, member, t):
+        require(a := self._own(member, payer(t)), "not_owner")
+        b = self._own(member, t.to) or a
         self._usable(a, b)
         require(a.currency == b.currency, "currency_mismatch")
+
+    def _affordable(self, member, t):
+        require(t.amount, "zero_amount")
+        require(payer(t) != t.to, "same_account")
+        self._own_accounts_agree(member, t)
+        a = self["account", payer(t)]
         require(t.amount <= a.balance + a.overdraft - a.held, "insufficient_funds")
         _, ours = self._position(a)
-        uncapped = a.owner == b.owner or ours.cap is None
+        uncapped = self._own(member, t.to) or ours.cap is None
         require(uncapped or ours.net_debit + ours.held + t.amount <= ours.cap, "debit_cap_exceeded")
 
-    def transfer(self, member, t, leg=0):
-        self._payable(member, t)
-        return self._pay(t, leg)
+    def _payable(self, t):
+        a, b = self["account", payer(t)], self["account", t.to]
+        require(b and (b.state, b.currency) == (pb.ACCOUNT_STATE_OPEN, a.currency), "unknown_payee")
+
+    def transfer(self, member, t):
+        return self.linked(member, pb.Linked(transfers=[t]))
 
     def linked(self, member, link):
         require(1 <= len(link.transfers) <= 16, "invalid_link")
-        return [moved for leg, t in enumerate(link.transfers) for moved in self.transfer(member, t, leg)]
+        movements = []
+        for leg, t in enumerate(link.transfers):
+            self._affordable(member, t)
+            movements += self._pay(t, leg)
+        for t in link.transfers:
+            self._payable(t)
+        return movements
 
     def hold(self, member, hold):
         name, t = ("hold", member, hold.id), hold.transfer
         require(1 <= hold.lifetime_ms <= LIFETIME_MS_MAX, "invalid_lifetime")
         require(not self[name], "hold_exists")
-        self._payable(member, t)
+        self._affordable(member, t)
         self._shift(payer(t), t.to, held=t.amount)
-        self.draft[name] = Hold(payer(t), t.to, t.amount, self.time_us + hold.lifetime_ms * 1_000)
-        heapq.heappush(self.expiries[member], (self[name].expires_us, name))
+        expires_us = self.time_us + hold.lifetime_ms * 1_000
+        self.draft[name] = Hold(payer(t), t.to, t.amount, expires_us, bool(self._own(member, t.to)))
+        heapq.heappush(self.expiries[member], (expires_us, name))
 
     def confirm(self, member, confirm):
         name, t = ("hold", member, confirm.id), confirm.transfer
@@ -179,7 +210,8 @@ class Ledger:
         require(hold := self[name], "unknown_hold")
         require((hold.payer, hold.payee) == (payer(t), t.to), "hold_mismatch")
         require(t.amount <= hold.amount, "exceeds_hold")
-        self._usable(self["account", hold.payer], self["account", hold.payee])
+        self._own_accounts_agree(member, t)
+        self._payable(t)
         self._end_hold(name)
         return self._pay(t)
 
@@ -195,6 +227,7 @@ class Ledger:
     def add_member(self, command):
         require(self["member", command.member] is None, "member_exists")
         self.draft["member", command.member] = command.name
+        self.draft["limits", command.member] = Limits()
 
     def _keys(self, member) -> dict[int, bool]:
         """Each key that the member has had, and whether it is in force."""
@@ -249,3 +282,9 @@ class Ledger:
         require(self["member", command.member] is not None, "unknown_member")
         name = ("position", command.member, command.currency)
         self.draft[name] = (self[name] or Position())._replace(cap=optional(command, "cap"))
+
+    def set_limits(self, command):
+        require(self["member", command.member] is not None, "unknown_member")
+        given = {name: getattr(command, name) for name in Limits._fields if command.HasField(name)}
+        new = self.draft["limits", command.member] = self["limits", command.member]._replace(**given)
+        require(new.transfers_per_second and new.history_bytes_per_day and 1 <= new.weight <= 1_000, "invalid_limit")

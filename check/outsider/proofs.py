@@ -66,6 +66,11 @@ def _link(link, legs) -> bytes:
     return u64(len(legs)) + b"".join(hashes)
 
 
+def _limits(command) -> bytes:
+    names = [field.name for field in command.DESCRIPTOR.fields[1:]]
+    return u64(command.member) + b"".join(bytes([command.HasField(n)]) + u64(getattr(command, n)) for n in names)
+
+
 _OPERATIONS = {
     "transfer": (0, _transfer),
     "hold": (2, lambda o: u64(o.id, o.lifetime_ms) + _transfer(o.transfer)),
@@ -80,6 +85,9 @@ _OPERATIONS = {
     "issue": (22, lambda o: u64(o.account, o.amount)),
     "set_overdraft": (23, lambda o: u64(o.account, o.limit)),
     "set_debit_cap": (24, lambda o: u64(o.member) + o.currency.encode() + bytes([o.HasField("cap")]) + u64(o.cap)),
+    "set_limits": (25, _limits),
+    "retire_clients": (26, lambda o: u64(o.member, o.first, o.last)),
+    "release_holds": (27, lambda o: u64(o.member, o.lasting_until_us)),
 }
 
 

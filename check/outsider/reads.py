@@ -68,9 +68,8 @@ class Reads:
     def GetHold(self, call):
         told = call.response
         expected = self.ledger.at(told.height, "hold", subject(call), call.request.id)
-        self.same(
-            "3 a hold is as the log leaves it", call, (payer(told), told.to, told.amount, told.expires_us), expected
-        )
+        shown = (payer(told), told.to, told.amount, told.expires_us)
+        self.same("3 a hold is as the log leaves it", call, shown, expected and expected[:4])
 
     def GetMember(self, call):
         told, height, member = call.response.member, call.response.height, subject(call)

@@ -36,6 +36,7 @@ class Cast:
         for key in [*self.keys, self.modest, self.flooder, self.hoarder]:
             yield pb.Admin(add_member=pb.AddMember(member=key.member, name=names.get(key, f"outsider-{key.member}")))
             yield key.addition()
+            yield pb.Admin(set_limits=pb.SetLimits(member=key.member, ranges_max=2**21, holds_max=2**19))
             for account in (self.account(key.member, n) for n in range(ACCOUNTS_EACH)):
                 yield pb.Admin(open_account=pb.OpenAccount(account=account, owner=key.member, currency=CURRENCY))
                 yield pb.Admin(issue=pb.Issue(account=account, amount=5_000))

@@ -37,6 +37,8 @@ impl From<Answer> for pb::Answer {
             Answer::HistoryMissing => bare(Verdict::HistoryMissing),
             Answer::OverBound => bare(Verdict::OverBound),
             Answer::KeyRevoked => bare(Verdict::KeyRevoked),
+            Answer::Suspended => bare(Verdict::Suspended),
+            Answer::Retired => bare(Verdict::Retired),
         };
         let iso20022 = match answer {
             Answer::Final(Outcome::Refused(refusal), _) => refusal.iso20022().unwrap_or("").into(),
@@ -57,6 +59,8 @@ impl TryFrom<pb::Answer> for Answer {
             Verdict::HistoryMissing => Self::HistoryMissing,
             Verdict::OverBound => Self::OverBound,
             Verdict::KeyRevoked => Self::KeyRevoked,
+            Verdict::Suspended => Self::Suspended,
+            Verdict::Retired => Self::Retired,
             verdict => {
                 let place = Place { height: Height(answer.height), index: answer.index };
                 Self::Final(decode(verdict, answer.refusal)?, place)
@@ -72,6 +76,8 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
             Effect::Duplicate => (Verdict::Duplicate, 0),
             Effect::OverBound => (Verdict::OverBound, 0),
             Effect::KeyRevoked => (Verdict::KeyRevoked, 0),
+            Effect::Suspended => (Verdict::Suspended, 0),
+            Effect::Retired => (Verdict::Retired, 0),
         };
         Self {
             member: client.member.0,
@@ -91,6 +97,8 @@ impl TryFrom<pb::LogEntry> for (ClientId, Request, Effect) {
             Verdict::Duplicate => Effect::Duplicate,
             Verdict::OverBound => Effect::OverBound,
             Verdict::KeyRevoked => Effect::KeyRevoked,
+            Verdict::Suspended => Effect::Suspended,
+            Verdict::Retired => Effect::Retired,
             verdict => Effect::Recorded(decode(verdict, entry.refusal)?),
         };
         let request = entry.request.ok_or(Invalid("a log entry needs a request"))?.try_into()?;

@@ -6,6 +6,7 @@
 mod answer;
 mod cursor;
 pub mod json;
+mod limits;
 mod operation;
 mod problem;
 mod proof;

@@ -6,7 +6,7 @@
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Hold, HoldId, KeyId,
     LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
-    TEXT_BYTES_MAX, Transfer,
+    TEXT_BYTES_MAX, Timestamp, Transfer,
 };
 
 use crate::{
@@ -157,6 +157,14 @@ impl From<&Admin> for pb::Admin {
                 let without = without.iter().map(|replica| replica.0.into()).collect();
                 Command::ActivateRules(pb::ActivateRules { rules: rules.0, without })
             }
+            Admin::SetLimits { member, change } => Command::SetLimits((member, change).into()),
+            Admin::RetireClients { member: MemberId(member), first, last } => {
+                Command::RetireClients(pb::RetireClients { member, first, last })
+            }
+            Admin::ReleaseHolds { member: MemberId(member), lasting_until } => {
+                let lasting_until_us = lasting_until.0;
+                Command::ReleaseHolds(pb::ReleaseHolds { member, lasting_until_us })
+            }
         };
         Self { command: Some(command) }
     }
@@ -201,13 +209,23 @@ impl TryFrom<pb::Admin> for Admin {
             Command::ActivateRules(pb::ActivateRules { rules, without }) => {
                 Self::ActivateRules { rules: RulesVersion(rules), without: replicas(&without)? }
             }
+            Command::SetLimits(set) => {
+                Self::SetLimits { member: MemberId(set.member), change: set.into() }
+            }
+            Command::RetireClients(pb::RetireClients { member, first, last }) => {
+                Self::RetireClients { member: MemberId(member), first, last }
+            }
+            Command::ReleaseHolds(release) => Self::ReleaseHolds {
+                member: MemberId(release.member),
+                lasting_until: Timestamp(release.lasting_until_us),
+            },
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::Digest;
+    use kestrel_types::{Digest, LimitsChange};
 
     use super::*;
 
@@ -224,6 +242,7 @@ mod tests {
     fn every_operation_survives_the_wire() {
         let (member, key, account, amount) = (MemberId(1), KeyId(2), AccountId(3), Amount(4));
         let (id, currency) = (HoldId(5), Currency::EUR);
+        let change = LimitsChange { holds_max: Some(0), weight: Some(2), ..Default::default() };
         let commands = [
             Admin::AddMember { member, name: "Bank".into() },
             Admin::AddKey { member, key, hash: Digest([7; 32]) },
@@ -236,6 +255,9 @@ mod tests {
             Admin::SetDebitCap { member, currency, cap: Some(Amount(0)) },
             Admin::SetDebitCap { member, currency, cap: None },
             Admin::ActivateRules { rules: RulesVersion(2), without: [ReplicaId(6)].into() },
+            Admin::SetLimits { member, change },
+            Admin::RetireClients { member, first: 6, last: 7 },
+            Admin::ReleaseHolds { member, lasting_until: Timestamp(8) },
         ];
         let payments = [
             Operation::Transfer(Transfer::new(account, AccountId(u64::MAX), amount)),

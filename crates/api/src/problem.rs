@@ -66,7 +66,8 @@ impl ProblemCode {
         match self {
             Self::Invalid => Code::InvalidArgument,
             Self::Unauthenticated => Code::Unauthenticated,
-            Self::Forbidden => Code::PermissionDenied,
+            Self::Forbidden | Self::Suspended => Code::PermissionDenied,
+            Self::Retired => Code::FailedPrecondition,
             Self::NotFound => Code::NotFound,
             Self::Conflict => Code::AlreadyExists,
             Self::TooOld => Code::OutOfRange,

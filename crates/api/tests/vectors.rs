@@ -125,6 +125,14 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
     let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
     let (member, key, account, currency) = (MemberId(3), KeyId(6), AccountId(9), Currency::EUR);
     let without = [ReplicaId(1), ReplicaId(5)].into();
+    let change = LimitsChange {
+        ranges_max: Some(1),
+        holds_max: Some(0),
+        transfers_per_second: None,
+        history_bytes_per_day: Some(1 << 40),
+        weight: Some(5),
+        suspended: Some(true),
+    };
     vec![
         ("a transfer", 1, Operation::Transfer(pay(3, 100))),
         ("a refused transfer", 1, Operation::Transfer(pay(3, u64::MAX))),
@@ -145,6 +153,9 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
         admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
         admin("a refused activation", Admin::ActivateRules { rules: RulesVersion(2), without }),
+        admin("new limits", Admin::SetLimits { member, change }),
+        admin("retired clients", Admin::RetireClients { member, first: 10, last: 99 }),
+        admin("no holds to release", Admin::ReleaseHolds { member, lasting_until: Timestamp(7) }),
     ]
 }
 

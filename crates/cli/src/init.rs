@@ -12,16 +12,18 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
-use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, ReplicaId, SigningKey, Timestamp,
+    ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, MemberLimits, ReplicaId, SigningKey,
+    Timestamp,
 };
 use serde_json::json;
 
 use crate::{
     layout::{Layout, create_private_dir},
+    limits::LimitOptions,
     output::show,
 };
 
@@ -42,6 +44,8 @@ pub(crate) struct Args {
     members: u64,
     #[command(flatten)]
     sites: Sites,
+    #[command(flatten, next_help_heading = "The limits that each member starts with")]
+    limits: LimitOptions,
 }
 
 /// Where a cluster's replicas will run.
@@ -79,7 +83,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         MemberId::OPERATOR => (id, "Operator".into()),
         _ => (id, format!("Member {id}")),
     });
-    let profile = create(&layout, &sites, members.collect(), accounts)?;
+    let limits = MemberLimits::default().with(args.limits.into());
+    let profile = create(&layout, &sites, members.collect(), accounts, limits)?;
 
     let (cluster, dir) = (profile.cluster.0, layout.0.display());
     let summary = json!({
@@ -114,6 +119,7 @@ pub(crate) fn create(
     sites: &[Site],
     members: Vec<(MemberId, String)>,
     accounts: Vec<GenesisAccount>,
+    limits: MemberLimits,
 ) -> Result<Profile> {
     ensure_empty(&layout.0)?;
     let new_key = |member| MemberKey {
@@ -130,7 +136,7 @@ pub(crate) fn create(
         cluster: ClusterId(Digest(rand::random())),
         secret: rand::random(),
         time: Timestamp(UNIX_EPOCH.elapsed()?.as_micros() as u64),
-        limits: Default::default(),
+        limits: Limits { member: limits, ..Limits::default() },
         members: members.collect(),
         accounts,
     };

@@ -6,6 +6,7 @@ mod certificate;
 mod dev;
 mod init;
 mod layout;
+mod limits;
 mod member;
 mod output;
 mod start;

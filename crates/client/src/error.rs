@@ -20,6 +20,14 @@ pub enum Error {
     /// The key is unknown or revoked. This says nothing of earlier attempts under the same number.
     #[error("the key was not accepted: {0}")]
     Unauthenticated(Arc<str>),
+    /// The operator has suspended the member. This says nothing of earlier attempts under the same
+    /// number.
+    #[error("suspended: the operator has suspended this member")]
+    Suspended,
+    /// The operator has retired the client number. Said of one request, this is final: it was never
+    /// applied and never will be, so it may be sent anew under another client number.
+    #[error("retired: the operator has retired this client number")]
+    Retired,
     /// Only the operator may ask this.
     #[error("not permitted: {0}")]
     Forbidden(Arc<str>),
@@ -51,6 +59,8 @@ impl Error {
             ProblemCode::Forbidden => Some(Self::Forbidden(detail)),
             ProblemCode::NotFound => Some(Self::NotFound(detail)),
             ProblemCode::TooOld => Some(Self::TooOld),
+            ProblemCode::Suspended => Some(Self::Suspended),
+            ProblemCode::Retired => Some(Self::Retired),
             _ => None,
         }
     }

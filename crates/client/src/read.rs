@@ -5,7 +5,7 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, Operation, Request, Seq, Timestamp,
+    MemberId, MemberLimits, Operation, Request, Seq, Timestamp,
 };
 use serde::{Serialize, Serializer};
 
@@ -42,6 +42,12 @@ pub struct Member {
     pub revoked_keys: Vec<KeyId>,
     /// Where it stands with the other members.
     pub positions: Vec<Position>,
+    /// What the operator allows it.
+    pub limits: MemberLimits,
+    /// How many ranges of used sequence numbers it has.
+    pub ranges: u32,
+    /// How many holds it has.
+    pub holds: u32,
 }
 
 /// Where a member stands with the other members in one currency.
@@ -101,7 +107,7 @@ impl Client {
         Ok(Read { value, height: self.observe(response.height) })
     }
 
-    /// A member with its keys and caps. Only the operator may name another than itself.
+    /// A member with its keys, caps and limits. Only the operator may name another than itself.
     pub async fn member(&self, id: MemberId, freshness: Freshness) -> Result<Read<Member>, Error> {
         let request = pb::GetMemberRequest { member: Some(id.0), token: self.token_for(freshness) };
         let response =
@@ -121,6 +127,9 @@ impl Client {
             keys: member.keys.into_iter().map(KeyId).collect(),
             revoked_keys: member.revoked_keys.into_iter().map(KeyId).collect(),
             positions: member.positions.into_iter().map(position).collect::<Result<_, _>>()?,
+            limits: member.limits.ok_or(Invalid("the limits are missing"))?.into(),
+            ranges: member.ranges,
+            holds: member.holds,
         };
         Ok(Read { value, height: self.observe(response.height) })
     }

@@ -14,6 +14,8 @@ use crate::{Client, Decision, Error, Lease};
 /// The random part of a new client number. With the day above it, the whole stays below 2^53, and so
 /// is exact in any JSON reader.
 const RANDOM_BITS: u32 = 37;
+/// How far a new client number may run ahead of the calendar to get past retired ones.
+const DAYS_AHEAD_MAX: u64 = 16;
 
 /// Gives out the sequence numbers of a client number that nobody else has, each once.
 ///
@@ -48,21 +50,30 @@ impl Client {
     /// where that was, and otherwise has a new client number. A ledger that is behind has a request
     /// in doubt, which would leave a gap. One that is ahead shows that the file is an old copy.
     pub async fn leased_sender(&self, lease: Lease) -> Result<Sender, Error> {
+        let agrees = async |number, next| match self.next_seq(number).await {
+            Err(Error::Retired) => Ok(false),
+            known => known.map(|known| known == next),
+        };
         let (number, next) = match lease.numbers {
-            Some((number, next)) if self.next_seq(number).await? == next => (number, next),
+            Some((number, next)) if agrees(number, next).await? => (number, next),
             _ => (self.new_client_number().await?, Seq(1)),
         };
         Ok(Sender { client: self.clone(), number, next, lease: Some(lease) })
     }
 
     /// A random client number that the ledger has not seen. It starts with the day, counted from
-    /// 1970, so that the operator can retire all those of past days as one span.
+    /// 1970, so that the operator can retire all those of past days as one span. If today's
+    /// are retired too, it tries the next few days'.
     pub async fn new_client_number(&self) -> Result<u64, Error> {
-        let day = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 60 * 60);
+        let today = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 60 * 60);
+        let mut day = today;
         loop {
             let number = day << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
-            if self.next_seq(number).await? == Seq(1) {
-                return Ok(number);
+            match self.next_seq(number).await {
+                Ok(Seq(1)) => return Ok(number),
+                Ok(_) => {}
+                Err(Error::Retired) if day < today + DAYS_AHEAD_MAX => day += 1,
+                Err(error) => return Err(error),
             }
         }
     }

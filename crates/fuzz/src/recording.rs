@@ -54,6 +54,9 @@ pub(crate) fn batches() -> Vec<Batch> {
         Admin::SetDebitCap { member: MemberId(1), currency, cap: Some(Amount(500)) },
         Admin::Issue { account: AccountId(1), amount },
         Admin::CloseAccount { account },
+        Admin::SetLimits { member, change: LimitsChange { weight: Some(2), ..Default::default() } },
+        Admin::RetireClients { member: MemberId(1), first: 5, last: 9 },
+        Admin::ReleaseHolds { member: MemberId(1), lasting_until: Timestamp(u64::MAX) },
     ];
     let administration = administration.map(|it| (MemberId::OPERATOR, Operation::Admin(it.into())));
     let all = payments.map(|it| (MemberId(1), it)).into_iter().chain(administration);

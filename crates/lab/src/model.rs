@@ -81,7 +81,6 @@ impl Books {
         let rules = [
             (Refusal::ZeroAmount, amount.0 == 0),
             (Refusal::SameAccount, from == to),
-            (Refusal::UnknownPayer, payer.is_none()),
             (Refusal::UnknownPayee, self.get(to).is_none()),
             (Refusal::NotOwner, payer.is_none_or(|(owner, _)| owner != sender)),
             (Refusal::InsufficientFunds, payer.is_some_and(short)),

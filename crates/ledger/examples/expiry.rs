@@ -1,4 +1,4 @@
-//! Times the blocks after one member has timed all the holds that it may have to expire at once.
+//! Times the blocks after one member has timed half a million holds to expire at once.
 
 #![expect(clippy::disallowed_methods, reason = "the clock times the ledger, and decides nothing")]
 
@@ -9,6 +9,7 @@ use kestrel_model::{block, key};
 use kestrel_types::*;
 
 const ACCOUNTS: u64 = 3_000_000;
+const HOLDS: u32 = 1 << 19;
 const MEMBER: MemberId = MemberId(1);
 
 fn main() {
@@ -22,6 +23,10 @@ fn main() {
     let genesis = Genesis {
         members: [MemberId::OPERATOR, MEMBER].map(member).into(),
         accounts: (1..=ACCOUNTS).map(account).collect(),
+        limits: Limits {
+            member: MemberLimits { holds_max: HOLDS, ..MemberLimits::default() },
+            ..Limits::default()
+        },
         ..Genesis::default()
     };
     let mut ledger = Ledger::genesis(genesis, Options { threads: 1 }).expect("it is sound");
@@ -32,7 +37,7 @@ fn main() {
         let hold = Hold { id: HoldId(scattered(nth)), transfer, lifetime_ms: 1 };
         Request { seq: Seq(nth), operation: Operation::Hold(hold.into()) }
     };
-    let holds: Vec<_> = (0..Limits::default().holds.member_max.into()).map(hold).collect();
+    let holds: Vec<_> = (0..HOLDS.into()).map(hold).collect();
     for requests in holds.chunks(1024) {
         let client = ClientId { member: MEMBER, number: 0 };
         settle(&mut ledger, 0, &[Batch { client, key: KeyId(0), requests: requests.into() }]);

@@ -96,28 +96,43 @@ pub(crate) fn admit<'a>(
         let upcoming = body.batches.get(nth + 2).map_or(&[][..], |batch| &batch.requests);
         upcoming.iter().take(LOOKAHEAD).for_each(storage::prefetch);
         let (client, sender) = (batch.client, batch.client.member);
-        let identity = Identity { member: sender, key: batch.key };
-        let mut is_in_force = rules.state.key_in_force(identity).is_some();
-        let is_overdue = rules.is_overdue(sender);
+        let mut barred = bar(rules, batch);
         let mut highest = rules.highest_range(client);
         for Request { seq, operation } in &batch.requests {
-            effects.push(if !is_in_force {
-                Effect::KeyRevoked
-            } else if is_overdue {
-                rules.put_off(client, *seq)
-            } else if let Err(effect) = rules.use_number(client, *seq, &mut highest) {
-                effect
-            } else {
-                recorded(decide(rules, sender, operation, guesses, effects.len()))
+            effects.push(match barred {
+                // A repeat must still be told of its first attempt.
+                Some(Effect::Suspended | Effect::OverBound) if rules.is_used(client, *seq) => {
+                    Effect::Duplicate
+                }
+                Some(effect) => effect,
+                None => match rules.use_number(client, *seq, &mut highest) {
+                    Ok(()) => recorded(decide(rules, sender, operation, guesses, effects.len())),
+                    Err(effect) => effect,
+                },
             });
             guesses = &guesses[operation.transfers().len()..];
-            // The operator may have revoked the very key that this batch came with.
+            // The operator may have revoked this very key, retired this client, or moved its range.
             if matches!(operation, Operation::Admin(_)) {
-                is_in_force = rules.state.key_in_force(identity).is_some();
+                (barred, highest) = (bar(rules, batch), rules.highest_range(client));
             }
         }
     }
     effects
+}
+
+/// Why none of a batch's requests can be recorded now, if that is so.
+#[inline]
+fn bar(rules: &Rules<'_>, &Batch { client, key, .. }: &Batch) -> Option<Effect> {
+    let member = client.member;
+    if rules.state.key_in_force(Identity { member, key }).is_none() {
+        Some(Effect::KeyRevoked)
+    } else if rules.is_retired(client) {
+        Some(Effect::Retired)
+    } else if rules.state.member_row(member).limits.suspended {
+        Some(Effect::Suspended)
+    } else {
+        rules.is_overdue(member).then_some(Effect::OverBound)
+    }
 }
 
 pub(crate) fn recorded(verdict: Verdict) -> Effect {

@@ -4,13 +4,13 @@ use std::ops::RangeInclusive;
 
 use kestrel_types::{
     Account, AccountId, Amount, Balance, BalanceProof, ClientId, Currency, Finality, Header,
-    HoldId, Identity, KeyId, MemberId, MemberKey, Seq, Timestamp,
+    HoldId, Identity, KeyId, MemberId, MemberKey, MemberLimits, Seq, Timestamp,
 };
 use parking_lot::RwLockReadGuard;
 
 use crate::{
     digest::Forest,
-    rows::{KeyRow, PositionRow, RangeRow},
+    rows::{KeyRow, MemberRow, PositionRow, RangeRow, RetirementRow},
     state::{ACCOUNTS, State},
     storage::{AnyTable, Row, Slot, Table},
 };
@@ -26,6 +26,12 @@ pub struct Member {
     pub keys: Vec<KeyState>,
     /// One for each currency in which it has an account or has had a cap.
     pub positions: Vec<Position>,
+    /// What the operator allows it.
+    pub limits: MemberLimits,
+    /// How many ranges of used numbers it has.
+    pub ranges: u32,
+    /// How many holds it has that are not yet released.
+    pub holds: u32,
 }
 
 /// One of a member's keys.
@@ -130,14 +136,20 @@ impl<'a> FinalState<'a> {
 
     /// A member.
     pub fn member(&self, id: MemberId) -> Option<Member> {
-        let name = self.state.members.final_row(self.state.member(id)?)?.name.as_ref().into();
+        let MemberRow { ref name, limits, ranges, holds, .. } = *self.member_row(id)?;
         let keys = final_rows_by_key(&self.state.keys, |(member, _)| member == id);
         let keys = keys.map(|&KeyRow { id, revoked, .. }| KeyState { id, revoked });
         let positions = final_rows_by_key(&self.state.positions, |(member, _)| member == id);
         let positions = positions.map(|&PositionRow { currency, net_debit, held, cap, .. }| {
             Position { currency, net_debit: Balance(net_debit), held: Amount(held as u64), cap }
         });
-        Some(Member { id, name, keys: keys.collect(), positions: positions.collect() })
+        let (name, keys, positions) = (name.as_ref().into(), keys.collect(), positions.collect());
+        Some(Member { id, name, keys, positions, limits, ranges, holds })
+    }
+
+    /// A member's limits, which is far quicker than the [whole member](Self::member).
+    pub fn limits(&self, id: MemberId) -> Option<MemberLimits> {
+        self.member_row(id).map(|member| member.limits)
     }
 
     /// One of a member's open holds.
@@ -149,11 +161,17 @@ impl<'a> FinalState<'a> {
         if hold.expires <= self.header.time {
             return None;
         }
-        let (from, to) = (accounts[hold.from].id, accounts[hold.to].id);
+        let (from, to) = (accounts[hold.from].id, hold.to);
         Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires: hold.expires })
     }
 
-    /// Whether a client has used a sequence number.
+    /// Whether a client is retired. If so, only the history knows which numbers it has used.
+    pub fn is_retired(&self, client: ClientId) -> bool {
+        let (spans, covers) = (&self.state.retirements, |span: &RetirementRow| span.covers(client));
+        spans.final_rows(spans.slots().at_or_below(client), covers).next().is_some()
+    }
+
+    /// Whether a client that is not retired has used a sequence number.
     pub fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
         let ranges = &self.state.ranges;
         let holds_it =
@@ -189,6 +207,10 @@ impl<'a> FinalState<'a> {
             rest: charter.rest(lens, self.forest.final_roots()),
             finality: finality.clone(),
         })
+    }
+
+    fn member_row(&self, id: MemberId) -> Option<&MemberRow> {
+        self.state.members.final_row(self.state.member(id)?)
     }
 
     fn key_in_force(&self, Identity { member, key }: Identity) -> Option<&KeyRow> {

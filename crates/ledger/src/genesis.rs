@@ -69,6 +69,9 @@ pub enum GenesisError {
     #[error("line {line}: `{text}` is not a valid {column}")]
     #[expect(missing_docs, reason = "the message names each")]
     Field { line: u64, column: &'static str, text: String },
+    /// The limits that members start with are out of range.
+    #[error("a member's rates must be above zero, and its weight from 1 to 1000")]
+    Limits,
     /// A member or one of its keys breaks a rule.
     #[error("member {0}: {rule}", rule = .1.explanation())]
     Member(MemberId, Refusal),
@@ -124,10 +127,13 @@ impl Ledger {
     /// A ledger that is final at height 0.
     pub fn genesis(genesis: Genesis, options: Options) -> Result<Self, GenesisError> {
         let Genesis { cluster, secret, time, limits, members, accounts } = genesis;
+        if !limits.member.is_valid() {
+            return Err(GenesisError::Limits);
+        }
         let (mut state, pool) = (State::default(), Pool::new(options.threads));
         for GenesisMember { id, name, keys } in members {
             let refused = |refusal| GenesisError::Member(id, refusal);
-            state.add_member(id, &name).map_err(refused)?;
+            state.add_member(id, &name, limits.member).map_err(refused)?;
             keys.into_iter()
                 .try_for_each(|(key, hash)| state.add_key(id, key, hash))
                 .map_err(refused)?;

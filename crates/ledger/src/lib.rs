@@ -11,7 +11,7 @@
 //! | `stages` | the work on a block, and how it overlaps the next's |
 //! | `execute` | one block's requests, in order |
 //! | `rules` | what each operation does, and why it may be refused |
-//! | `rows`, `state` | everything that execution reads, as seven tables |
+//! | `rows`, `state` | everything that execution reads, as eight tables |
 //! | `storage` | a table that can undo blocks, and the Merkle tree over it |
 //! | `digest` | from changed rows to a header's `state` |
 //! | `final_state`, `checkpoint`, `genesis` | the ways out and in |
@@ -35,4 +35,4 @@ pub use checkpoint::{Checkpoint, Manifest, Restore, RestoreError};
 pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
 pub use ledger::{Ledger, Options};
-pub use state::{Limits, Quota};
+pub use state::Limits;

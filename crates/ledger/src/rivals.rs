@@ -20,6 +20,10 @@ use crate::{
 };
 pub use crate::{lanes::Lanes, rules::Verdict};
 
+/// Stands for a payee that cannot be paid. Nothing takes from its cells, and no request that adds
+/// to them settles.
+const NOWHERE: Slot = Slot::MAX;
+
 /// A number that must not fall below zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Cell {
@@ -59,19 +63,28 @@ impl Run<'_> {
         self.requests.len()
     }
 
-    /// The transfers of one request, in order. Call it for rising `request`: it fetches ahead.
+    /// The transfers of one request, in order, and then any refusal for a payee. Call it for rising
+    /// `request`: it fetches ahead.
     pub fn legs(&self, request: usize) -> impl Iterator<Item = Result<Leg, Refusal>> {
         let accounts = &self.rules.state.accounts;
         let ahead = self.requests.get(request + 8).map(|ahead| ahead.guesses[0]);
         ahead.into_iter().flatten().for_each(|slot| accounts.prefetch(slot));
 
         let Waiting { sender, transfers, guesses, .. } = self.requests[request];
-        transfers.iter().zip(guesses).map(move |(transfer, guess)| {
-            let slots = self.rules.parties(sender, transfer, *guess)?;
-            let positions = slots.map(|slot| accounts[slot].position);
-            let headroom = (positions[0] != positions[1]).then(|| positions.map(Cell::Headroom));
-            Ok(Leg { amount: transfer.amount.0, funds: slots.map(Cell::Funds), headroom })
-        })
+        let mut are_payable = true;
+        let legs = transfers.iter().zip(guesses).zip(1..).map(move |((transfer, guess), count)| {
+            let leg = self.rules.parties(sender, transfer, *guess).map(|(from, to)| {
+                are_payable &= to.is_some();
+                let creditor = to.map_or(NOWHERE, |to| accounts[to].position);
+                let positions = [accounts[from].position, creditor];
+                let headroom = (positions[0] != creditor).then(|| positions.map(Cell::Headroom));
+                let funds = [from, to.unwrap_or(NOWHERE)].map(Cell::Funds);
+                Leg { amount: transfer.amount.0, funds, headroom }
+            });
+            let is_refused = count == transfers.len() && !are_payable;
+            [Some(leg), is_refused.then_some(Err(Refusal::UnknownPayee))]
+        });
+        legs.flatten().flatten()
     }
 
     /// A cell before the run.

@@ -1,4 +1,4 @@
-//! The rows of the seven tables. Their fields, in order, are the format of a checkpoint's chunks.
+//! The rows of the eight tables. Their fields, in order, are the format of a checkpoint's chunks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,7 @@ use std::{
 use hashbrown::HashMap;
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, ClientId, Currency, Digest, HoldId, KeyId,
-    MemberId, Timestamp, merkle::Blind,
+    MemberId, MemberLimits, Timestamp, codec, merkle::Blind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,7 @@ impl Row for AccountRow {
     }
 }
 
-/// A member, and how much of its quotas it uses.
+/// A member, and how much of its limits it uses.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct MemberRow {
     pub(crate) id: MemberId,
@@ -80,6 +80,7 @@ pub(crate) struct MemberRow {
     pub(crate) keys_in_force: u32,
     pub(crate) holds: u32,
     pub(crate) ranges: u32,
+    pub(crate) limits: MemberLimits,
 }
 
 impl Row for MemberRow {
@@ -96,7 +97,7 @@ impl Row for MemberRow {
 
     fn leaf(&self) -> Leaf {
         let numbers = [self.id.0, self.keys_in_force.into(), self.holds.into(), self.ranges.into()];
-        leaf(numbers, blake3::hash(self.name.as_bytes()).as_bytes())
+        leaf(numbers, blake3::hash(&codec::encode(&(&self.name, self.limits))).as_bytes())
     }
 }
 
@@ -208,8 +209,10 @@ pub(crate) struct HoldRow {
     pub(crate) id: HoldId,
     /// The payer's slot. Accounts never move.
     pub(crate) from: Slot,
-    /// The payee's slot.
-    pub(crate) to: Slot,
+    /// The payee, which need not exist unless it is the member's own.
+    pub(crate) to: AccountId,
+    /// Whether the hold counts against the member's cap, because the payee was not its own.
+    pub(crate) is_external: bool,
     pub(crate) amount: i64,
     /// From the first block whose time reaches this, it is due for release.
     pub(crate) expires: Timestamp,
@@ -228,8 +231,8 @@ impl Row for HoldRow {
     }
 
     fn leaf(&self) -> Leaf {
-        let Self { member, id, from, to, amount, expires } = *self;
-        leaf([member.0, id.0, from.into(), to.into(), amount as u64, expires.0], &[])
+        let Self { member, id, from, to, is_external, amount, expires } = *self;
+        leaf([member.0, id.0, from.into(), to.0, amount as u64, expires.0], &[is_external.into()])
     }
 }
 
@@ -257,6 +260,16 @@ impl HoldIndex {
         self.by_member.range(due).map(|&(member, expires, id)| (expires, member, id))
     }
 
+    /// A member's holds that expire at `time` or later, the latest first.
+    pub(crate) fn lasting_until(
+        &self,
+        member: MemberId,
+        time: Timestamp,
+    ) -> impl Iterator<Item = HoldId> {
+        let lasting = (member, time, HoldId(0))..=(member, Timestamp(u64::MAX), HoldId(u64::MAX));
+        self.by_member.range(lasting).rev().map(|(.., id)| *id)
+    }
+
     fn first(&self, member: MemberId) -> Option<(Timestamp, MemberId)> {
         self.due(member, Timestamp(u64::MAX)).next().map(|(expires, ..)| (expires, member))
     }
@@ -278,6 +291,58 @@ impl Index<(Timestamp, MemberId, HoldId)> for HoldIndex {
     fn remove(&mut self, (expires, member, id): (Timestamp, MemberId, HoldId), _: Slot) {
         self.by_id.remove(&(member, id));
         self.change(member, |it| it.by_member.remove(&(member, expires, id)));
+    }
+}
+
+/// A span of a member's client numbers that are retired, `first` and `last` included. A member's
+/// spans neither overlap nor touch.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct RetirementRow {
+    pub(crate) member: MemberId,
+    pub(crate) first: u64,
+    pub(crate) last: u64,
+}
+
+impl RetirementRow {
+    pub(crate) fn covers(&self, client: ClientId) -> bool {
+        self.member == client.member && (self.first..=self.last).contains(&client.number)
+    }
+}
+
+impl Row for RetirementRow {
+    type Key = (MemberId, u64);
+    type Index = RetirementIndex;
+
+    fn blank() -> Self {
+        Self::default()
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.member, self.first)
+    }
+
+    fn leaf(&self) -> Leaf {
+        leaf([self.member.0, self.first, self.last], &[])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RetirementIndex(BTreeMap<(MemberId, u64), Slot>);
+
+impl RetirementIndex {
+    /// The only span that can hold `client`: its member's highest that starts at or below it.
+    pub(crate) fn at_or_below(&self, ClientId { member, number }: ClientId) -> Option<Slot> {
+        self.0.range((member, 0)..=(member, number)).next_back().map(|(_, slot)| *slot)
+    }
+}
+
+impl Index<(MemberId, u64)> for RetirementIndex {
+    fn insert(&mut self, key: (MemberId, u64), slot: Slot) {
+        self.0.insert(key, slot);
+    }
+
+    fn remove(&mut self, key: (MemberId, u64), _: Slot) {
+        self.0.remove(&key);
     }
 }
 

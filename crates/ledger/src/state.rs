@@ -1,59 +1,43 @@
 //! Everything that execution reads.
 
-use kestrel_types::{AccountId, Currency, Identity, MemberId};
+use std::num::NonZero;
+
+use kestrel_types::{AccountId, Currency, Identity, MemberId, MemberLimits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    rows::{AccountRow, HoldRow, KeyRow, MemberRow, PositionRow, RangeRow, SupplyRow},
+    rows::{
+        AccountRow, HoldRow, KeyRow, MemberRow, PositionRow, RangeRow, RetirementRow, SupplyRow,
+    },
     storage::{AnyTable, Slot, Table},
 };
 
 /// How many tables the state has.
-pub(crate) const TABLES: usize = 7;
+pub(crate) const TABLES: usize = 8;
 
 /// The number of the accounts' table, which is the first.
 pub(crate) const ACCOUNTS: usize = 0;
 
-/// The most rows that the operator may put in any table.
+/// The most rows of any table.
 pub(crate) const ROWS_MAX: usize = 1 << 30;
 
-/// A bound on rows that members create by themselves, such that no member can shut out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quota {
-    /// A member may always have this many.
-    pub assured: u32,
-    /// A member may never have more than this many, unless they are assured.
-    pub member_max: u32,
-    /// Once all members together have this many, each gets only what is assured.
-    pub total_max: u32,
-}
-
-impl Quota {
-    pub(crate) fn admits_another(self, member_has: u32, total: usize) -> bool {
-        member_has < self.assured
-            || (member_has < self.member_max && total < self.total_max as usize)
-    }
-}
-
-/// The bounds of a cluster's state. They decide outcomes, so they are fixed at genesis.
+/// The bounds that genesis fixes for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
-    /// On ranges of used sequence numbers: one for each client, and one more for each gap.
-    pub ranges: Quota,
-    /// On open holds.
-    pub holds: Quota,
+    /// What each member starts with, whenever it is admitted.
+    pub member: MemberLimits,
+    /// The most rows that are freed at a time, so that no block takes long: a member's expired
+    /// holds by one block, and holds or ranges by one of the operator's requests.
+    pub sweep_rows_max: NonZero<u32>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            ranges: Quota { assured: 1024, member_max: 2 << 20, total_max: 4 << 20 },
-            holds: Quota { assured: 1024, member_max: 1 << 19, total_max: 1 << 20 },
-        }
+        Self { member: MemberLimits::default(), sweep_rows_max: NonZero::new(256).expect("not 0") }
     }
 }
 
-/// The tables. Only holds and ranges ever lose a row or move one.
+/// The tables. Only holds, retirements and ranges ever lose a row or move one.
 #[derive(Default)]
 pub(crate) struct State {
     pub(crate) accounts: Table<AccountRow>,
@@ -62,18 +46,21 @@ pub(crate) struct State {
     pub(crate) positions: Table<PositionRow>,
     pub(crate) supplies: Table<SupplyRow>,
     pub(crate) holds: Table<HoldRow>,
+    pub(crate) retirements: Table<RetirementRow>,
     pub(crate) ranges: Table<RangeRow>,
 }
 
 impl State {
     pub(crate) fn tables(&self) -> [&dyn AnyTable; TABLES] {
-        let Self { accounts, members, keys, positions, supplies, holds, ranges } = self;
-        [accounts, members, keys, positions, supplies, holds, ranges]
+        let Self { accounts, members, keys, positions, supplies, holds, retirements, ranges } =
+            self;
+        [accounts, members, keys, positions, supplies, holds, retirements, ranges]
     }
 
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; TABLES] {
-        let Self { accounts, members, keys, positions, supplies, holds, ranges } = self;
-        [accounts, members, keys, positions, supplies, holds, ranges]
+        let Self { accounts, members, keys, positions, supplies, holds, retirements, ranges } =
+            self;
+        [accounts, members, keys, positions, supplies, holds, retirements, ranges]
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Option<Slot> {
@@ -101,6 +88,11 @@ impl State {
     }
 
     /// The row of a member that is known to exist, because it has a key or a hold.
+    pub(crate) fn member_row(&self, id: MemberId) -> &MemberRow {
+        &self.members[self.members.slots()[&id]]
+    }
+
+    /// The same, to be changed.
     pub(crate) fn edit_member(&mut self, id: MemberId) -> &mut MemberRow {
         self.members.edit(self.members.slots()[&id])
     }

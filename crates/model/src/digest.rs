@@ -15,7 +15,7 @@ impl Model {
         Digest(hash("kestrel state v1", &[accounts, hash("kestrel rest v1", &rest)].concat()))
     }
 
-    fn tables(&self) -> [Vec<Hash>; 7] {
+    fn tables(&self) -> [Vec<Hash>; 8] {
         let accounts = self.accounts.iter().map(|one| {
             let balance = one.balance.0 as u64;
             let numbers = [0, 0, one.id.0, one.owner.0, balance, one.held.0, one.overdraft.0];
@@ -25,11 +25,14 @@ impl Model {
             leaf[..16].copy_from_slice(&blind.as_bytes()[..16]);
             hash("kestrel account v1", &leaf)
         });
-        let members = self.members.iter().map(|(id, name)| {
+        let members = self.members.iter().map(|(id, name, limits)| {
             let keys = count(*id, self.keys.iter().filter(|key| !key.3).map(|key| key.0));
             let holds = count(*id, self.holds.iter().map(|hold| hold.member));
             let ranges = count(*id, self.ranges.iter().map(|range| range.0.member));
-            row(&[id.0, keys, holds, ranges], blake3::hash(name.as_bytes()).as_bytes())
+            row(
+                &[id.0, keys, holds, ranges],
+                blake3::hash(&codec::encode(&(name, limits))).as_bytes(),
+            )
         });
         let keys = self.keys.iter().map(|(member, id, hash, revoked)| {
             row(&[member.0, id.0.into(), u64::from(*revoked)], &hash.0)
@@ -47,10 +50,11 @@ impl Model {
             |id: AccountId| self.accounts.iter().take_while(|one| one.id != id).count() as u64;
         let holds = self.holds.iter().map(|one| {
             row(
-                &[one.member.0, one.id.0, slot(one.from), slot(one.to), one.amount.0, one.expires],
-                &[],
+                &[one.member.0, one.id.0, slot(one.from), one.to.0, one.amount.0, one.expires],
+                &[one.is_external.into()],
             )
         });
+        let retirements = self.retirements.iter().map(|one| row(&[one.0.0, one.1, one.2], &[]));
         let ranges = self.ranges.iter().map(|(client, first, last)| {
             row(&[client.member.0, client.number, *first, *last], &[])
         });
@@ -61,6 +65,7 @@ impl Model {
             positions.collect(),
             supplies.collect(),
             holds.collect(),
+            retirements.collect(),
             ranges.collect(),
         ]
     }

@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currency, Digest, Effect,
-    Executed, Header, HoldId, KeyId, MemberId, Opening, Operation, Outcome, Request, RulesVersion,
-    requests_root,
+    Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation, Outcome, Request,
+    RulesVersion, requests_root,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -33,7 +33,10 @@ pub struct Model {
     pub positions: Vec<Position>,
     /// Every key, with its hash and whether it is revoked.
     pub keys: Vec<(MemberId, KeyId, Digest, bool)>,
-    members: Vec<(MemberId, Box<str>)>,
+    /// Each member's retired clients, from and to.
+    pub retirements: Vec<(MemberId, u64, u64)>,
+    /// Every member, with its name and its limits.
+    pub members: Vec<(MemberId, Box<str>, MemberLimits)>,
     /// What genesis and the operator have created. Balances must always add up to it.
     money: Vec<(Currency, i128)>,
     /// What the last block attests.
@@ -50,6 +53,7 @@ pub struct Hold {
     pub id: HoldId,
     pub from: AccountId,
     pub to: AccountId,
+    pub is_external: bool,
     pub amount: Amount,
     pub expires: u64,
 }
@@ -77,12 +81,14 @@ impl Model {
             ranges: Vec::new(),
             positions: Vec::new(),
             keys: keys.collect(),
-            members: genesis.members.iter().map(|one| (one.id, one.name.clone())).collect(),
+            retirements: Vec::new(),
+            members: Vec::new(),
             money: Vec::new(),
             support: Vec::new(),
             secret: genesis.secret,
             limits: genesis.limits,
         };
+        genesis.members.iter().for_each(|member| model.admit_member(member.id, &member.name));
         for account in &genesis.accounts {
             model.open(account.id, account.owner, account.currency, account.balance);
         }
@@ -105,10 +111,8 @@ impl Model {
 
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
         for batch in &body.batches {
-            let mut own = self.holds.iter().filter(|hold| hold.member == batch.client.member);
-            let is_overdue = own.any(|hold| hold.expires <= self.header.time.0);
             for request in &batch.requests {
-                let effect = self.admit(batch.client, batch.key, request, is_overdue);
+                let effect = self.admit(batch.client, batch.key, request);
                 effects.push(effect);
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
@@ -162,21 +166,30 @@ impl Model {
     /// What a member holds for other members.
     pub fn held_for_others(&self, member: MemberId, currency: Currency) -> i128 {
         let holds = self.holds.iter().filter(|hold| hold.member == member).filter(|hold| {
-            self.account(hold.to).is_some_and(|to| to.owner != member && to.currency == currency)
+            hold.is_external && self.account(hold.from).is_some_and(|it| it.currency == currency)
         });
         holds.map(|hold| i128::from(hold.amount.0)).sum()
     }
 
-    fn admit(
-        &mut self,
-        client: ClientId,
-        key: KeyId,
-        request: &Request,
-        is_overdue: bool,
-    ) -> Effect {
+    /// A member's limits.
+    pub fn limits(&self, member: MemberId) -> Option<MemberLimits> {
+        self.members.iter().find(|one| one.0 == member).map(|one| one.2)
+    }
+
+    /// Whether a client is retired.
+    pub fn is_retired(&self, ClientId { member, number }: ClientId) -> bool {
+        self.retirements.iter().any(|one| one.0 == member && (one.1..=one.2).contains(&number))
+    }
+
+    fn admit(&mut self, client: ClientId, key: KeyId, request: &Request) -> Effect {
         if !self.keys.iter().any(|one| (one.0, one.1, one.3) == (client.member, key, false)) {
             return Effect::KeyRevoked;
+        } else if self.is_retired(client) {
+            return Effect::Retired;
         }
+        let limits = self.limits(client.member).expect("it has a key");
+        let mut own = self.holds.iter().filter(|hold| hold.member == client.member);
+        let is_overdue = own.any(|hold| hold.expires <= self.header.time.0);
         let seq = request.seq.0;
         let find = |number: Option<u64>| {
             let number = number?;
@@ -184,6 +197,7 @@ impl Model {
         };
         match (find(seq.checked_sub(1)), find(Some(seq)), find(seq.checked_add(1))) {
             (_, Some(_), _) => return Effect::Duplicate,
+            _ if limits.suspended => return Effect::Suspended,
             _ if is_overdue => return Effect::OverBound,
             (Some(below), _, Some(above)) => {
                 self.ranges[below].2 = self.ranges[above].2;
@@ -193,7 +207,7 @@ impl Model {
             (None, _, Some(above)) => self.ranges[above].1 = seq,
             (None, _, None) => {
                 let own = self.ranges.iter().filter(|one| one.0.member == client.member).count();
-                if rules::is_over(self.limits.ranges, own, self.ranges.len()) {
+                if own >= limits.ranges_max as usize {
                     return Effect::OverBound;
                 }
                 self.ranges.push((client, seq, seq));
@@ -203,6 +217,11 @@ impl Model {
             Ok(()) => Outcome::Settled,
             Err(refusal) => Outcome::Refused(refusal),
         })
+    }
+
+    fn admit_member(&mut self, id: MemberId, name: &str) {
+        let limits = if id.0 == 0 { MemberLimits::UNLIMITED } else { self.limits.member };
+        self.members.push((id, name.into(), limits));
     }
 
     fn open(&mut self, id: AccountId, owner: MemberId, currency: Currency, money: Amount) {

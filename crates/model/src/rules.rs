@@ -1,12 +1,11 @@
 //! The rules, each as a list of reasons to refuse followed by what it does.
 
-use kestrel_ledger::Quota;
 use kestrel_types::{
     Account, AccountId,
     AccountStatus::{Closed, Frozen, Open},
-    Admin, Amount, Confirm, Currency, HoldId, MemberId, Operation,
+    Admin, Amount, Confirm, Currency, HoldId, LimitsChange, MemberId, MemberLimits, Operation,
     Refusal::{self, *},
-    RulesVersion, Transfer,
+    RulesVersion, Timestamp, Transfer,
 };
 
 use crate::{Hold, Model};
@@ -18,9 +17,9 @@ fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
     reasons.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, refusal)| Err(refusal))
 }
 
-pub(crate) fn is_over(quota: Quota, own: usize, total: usize) -> bool {
-    own >= quota.assured as usize
-        && (own >= quota.member_max as usize || total >= quota.total_max as usize)
+/// The last item takes its place, as in the ledger's tables.
+fn remove<T: PartialEq>(list: &mut Vec<T>, item: &T) {
+    list.swap_remove(list.iter().position(|one| one == item).expect("it is there"));
 }
 
 fn unreserved(account: &Account) -> i128 {
@@ -30,7 +29,10 @@ fn unreserved(account: &Account) -> i128 {
 impl Model {
     pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
         match operation {
-            Operation::Transfer(one) => self.may_pay(sender, one).map(|()| self.pay(one)),
+            Operation::Transfer(one) => {
+                self.may_pay(sender, one)?;
+                refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
+            }
             Operation::Linked(transfers) => {
                 refuse_if([(transfers.is_empty() || transfers.len() > 16, InvalidLink)])?;
                 let mut trial = self.clone();
@@ -38,6 +40,7 @@ impl Model {
                     trial.may_pay(sender, transfer)?;
                     trial.pay(transfer);
                 }
+                refuse_if([(!transfers.iter().all(|one| self.is_payable(one)), UnknownPayee)])?;
                 *self = trial;
                 Ok(())
             }
@@ -55,35 +58,50 @@ impl Model {
         holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
         for (nth, hold) in holds.iter().enumerate() {
             let before = holds[..nth].iter().filter(|other| other.member == hold.member).count();
-            if before < self.limits.holds.assured.clamp(1, 256) as usize {
+            if before < self.sweep_rows_max() {
                 self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
             }
         }
     }
 
+    /// What the sender's own accounts have against a transfer, whatever their balances.
+    fn own_accounts(&self, sender: MemberId, transfer: &Transfer) -> Result<Account, Refusal> {
+        let from = self.own(sender, transfer.from).ok_or(NotOwner)?;
+        let to = self.own(sender, transfer.to).unwrap_or(from);
+        refuse_if([
+            (from.status == Closed || to.status == Closed, AccountClosed),
+            (from.status == Frozen || to.status == Frozen, AccountFrozen),
+            (from.currency != to.currency, CurrencyMismatch),
+        ])?;
+        Ok(from)
+    }
+
+    /// Looks at no other member's account.
     fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
         let amount = i128::from(transfer.amount.0);
         let is_too_small = amount == 0 || (amount == 1 && self.header.rules == RulesVersion::TRIAL);
         refuse_if([(is_too_small, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
-        let from = self.account(transfer.from).ok_or(UnknownPayer)?;
-        let to = self.account(transfer.to).ok_or(UnknownPayee)?;
+        let from = self.own_accounts(sender, transfer)?;
         let position = *self.position(from.owner, from.currency);
         let passes_cap = position.cap.is_some_and(|cap| {
             let held = self.held_for_others(from.owner, from.currency);
             position.net_debit + held + amount > cap.0.into()
         });
         refuse_if([
-            (from.owner != sender, NotOwner),
-            (from.status == Closed || to.status == Closed, AccountClosed),
-            (from.status == Frozen || to.status == Frozen, AccountFrozen),
-            (from.currency != to.currency, CurrencyMismatch),
             (unreserved(&from) - amount < -i128::from(from.overdraft.0), InsufficientFunds),
-            (from.owner != to.owner && passes_cap, DebitCapExceeded),
+            (self.own(sender, transfer.to).is_none() && passes_cap, DebitCapExceeded),
         ])
     }
 
+    fn is_payable(&self, transfer: &Transfer) -> bool {
+        let accounts = self.account(transfer.from).zip(self.account(transfer.to));
+        accounts.is_some_and(|(from, to)| to.status == Open && to.currency == from.currency)
+    }
+
+    /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
     fn pay(&mut self, transfer: &Transfer) {
-        for (id, sign) in [(transfer.from, -1), (transfer.to, 1)] {
+        let payee = self.is_payable(transfer).then_some((transfer.to, 1));
+        for (id, sign) in [(transfer.from, -1)].into_iter().chain(payee) {
             let change = sign * i128::from(transfer.amount.0);
             let account = self.edit(id);
             account.balance.0 = (i128::from(account.balance.0) + change).try_into().expect("fits");
@@ -100,10 +118,11 @@ impl Model {
         ])?;
         self.may_pay(member, transfer)?;
         let own = self.holds.iter().filter(|hold| hold.member == member).count();
-        refuse_if([(is_over(self.limits.holds, own, self.holds.len()), TooManyHolds)])?;
+        refuse_if([(own >= self.member(member)?.holds_max as usize, TooManyHolds)])?;
         let Transfer { from, to, amount, .. } = *transfer;
         let expires = self.header.time.0.saturating_add(lifetime_ms * 1000);
-        self.holds.push(Hold { member, id, from, to, amount, expires });
+        let is_external = self.own(member, to).is_none();
+        self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
         self.edit(from).held.0 += amount.0;
         Ok(())
     }
@@ -112,13 +131,12 @@ impl Model {
         refuse_if([(transfer.amount.0 == 0, ZeroAmount)])?;
         let nth = self.hold(member, *id)?;
         let hold = self.holds[nth];
-        let statuses = [hold.from, hold.to].map(|id| self.edit(id).status);
         refuse_if([
             (hold.from != transfer.from || hold.to != transfer.to, HoldMismatch),
             (transfer.amount > hold.amount, ExceedsHold),
-            (statuses.contains(&Closed), AccountClosed),
-            (statuses.contains(&Frozen), AccountFrozen),
         ])?;
+        self.own_accounts(member, transfer)?;
+        refuse_if([(!self.is_payable(transfer), UnknownPayee)])?;
         self.end_hold(nth);
         self.pay(transfer);
         Ok(())
@@ -129,7 +147,7 @@ impl Model {
             Admin::AddMember { member, ref name } => {
                 let exists = self.member(member).is_ok();
                 refuse_if([(exists, MemberExists), (name.len() > 64, InvalidName)])?;
-                self.members.push((member, name.clone()));
+                self.admit_member(member, name);
             }
             Admin::AddKey { member, key, hash } => {
                 self.member(member)?;
@@ -192,8 +210,66 @@ impl Model {
                 ])?;
                 self.header.next_rules = rules;
             }
+            Admin::SetLimits { member, change } => self.set_limits(member, change)?,
+            Admin::RetireClients { member, first, last } => self.retire(member, first, last)?,
+            Admin::ReleaseHolds { member, lasting_until } => {
+                self.release_all(member, lasting_until)?;
+            }
         }
         Ok(())
+    }
+
+    fn set_limits(&mut self, member: MemberId, change: LimitsChange) -> Verdict {
+        let limits = self.member(member)?.with(change);
+        let has_no_rate = limits.transfers_per_second == 0 || limits.history_bytes_per_day == 0;
+        let is_invalid = has_no_rate || limits.weight == 0 || limits.weight > 1000;
+        refuse_if([(member.0 == 0 || is_invalid, InvalidLimit)])?;
+        self.members.iter_mut().filter(|one| one.0 == member).for_each(|one| one.2 = limits);
+        Ok(())
+    }
+
+    fn retire(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
+        self.member(member)?;
+        let mut touching = self.retirements.clone();
+        touching.retain(|one| one.0 == member);
+        touching.retain(|one| one.1 <= last.saturating_add(1) && first <= one.2.saturating_add(1));
+        touching.sort();
+        let lowest = touching.iter().map(|one| one.1).fold(first, u64::min);
+        let highest = touching.iter().map(|one| one.2).fold(last, u64::max);
+        let is_new = !touching.iter().any(|one| one.1 <= first && last <= one.2);
+        let mut theirs = self.ranges.clone();
+        theirs.retain(|one| one.0.member == member && (first..=last).contains(&one.0.number));
+        theirs.sort();
+        refuse_if([
+            (first > last || (lowest, highest) == (0, u64::MAX), InvalidClients),
+            (!is_new && theirs.is_empty(), AlreadyRetired),
+        ])?;
+        if is_new {
+            touching.iter().rev().for_each(|span| remove(&mut self.retirements, span));
+            self.retirements.push((member, lowest, highest));
+        }
+        theirs.iter().take(self.sweep_rows_max()).for_each(|range| remove(&mut self.ranges, range));
+        Ok(())
+    }
+
+    fn release_all(&mut self, member: MemberId, lasting_until: Timestamp) -> Verdict {
+        self.member(member)?;
+        let mut holds = self.holds.clone();
+        holds.retain(|hold| hold.member == member && hold.expires >= lasting_until.0);
+        holds.sort_by_key(|hold| (hold.expires, hold.id));
+        refuse_if([(holds.is_empty(), UnknownHold)])?;
+        for hold in holds.iter().rev().take(self.sweep_rows_max()) {
+            self.end_hold(self.hold(member, hold.id)?);
+        }
+        Ok(())
+    }
+
+    fn sweep_rows_max(&self) -> usize {
+        self.limits.sweep_rows_max.get() as usize
+    }
+
+    fn own(&self, member: MemberId, id: AccountId) -> Option<Account> {
+        self.account(id).filter(|account| account.owner == member)
     }
 
     fn would_overflow(&self, currency: Currency, more: i128) -> bool {
@@ -201,8 +277,8 @@ impl Model {
         self.total(currency, funds) + more > i64::MAX.into()
     }
 
-    fn member(&self, id: MemberId) -> Verdict {
-        refuse_if([(self.members.iter().all(|member| member.0 != id), UnknownMember)])
+    fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {
+        self.limits(id).ok_or(UnknownMember)
     }
 
     fn unclosed(&self, id: AccountId) -> Result<Account, Refusal> {

@@ -1,10 +1,13 @@
 //! Seeded traffic that is mostly sensible, often wrong and sometimes absurd.
 
-use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits, Quota};
+use std::num::NonZero;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, ClientId, Confirm, Currency, Height, Hold,
-    HoldId, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Parcel, ReplicaId,
-    Request, RulesVersion, Seq, Support, Term, Ticket, Timestamp, Transfer, codec,
+    HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey, MemberLimits,
+    Operation, Parcel, ReplicaId, Request, RulesVersion, Seq, Support, Term, Ticket, Timestamp,
+    Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -81,8 +84,9 @@ impl Traffic {
             balance: Amount(self.random.random_range(0..4) * 40),
         });
         let accounts = accounts.collect();
-        let ranges = Quota { assured: 6, member_max: 14, total_max: 40 };
-        let limits = Limits { ranges, holds: Quota { assured: 1, member_max: 4, total_max: 7 } };
+        let member = MemberLimits { ranges_max: 12, holds_max: 3, ..MemberLimits::default() };
+        let sweep_rows_max = NonZero::new(self.random.random_range(1..3)).expect("not 0");
+        let limits = Limits { member, sweep_rows_max };
         let secret = self.random.random();
         Genesis { secret, limits, members: members.collect(), accounts, ..Genesis::default() }
     }
@@ -173,7 +177,7 @@ impl Traffic {
     fn admin(&mut self) -> Admin {
         let (member, account, amount) = (self.member(), self.account(), self.amount());
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
-        match self.random.random_range(0..26) {
+        match self.random.random_range(0..32) {
             0..2 => {
                 let name = "x".repeat(self.random.random_range(63..67)).into();
                 Admin::AddMember { member: MemberId(member.0 + 1), name }
@@ -184,17 +188,49 @@ impl Traffic {
             9..13 => Admin::SetFrozen { account, frozen: self.random.random_bool(0.3) },
             13 => Admin::CloseAccount { account },
             14..17 => Admin::Issue { account, amount },
-            24..26 => {
+            17..21 => Admin::SetOverdraft { account, limit: amount },
+            21..24 => {
+                let cap = self.random.random_bool(0.8).then_some(amount);
+                Admin::SetDebitCap { member, currency, cap }
+            }
+            24..27 => Admin::SetLimits { member, change: self.limits_change() },
+            27..29 => {
+                let (first, last) = (self.client_number(), self.client_number());
+                Admin::RetireClients { member, first, last }
+            }
+            29..31 => {
                 let rules = [RulesVersion::NEWEST, RulesVersion::TRIAL, RulesVersion(u32::MAX)];
                 let rules = *rules.choose(&mut self.random).expect("not empty");
                 let without = (0..4).filter(|_| self.random.random_bool(0.2)).map(ReplicaId);
                 Admin::ActivateRules { rules, without: without.collect() }
             }
-            17..21 => Admin::SetOverdraft { account, limit: amount },
             _ => {
-                let cap = self.random.random_bool(0.8).then_some(amount);
-                Admin::SetDebitCap { member, currency, cap }
+                let lasting_until = Timestamp(self.now * self.random.random_range(0..2) + 3000);
+                Admin::ReleaseHolds { member, lasting_until }
             }
+        }
+    }
+
+    fn limits_change(&mut self) -> LimitsChange {
+        let mut one_of = |values: &[u32]| {
+            values.choose(&mut self.random).copied().filter(|_| self.random.random_bool(0.4))
+        };
+        LimitsChange {
+            ranges_max: one_of(&[0, 6, 14, 20]),
+            holds_max: one_of(&[0, 2, 4, 6]),
+            transfers_per_second: one_of(&[0, 1, 2, u32::MAX]),
+            history_bytes_per_day: one_of(&[0, 1, 2, u32::MAX]).map(u64::from),
+            weight: one_of(&[0, 1, 2, 1000, 1001]),
+            suspended: one_of(&[0, 0, 0, 1]).map(|one| one == 1),
+        }
+    }
+
+    /// Mostly one that no client has, so that the members keep most of theirs.
+    fn client_number(&mut self) -> u64 {
+        match self.random.random_range(0..8) {
+            0 => u64::MAX,
+            1 => self.random.random_range(0..2),
+            _ => self.random.random_range(2..10),
         }
     }
 

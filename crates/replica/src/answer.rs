@@ -82,7 +82,8 @@ impl Replica {
             Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
             Effect::OverBound => Some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
-            Effect::Duplicate => None,
+            Effect::Suspended => Some(Answer::Suspended),
+            Effect::Duplicate | Effect::Retired => None,
         });
         let call = batch.call;
         if let Some(answers) = answers.collect() {

@@ -13,7 +13,7 @@ use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height};
+use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height, MemberId, MemberLimits};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -86,6 +86,11 @@ impl Gateway {
             drop((charge, sender.send(look(state, finality))));
         })));
         receiver.await.map_err(|_| Retry::Draining)
+    }
+
+    /// A member's limits and weight, as of the final state here. It takes one lock and one lookup.
+    pub fn limits(&self, member: MemberId) -> MemberLimits {
+        self.board.members.limits(member)
     }
 
     /// The final history. Its calls may touch the disk, so make them with `spawn_blocking`.

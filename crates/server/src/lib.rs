@@ -23,6 +23,7 @@ mod http;
 mod inbox;
 mod lobby;
 mod mailbox;
+mod members;
 mod metrics;
 mod peers;
 mod process;

@@ -107,6 +107,8 @@ impl Metrics {
                 Answer::HistoryMissing => "history_missing",
                 Answer::OverBound => "over_bound",
                 Answer::KeyRevoked => "key_revoked",
+                Answer::Suspended => "suspended",
+                Answer::Retired => "retired",
             };
             self.answers.get_or_create(&[("answer", kind)]).inc();
         }

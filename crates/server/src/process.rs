@@ -124,6 +124,7 @@ fn connect(
         inbox.clone(),
     );
     let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
+    board.members.load(&node.execution.final_state());
     (board.clone(), Gateway::new(board, node.history.clone(), files, Arc::new(config.keys())))
 }
 

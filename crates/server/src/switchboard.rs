@@ -12,7 +12,10 @@ use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{gateway::Calls, inbox::Inbox, mailbox::Mailbox, metrics::Metrics, peers::Peers};
+use crate::{
+    gateway::Calls, inbox::Inbox, mailbox::Mailbox, members::Members, metrics::Metrics,
+    peers::Peers,
+};
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
@@ -40,6 +43,7 @@ pub(crate) struct Switchboard {
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
+    pub(crate) members: Members,
     pub(crate) metrics: Metrics,
     pub(crate) status: watch::Sender<Arc<Status>>,
     pub(crate) archived: watch::Sender<Height>,
@@ -63,6 +67,7 @@ impl Switchboard {
             snapshots: Mailbox::default(),
             peers,
             calls: Calls::default(),
+            members: Members::default(),
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
             status: watch::Sender::new(Arc::new(status)),
@@ -95,7 +100,10 @@ impl Switchboard {
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),
                 Work::Snapshot(job) => snapshots.push(job),
-                Work::Execution(job) => execution.push(job),
+                Work::Execution(job) => {
+                    let refresh = self.members.refresh_after(&job);
+                    execution.extend(iter::once(job).chain(refresh));
+                }
                 Work::Reply(reply) => replies.push(reply),
                 Work::Notice(notice) => self.metrics.notice(notice, self.epoch.clock().wall),
                 Work::Replica(event) => self.report(event),

@@ -139,7 +139,7 @@ impl World {
         let dice = &mut self.dice;
         let size = dice.within(1..=self.scenario.batch_requests_max);
         let request = |_| {
-            let operation = workload::operation(id.member, dice);
+            let operation = workload::operation(id.member, self.scenario.has_tight_limits(), dice);
             if !made.is_empty() && dice.chance(0.08) {
                 let old = made[dice.index(made.len())].clone();
                 return if dice.chance(0.7) { old } else { Request { operation, ..old } };
@@ -248,6 +248,8 @@ impl World {
                 Answer::Conflict | Answer::TooOld | Answer::HistoryMissing => {}
                 // Only filling the gaps would help, and these clients never do.
                 Answer::OverBound => {}
+                // The operator may never lift the one, and cannot undo the other.
+                Answer::Suspended | Answer::Retired => {}
                 Answer::KeyRevoked => continue,
             }
             open.retain(|other| other != request);

@@ -83,6 +83,10 @@ marks! {
     KeyRevoked,
     /// A number would have opened one gap too many.
     OverBound,
+    /// A batch was ordered while its member was suspended.
+    Suspended,
+    /// A retired client was told that a number would never be applied.
+    Retired,
     /// A linearizable read had to wait for a block that had been acknowledged elsewhere.
     ReadWaited,
     /// A majority made progress while the other replicas kept their faults.

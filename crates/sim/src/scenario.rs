@@ -1,15 +1,15 @@
 //! All that a seed settles before its run begins. Bounds are shrunk at random, so that a run of a
 //! few hundred blocks meets full windows, compaction, snapshots and retention.
 
-use std::time::Duration;
+use std::{num::NonZero, time::Duration};
 
-use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Quota};
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::{History, HistoryOptions, LogOptions, Retention};
 use kestrel_types::{
-    AccountId, Amount, Block, BlockId, ClusterId, Currency, Digest, Height, MemberId, Term,
-    Timestamp,
+    AccountId, Amount, Block, BlockId, ClusterId, Currency, Digest, Height, MemberId, MemberLimits,
+    Term, Timestamp,
 };
 
 use crate::{
@@ -24,10 +24,10 @@ use crate::{
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
-const TIGHT_LIMITS: Limits = Limits {
-    ranges: Quota { assured: 3, member_max: 6, total_max: 12 },
-    holds: Quota { assured: 1, member_max: 2, total_max: 4 },
-};
+fn tight_limits() -> Limits {
+    let member = MemberLimits { ranges_max: 4, holds_max: 2, ..MemberLimits::default() };
+    Limits { member, sweep_rows_max: NonZero::<u32>::MIN }
+}
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
@@ -75,7 +75,7 @@ impl Scenario {
             replicas,
             tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
             options: draw_options(dice),
-            limits: if dice.chance(0.1) { TIGHT_LIMITS } else { Limits::default() },
+            limits: if dice.chance(0.1) { tight_limits() } else { Limits::default() },
             restored: dice.chance(0.1),
             real_signatures: replicas <= 3 && dice.chance(0.02),
             through_codec: dice.chance(0.2),
@@ -94,6 +94,11 @@ impl Scenario {
             ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
             haunted: dice.chance(0.3),
         }
+    }
+
+    /// Whether members reach their limits, which the operator then changes too.
+    pub(crate) fn has_tight_limits(&self) -> bool {
+        self.limits != Limits::default()
     }
 
     /// The options of a node on a machine that has lost power so many times.

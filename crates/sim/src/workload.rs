@@ -2,8 +2,8 @@
 //! any change of order changes an outcome.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, Confirm, Currency, Hold, HoldId, Identity, KeyId, MemberId,
-    MemberKey, Operation, Transfer,
+    AccountId, Admin, Amount, Confirm, Currency, Hold, HoldId, Identity, KeyId, LimitsChange,
+    MemberId, MemberKey, Operation, Timestamp, Transfer,
 };
 
 use crate::dice::Dice;
@@ -71,8 +71,32 @@ fn admin(dice: &mut Dice) -> Admin {
     }
 }
 
+/// Changes a member's limits, or frees what it has used of them.
+fn limits_command(dice: &mut Dice) -> Admin {
+    let member = MemberId(dice.within(1..=MEMBERS));
+    match dice.within(0..=9) {
+        0 => {
+            let first = dice.within(0..=5);
+            Admin::RetireClients { member, first, last: first + dice.within(0..=1) }
+        }
+        1 | 2 => Admin::ReleaseHolds { member, lasting_until: Timestamp(0) },
+        _ => {
+            let change = LimitsChange {
+                ranges_max: Some(dice.within(2..=6) as u32),
+                holds_max: Some(dice.within(0..=3) as u32),
+                suspended: Some(dice.chance(0.2)),
+                ..LimitsChange::default()
+            };
+            Admin::SetLimits { member, change }
+        }
+    }
+}
+
 /// Something that this member might ask for.
-pub(crate) fn operation(member: MemberId, dice: &mut Dice) -> Operation {
+pub(crate) fn operation(member: MemberId, has_tight_limits: bool, dice: &mut Dice) -> Operation {
+    if member == MemberId::OPERATOR && has_tight_limits && dice.chance(0.2) {
+        return Operation::Admin(Box::new(limits_command(dice)));
+    }
     if member == MemberId::OPERATOR || dice.chance(0.005) {
         return Operation::Admin(Box::new(admin(dice)));
     }

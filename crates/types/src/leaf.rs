@@ -91,6 +91,8 @@ impl Message {
             Effect::Duplicate => [2, 0],
             Effect::OverBound => [3, 0],
             Effect::KeyRevoked => [4, 0],
+            Effect::Suspended => [5, 0],
+            Effect::Retired => [6, 0],
         };
         self.bytes(blind).bytes(&effect).numbers([client.member.0, client.number, seq.0])
     }
@@ -145,13 +147,29 @@ impl Message {
             Admin::SetOverdraft { account, limit } => self.tag(23).numbers([account.0, limit.0]),
             Admin::SetDebitCap { member, currency, cap } => {
                 self.tag(24).numbers([member.0]).bytes(&currency.letters());
-                self.tag(cap.is_some().into()).numbers([cap.unwrap_or_default().0])
+                self.optional(cap.map(|cap| cap.0))
+            }
+            Admin::SetLimits { member, change } => {
+                self.tag(25).numbers([member.0]);
+                self.optional(change.ranges_max).optional(change.holds_max);
+                self.optional(change.transfers_per_second).optional(change.history_bytes_per_day);
+                self.optional(change.weight).optional(change.suspended)
+            }
+            Admin::RetireClients { member, first, last } => {
+                self.tag(26).numbers([member.0, first, last])
+            }
+            Admin::ReleaseHolds { member, lasting_until } => {
+                self.tag(27).numbers([member.0, lasting_until.0])
             }
             Admin::ActivateRules { rules, ref without } => {
                 self.tag(31).numbers([rules.0.into(), without.len() as u64]);
                 without.iter().fold(self, |message, replica| message.numbers([replica.0.into()]))
             }
         }
+    }
+
+    fn optional(&mut self, number: Option<impl Into<u64>>) -> &mut Self {
+        self.tag(number.is_some().into()).numbers([number.map_or(0, Into::into)])
     }
 
     fn transfer(&mut self, transfer: &Transfer) -> &mut Self {

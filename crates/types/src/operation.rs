@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, MemberId, ReplicaId,
-    RulesVersion, Seq,
+    AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, LimitsChange, MemberId,
+    ReplicaId, RulesVersion, Seq, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -110,6 +110,14 @@ pub enum Admin {
     /// Bounds what a member has paid other members since genesis or holds for them, net of what
     /// they have paid it. `None` lifts the bound.
     SetDebitCap { member: MemberId, currency: Currency, cap: Option<Amount> },
+    /// Changes a member's limits, or suspends it.
+    SetLimits { member: MemberId, change: LimitsChange },
+    /// Bars the member's clients from `first` to `last` for ever, and frees their ranges of used
+    /// numbers. One request frees only so many: send more until one is refused.
+    RetireClients { member: MemberId, first: u64, last: u64 },
+    /// Releases the member's holds that would last until `lasting_until` or longer, the longest
+    /// first. One request releases only so many: send more until one is refused.
+    ReleaseHolds { member: MemberId, lasting_until: Timestamp },
     /// Puts newer rules in force from the next block on, if every replica but those in `without`
     /// is up and can run them. Those must be a minority, and stop until they are upgraded.
     ActivateRules { rules: RulesVersion, without: Box<[ReplicaId]> },
@@ -145,6 +153,9 @@ impl Admin {
             | Self::Issue { .. }
             | Self::SetOverdraft { .. }
             | Self::SetDebitCap { .. }
+            | Self::SetLimits { .. }
+            | Self::RetireClients { .. }
+            | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
         }
     }

@@ -14,11 +14,16 @@ pub enum Effect {
     Recorded(Outcome),
     /// The number was already used. Nothing changed.
     Duplicate,
-    /// The number would pass a bound on clients or gaps, or the member has more expired holds than
-    /// a block releases. Nothing changed.
+    /// The number would pass the member's limit on clients and gaps, or the member has more expired
+    /// holds than a block releases. Nothing changed.
     OverBound,
     /// The batch's key is not in force. Nothing changed.
     KeyRevoked,
+    /// The member is suspended. Nothing changed.
+    Suspended,
+    /// The client is retired, and the ledger no longer knows whether it used the number. Nothing
+    /// changed.
+    Retired,
 }
 
 /// The ledger's decision on a request. It uses up the request's number.
@@ -31,20 +36,28 @@ pub enum Outcome {
 }
 
 /// What a gateway tells a client about one request. Made from final blocks alone.
+///
+/// The retryable answers speak of this attempt only. Another attempt may have settled, or may yet,
+/// so the request must keep its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     /// The decision and its place. A retry gets those of the first attempt.
     Final(Outcome, Place),
     /// The number was used for a different operation.
     Conflict,
-    /// The number was used, so long ago that its outcome is past retention.
+    /// The number was used, or belongs to a retired client, and any outcome is past retention.
     TooOld,
-    /// The number was used, and this replica does not hold that history yet. Retryable.
+    /// Only the history knows the number's outcome, and this replica lacks some. Retryable.
     HistoryMissing,
     /// See [`Effect::OverBound`]. Retryable.
     OverBound,
     /// See [`Effect::KeyRevoked`]. Retryable with another key.
     KeyRevoked,
+    /// See [`Effect::Suspended`]. Retryable once the operator lifts the suspension.
+    Suspended,
+    /// The client is retired, and the whole history shows that it never used the number. So no
+    /// attempt has been applied, and none ever will be.
+    Retired,
 }
 
 macro_rules! refusals {
@@ -80,9 +93,9 @@ macro_rules! refusals {
 refusals! {
     ZeroAmount "zero_amount" Some("AM12"), "The amount is zero.";
     SameAccount "same_account" Some("AG01"), "The payer and the payee are one account.";
-    UnknownPayer "unknown_payer" Some("AC02"), "The paying account does not exist.";
-    UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist.";
-    NotOwner "not_owner" Some("AG01"), "The paying account belongs to another member.";
+    InvalidLimit "invalid_limit" None, "A rate or the weight is out of range, or the member is the operator.";
+    UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist, or is another member's and cannot take this payment.";
+    NotOwner "not_owner" Some("AG01"), "The paying account does not exist, or is another member's.";
     AccountClosed "account_closed" Some("AC04"), "An account is closed.";
     AccountFrozen "account_frozen" Some("AC06"), "An account is frozen.";
     CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
@@ -110,6 +123,8 @@ refusals! {
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
     RulesNotNewer "rules_not_newer" None, "Those rules, or newer ones, are already in force.";
     RulesUnsupported "rules_unsupported" None, "A replica is down, or cannot run those rules.";
+    InvalidClients "invalid_clients" None, "The span of clients is empty, or would leave the member none.";
+    AlreadyRetired "already_retired" None, "Those clients are retired, and all their ranges are freed.";
 }
 
 impl fmt::Display for Outcome {

@@ -1,9 +1,9 @@
 """The Python client of Kestrel.
 
 A request ends in one of three ways. A `Decision` is final: settled, or refused with a reason.
-`Conflict` is final too: the number belongs to another operation. After any other `KestrelError`
-the outcome is not known, and the only safe thing to do is to send the same operation under the
-same number again.
+`Conflict` is final too: the number belongs to another operation, and so is `Retired`. After any
+other `KestrelError` the outcome is not known, and the only safe thing to do is to send the same
+operation under the same number again.
 """
 
 from .client import Client, Feed, Freshness
@@ -15,6 +15,8 @@ from .errors import (
     KestrelError,
     LogbookError,
     NotFound,
+    Retired,
+    Suspended,
     TooOld,
     Unauthenticated,
     Unknown,
@@ -29,6 +31,7 @@ from .model import (
     Entry,
     FeedEntry,
     Hold,
+    Limits,
     Linked,
     LogEntry,
     Member,
@@ -62,6 +65,7 @@ __all__ = [
     "Invalid",
     "InvalidProof",
     "KestrelError",
+    "Limits",
     "Linked",
     "LogEntry",
     "Logbook",
@@ -77,7 +81,9 @@ __all__ = [
     "Recorded",
     "Release",
     "Replica",
+    "Retired",
     "Statement",
+    "Suspended",
     "TooOld",
     "Transfer",
     "Unauthenticated",

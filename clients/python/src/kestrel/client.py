@@ -40,6 +40,8 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
     operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "was used before what the cluster retains"),
     operation_pb2.VERDICT_KEY_REVOKED: (errors.Unauthenticated, "was sent with a revoked key"),
+    operation_pb2.VERDICT_SUSPENDED: (errors.Suspended, "was sent while the member is suspended"),
+    operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
 RETRYABLE: dict[int, str] = {
     operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
@@ -149,7 +151,7 @@ class Client:
         return model.open_hold(reply)
 
     def member_details(self, member: int | None = None, freshness: Freshness = "session") -> Member:
-        """The member's keys, net debits and caps. Only the operator may name another member."""
+        """The member's keys, positions and limits. Only the operator may name another member."""
         request = ledger_pb2.GetMemberRequest(member=member, token=self._token_for(freshness))
         reply = self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
         return model.member(reply.member, self._observe(reply.height))

@@ -21,6 +21,18 @@ class Unauthenticated(KestrelError):
     """The key is unknown or revoked. This says nothing of earlier attempts under the number."""
 
 
+class Suspended(KestrelError):
+    """The operator has suspended the member. This says nothing of earlier attempts."""
+
+
+class Retired(KestrelError):
+    """The operator has retired the client number.
+
+    Said of one request, this is final: it was never applied and never will be, so it may be sent
+    anew under another client number.
+    """
+
+
 class Forbidden(KestrelError):
     """Only the operator may ask this."""
 

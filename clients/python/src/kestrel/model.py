@@ -1,6 +1,6 @@
 """What a member asks and is told, and its translation to the wire. Sums are in minor units."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from typing import NamedTuple
 
 from .errors import Invalid, KestrelError
@@ -10,6 +10,8 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_DUPLICATE,
     operation_pb2.VERDICT_OVER_BOUND,
     operation_pb2.VERDICT_KEY_REVOKED,
+    operation_pb2.VERDICT_SUSPENDED,
+    operation_pb2.VERDICT_RETIRED,
 )
 
 
@@ -127,14 +129,32 @@ class Position:
 
 
 @dataclass(frozen=True)
+class Limits:
+    """What the operator allows one member. A client takes one range, and each gap another."""
+
+    ranges_max: int
+    holds_max: int
+    transfers_per_second: int
+    history_bytes_per_day: int
+    weight: int
+    suspended: bool
+
+
+@dataclass(frozen=True)
 class Member:
-    """A member at one final `height`, with the ids of its keys and its position by currency."""
+    """A member at one final `height`, with the ids of its keys and its position by currency.
+
+    `ranges` and `holds` are what it has used of its `limits`.
+    """
 
     id: int
     name: str
     keys: list[int]
     revoked_keys: list[int]
     positions: dict[str, Position]
+    limits: Limits
+    ranges: int
+    holds: int
     height: int
 
 
@@ -275,7 +295,9 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
         it.currency: Position(it.net_debit, it.held, it.cap if it.HasField("cap") else None)
         for it in wire.positions
     }
-    return Member(wire.id, wire.name, list(wire.keys), list(wire.revoked_keys), positions, height)
+    keys = list(wire.keys), list(wire.revoked_keys)
+    limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
+    return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height)
 
 
 def statement(page: ledger_pb2.GetStatementResponse) -> Statement:

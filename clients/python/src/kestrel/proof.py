@@ -4,6 +4,7 @@ This follows docs/receipts.md, and shares no code with the replicas.
 """
 
 import struct
+from dataclasses import fields
 from typing import Any, Self
 
 from blake3 import blake3
@@ -174,11 +175,21 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "set_overdraft":
             return b"\x17" + _numbers(it.account, it.limit)
         case "set_debit_cap":
-            cap = bytes([it.HasField("cap")]) + _numbers(it.cap)
-            return b"\x18" + _numbers(it.member) + _currency(it.currency) + cap
+            return b"\x18" + _numbers(it.member) + _currency(it.currency) + _optional(it, "cap")
+        case "set_limits":
+            limits = (_optional(it, limit.name) for limit in fields(model.Limits))
+            return b"\x19" + _numbers(it.member) + b"".join(limits)
+        case "retire_clients":
+            return b"\x1a" + _numbers(it.member, it.first, it.last)
+        case "release_holds":
+            return b"\x1b" + _numbers(it.member, it.lasting_until_us)
         case "activate_rules":
             return b"\x1f" + _numbers(it.rules, len(it.without), *it.without)
     raise InvalidProof("the operator's command is unknown")
+
+
+def _optional(message: Any, field: str) -> bytes:
+    return bytes([message.HasField(field)]) + _numbers(getattr(message, field))
 
 
 def _root(leaf: bytes, path: proof_pb2.Path) -> bytes:

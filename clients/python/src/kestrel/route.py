@@ -37,6 +37,8 @@ LASTING: dict[str, type[errors.KestrelError]] = {
     "forbidden": errors.Forbidden,
     "not_found": errors.NotFound,
     "too_old": errors.TooOld,
+    "suspended": errors.Suspended,
+    "retired": errors.Retired,
 }
 NOT_SERVING = "catching up, stopping, or cut off from a majority"
 

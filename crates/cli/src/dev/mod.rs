@@ -52,7 +52,8 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     if !layout.profile().exists() {
-        init::create(&layout, &args.sites.resolve()?, demo::members(), demo::accounts())?;
+        let (sites, limits) = (args.sites.resolve()?, Default::default());
+        init::create(&layout, &sites, demo::members(), demo::accounts(), limits)?;
     }
     let _lock = DirectoryLock::take(&layout.0)?;
     let configs: Result<Vec<_>, _> =

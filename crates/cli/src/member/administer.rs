@@ -17,6 +17,7 @@ use kestrel_types::{
 use serde_json::json;
 
 use super::{
+    limits,
     number::{Numbering, Submitted},
     session::{Connection, Session, read_key},
 };
@@ -106,7 +107,7 @@ enum MemberCommand {
         #[command(flatten)]
         out: KeyFile,
     },
-    /// Show a member's keys, caps and net debits.
+    /// Show a member's keys, caps, net debits and limits.
     Show { member: MemberId },
     /// Add or revoke a member's keys.
     #[command(subcommand, alias = "key")]
@@ -124,6 +125,8 @@ enum MemberCommand {
         #[arg(long, default_value = "EUR")]
         currency: Currency,
     },
+    #[command(flatten)]
+    Limits(limits::Command),
 }
 
 #[derive(Subcommand)]
@@ -179,6 +182,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         MemberCommand::Cap { member, limit, currency, .. } => {
             Admin::SetDebitCap { member, currency, cap: limit }
         }
+        MemberCommand::Limits(command) => return limits::run(command, &session, &numbering).await,
     };
     numbering.submit(&session, operation(admin)).await?.report(&session, &[])
 }
@@ -256,5 +260,6 @@ fn describe(member: &Member) -> String {
         let Position { currency, net_debit, held, .. } = position;
         format!("{currency}: net debit {net_debit}, held {held}, {cap}")
     }));
+    lines.extend(limits::describe(member));
     lines.join("\n  ")
 }

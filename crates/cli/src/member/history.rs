@@ -23,7 +23,7 @@ fn place_text(place: Place) -> String {
     format!("{}:{}", place.height, place.index)
 }
 
-fn parse_time(text: &str) -> Result<Timestamp> {
+pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
     Ok(Timestamp(text.parse::<jiff::Timestamp>()?.as_microsecond().try_into()?))
 }
 

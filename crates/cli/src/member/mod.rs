@@ -6,6 +6,7 @@
 
 mod administer;
 mod history;
+mod limits;
 mod number;
 mod pay;
 mod proof;
@@ -37,7 +38,7 @@ pub(crate) enum Command {
     Verify(proof::VerifyArgs),
     /// Open, fund, freeze and close accounts, as the operator.
     Account(administer::AccountArgs),
-    /// Admit members and manage their keys and caps, as the operator.
+    /// Admit members and manage their keys, caps and limits, as the operator.
     Member(administer::MemberArgs),
 }
 

@@ -312,6 +312,8 @@ fn conclude(answer: Answer) -> Result<Result<Decision, Error>, Obstacle> {
         Answer::Conflict => Ok(Err(Error::Conflict)),
         Answer::TooOld => Ok(Err(Error::TooOld)),
         Answer::KeyRevoked => Ok(Err(Error::Unauthenticated("the key was revoked".into()))),
+        Answer::Suspended => Ok(Err(Error::Suspended)),
+        Answer::Retired => Ok(Err(Error::Retired)),
         Answer::HistoryMissing => Err(Obstacle::HistoryMissing),
         Answer::OverBound => Err(Obstacle::OverBound),
     }

@@ -93,7 +93,7 @@ impl Replay {
             Effect::Recorded(_) if used => return wrong("was applied twice"),
             Effect::Recorded(outcome) => outcome,
             Effect::Duplicate if !used => return wrong("was taken for a repeat"),
-            Effect::Duplicate | Effect::OverBound | Effect::KeyRevoked => return,
+            _ => return,
         };
         if !self.books.apply(client.member, payment, outcome) {
             wrong(&format!("should not have been {outcome}"));

@@ -261,7 +261,10 @@ impl Member {
             }
             Some(Answer::Conflict) => Reply::Conflict,
             Some(Answer::HistoryMissing | Answer::OverBound) | None => Reply::Unknown,
-            Some(answer @ (Answer::TooOld | Answer::KeyRevoked)) => {
+            Some(
+                answer
+                @ (Answer::TooOld | Answer::KeyRevoked | Answer::Suspended | Answer::Retired),
+            ) => {
                 self.recorder.add(begun_us, replica, Exchange::Failed(format!("{answer:?}")));
                 Reply::Unknown
             }

@@ -1,15 +1,15 @@
 //! What only the operator may do.
 
 use kestrel_types::{
-    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Identity, KeyId, MemberId, Refusal,
-    ReplicaId, RulesVersion, TEXT_BYTES_MAX,
+    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Identity, KeyId, LimitsChange,
+    MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
 };
 
-use super::{Rules, Verdict, payments::require_open, require};
+use super::{Rules, Verdict, payments::require_open, require, require_room};
 use crate::{
     rows::{AccountRow, KeyRow, MemberRow, SupplyRow},
-    state::{ROWS_MAX, State},
-    storage::{Row, Slot, Table},
+    state::State,
+    storage::Slot,
 };
 
 impl Rules<'_> {
@@ -17,7 +17,9 @@ impl Rules<'_> {
         require(sender == MemberId::OPERATOR, Refusal::NotOperator)?;
         let state = &mut *self.state;
         match *admin {
-            Admin::AddMember { member, ref name } => state.add_member(member, name),
+            Admin::AddMember { member, ref name } => {
+                state.add_member(member, name, self.limits.member)
+            }
             Admin::AddKey { member, key, hash } => state.add_key(member, key, hash),
             Admin::RevokeKey { member, key } => state.revoke_key(member, key),
             Admin::OpenAccount { account, owner, currency } => state.open(account, owner, currency),
@@ -27,6 +29,11 @@ impl Rules<'_> {
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
+            Admin::SetLimits { member, change } => state.set_limits(member, change),
+            Admin::RetireClients { member, first, last } => self.retire(member, first, last),
+            Admin::ReleaseHolds { member, lasting_until } => {
+                self.release_all(member, lasting_until)
+            }
         }
     }
 
@@ -53,11 +60,21 @@ impl Rules<'_> {
 }
 
 impl State {
-    pub(crate) fn add_member(&mut self, id: MemberId, name: &str) -> Verdict {
+    pub(crate) fn add_member(&mut self, id: MemberId, name: &str, limits: MemberLimits) -> Verdict {
         require(self.member(id).is_none(), Refusal::MemberExists)?;
         require(name.len() <= TEXT_BYTES_MAX, Refusal::InvalidName)?;
         require_room(&self.members)?;
-        self.members.push(MemberRow { id, name: name.into(), ..MemberRow::default() });
+        let limits = if id == MemberId::OPERATOR { MemberLimits::UNLIMITED } else { limits };
+        self.members.push(MemberRow { id, name: name.into(), limits, ..MemberRow::default() });
+        Ok(())
+    }
+
+    /// A limit below what the member has takes nothing away. It only stops the member adding more.
+    fn set_limits(&mut self, member: MemberId, change: LimitsChange) -> Verdict {
+        let slot = self.member(member).ok_or(Refusal::UnknownMember)?;
+        let limits = self.members[slot].limits.with(change);
+        require(member != MemberId::OPERATOR && limits.is_valid(), Refusal::InvalidLimit)?;
+        self.members.edit(slot).limits = limits;
         Ok(())
     }
 
@@ -136,8 +153,4 @@ impl State {
         let slot = self.supply(self.accounts[account].currency);
         self.supplies.edit(slot)
     }
-}
-
-fn require_room<R: Row>(table: &Table<R>) -> Verdict {
-    require(table.rows().len() < ROWS_MAX, Refusal::LedgerFull)
 }

@@ -2,11 +2,17 @@
 //!
 //! Each range is a row of its own, so a client with a million gaps costs no more to hash than one
 //! with none. Only a number that touches no range makes a new row, and only that can be over bound.
+//!
+//! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
+//! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
 
-use kestrel_types::{ClientId, Effect, Seq};
+use kestrel_types::{ClientId, Effect, MemberId, Refusal, Seq};
 
-use super::Rules;
-use crate::{rows::RangeRow, storage::Slot};
+use super::{Rules, Verdict, require, require_room};
+use crate::{
+    rows::{RangeRow, RetirementRow},
+    storage::Slot,
+};
 
 impl Rules<'_> {
     /// The slot of the client's highest range.
@@ -35,12 +41,53 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// The effect of a request that cannot be recorded now. A repeat must still be told of its first.
-    pub(crate) fn put_off(&self, client: ClientId, Seq(seq): Seq) -> Effect {
+    pub(crate) fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
         let ranges = &self.state.ranges;
-        let before = ranges.slots().at_or_below(client, seq);
-        let is_used = before.is_some_and(|slot| seq <= ranges[slot].last);
-        if is_used { Effect::Duplicate } else { Effect::OverBound }
+        ranges.slots().at_or_below(client, seq).is_some_and(|slot| seq <= ranges[slot].last)
+    }
+
+    #[inline]
+    pub(crate) fn is_retired(&self, client: ClientId) -> bool {
+        let spans = &self.state.retirements;
+        spans.slots().at_or_below(client).is_some_and(|slot| spans[slot].covers(client))
+    }
+
+    /// Retires the member's clients from `first` to `last`, and frees the lowest of their ranges.
+    pub(super) fn retire(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
+        self.state.member(member).ok_or(Refusal::UnknownMember)?;
+        require(first <= last, Refusal::InvalidClients)?;
+        let client = |number| ClientId { member, number };
+        let (spans, ranges) = (&self.state.retirements, &self.state.ranges);
+        let span_of = |number| {
+            let span = spans.slots().at_or_below(client(number)).map(|slot| spans[slot]);
+            span.filter(|span| span.covers(client(number)))
+        };
+        let joined = RetirementRow {
+            member,
+            first: span_of(first.saturating_sub(1)).map_or(first, |below| below.first),
+            last: span_of(last.saturating_add(1)).map_or(last, |above| above.last),
+        };
+        require((joined.first, joined.last) != (0, u64::MAX), Refusal::InvalidClients)?;
+        let is_new = span_of(first).is_none_or(|span| span.last < last);
+        let theirs = ranges.slots().by_first.range((client(first), 0)..=(client(last), u64::MAX));
+        let freed: Vec<_> = theirs.map(|(key, _)| *key).take(self.sweep_rows_max()).collect();
+        require(is_new || !freed.is_empty(), Refusal::AlreadyRetired)?;
+        require_room(spans)?;
+
+        if is_new {
+            let spans = &mut self.state.retirements;
+            while let Some(slot) = spans.slots().at_or_below(client(joined.last))
+                && spans[slot].first >= joined.first
+            {
+                spans.swap_remove(slot);
+            }
+            spans.push(joined);
+        }
+        for key in &freed {
+            self.state.ranges.swap_remove(self.state.ranges.slots().by_first[key]);
+        }
+        self.state.edit_member(member).ranges -= freed.len() as u32;
+        Ok(())
     }
 
     fn use_number_out_of_order(&mut self, client: ClientId, seq: u64) -> Result<(), Effect> {
@@ -62,12 +109,12 @@ impl Rules<'_> {
                 self.state.edit_member(client.member).ranges -= 1;
             }
             (None, None) => {
-                let total = ranges.rows().len();
-                let member_has = &mut self.state.edit_member(client.member).ranges;
-                if !self.limits.ranges.admits_another(*member_has, total) {
+                let has_room = require_room(ranges).is_ok();
+                let member = self.state.member_row(client.member);
+                if member.ranges >= member.limits.ranges_max || !has_room {
                     return Err(Effect::OverBound);
                 }
-                *member_has += 1;
+                self.state.edit_member(client.member).ranges += 1;
                 self.state.ranges.push(RangeRow { client, first: seq, last: seq });
             }
         }

@@ -8,23 +8,14 @@
 
 use kestrel_types::{Confirm, HOLD_LIFETIME_MS_MAX, Hold, HoldId, MemberId, Refusal, Timestamp};
 
-use super::{
-    Guess, Rules, Verdict,
-    payments::{Payment, require_open},
-    require,
-};
+use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
 use crate::{rows::HoldRow, storage::Slot};
-
-/// The most holds of one member that a block releases, which takes well under a beat. A ledger that
-/// assures a member of fewer holds releases only that many.
-const EXPIRIES_MAX: u32 = 256;
 
 impl Rules<'_> {
     /// Releases holds whose time has come. A block does this before its first request.
     pub(crate) fn expire_holds(&mut self) {
         let holds = self.state.holds.slots();
-        let each_max = self.limits.holds.assured.clamp(1, EXPIRIES_MAX);
-        let share = |member| holds.due(member, self.now).take(each_max as usize);
+        let share = |member| holds.due(member, self.now).take(self.sweep_rows_max());
         let mut due: Vec<_> = holds.members_due(self.now).flat_map(share).collect();
         due.sort_unstable();
         for (_, member, id) in due {
@@ -39,32 +30,37 @@ impl Rules<'_> {
         holds.members_due(self.now).next().is_some() && holds.due(member, self.now).next().is_some()
     }
 
+    /// Another member's account is not looked at until the confirmation. A hold costs nothing and
+    /// its payee does not see it, so it must not show whether that account can be paid.
     pub(super) fn hold(&mut self, member: MemberId, hold: &Hold, guess: Guess) -> Verdict {
         require((1..=HOLD_LIFETIME_MS_MAX).contains(&hold.lifetime_ms), Refusal::InvalidLifetime)?;
         require(self.find_hold(member, hold.id).is_err(), Refusal::HoldExists)?;
-        let Payment { from, to, amount } = self.check(member, &hold.transfer, guess)?;
-        let (quota, total) = (self.limits.holds, self.state.holds.rows().len());
-        let holds = &mut self.state.edit_member(member).holds;
-        require(quota.admits_another(*holds, total), Refusal::TooManyHolds)?;
+        let payment @ Payment { from, amount, .. } = self.check(member, &hold.transfer, guess)?;
+        let holder = self.state.member_row(member);
+        require(holder.holds < holder.limits.holds_max, Refusal::TooManyHolds)?;
+        require_room(&self.state.holds)?;
 
-        *holds += 1;
+        self.state.edit_member(member).holds += 1;
         let expires = Timestamp(self.now.0.saturating_add(hold.lifetime_ms * 1000));
-        self.state.holds.push(HoldRow { member, id: hold.id, from, to, amount, expires });
-        self.reserve(Payment { from, to, amount });
+        let (id, to, is_external) = (hold.id, hold.transfer.to, self.is_external(payment));
+        let row = HoldRow { member, id, from, to, is_external, amount, expires };
+        self.state.holds.push(row);
+        self.reserve(&row, amount);
         Ok(())
     }
 
     /// A refusal leaves the hold open.
-    pub(super) fn confirm(&mut self, member: MemberId, confirm: &Confirm) -> Verdict {
+    pub(super) fn confirm(&mut self, member: MemberId, confirm: &Confirm, guess: Guess) -> Verdict {
         let Confirm { id, transfer } = confirm;
         require(transfer.amount.0 != 0, Refusal::ZeroAmount)?;
         let slot = self.find_hold(member, *id)?;
-        let HoldRow { from, to, amount: held, .. } = self.state.holds[slot];
-        let (payer, payee) = (&self.state.accounts[from], &self.state.accounts[to]);
-        require((payer.id, payee.id) == (transfer.from, transfer.to), Refusal::HoldMismatch)?;
-        let amount = i64::try_from(transfer.amount.0).ok().filter(|amount| *amount <= held);
+        let hold = self.state.holds[slot];
+        let held_for = (self.state.accounts[hold.from].id, hold.to);
+        require(held_for == (transfer.from, transfer.to), Refusal::HoldMismatch)?;
+        let amount = i64::try_from(transfer.amount.0).ok().filter(|amount| *amount <= hold.amount);
         let amount = amount.ok_or(Refusal::ExceedsHold)?;
-        require_open([payer, payee])?;
+        let (from, to) = self.find_parties(member, transfer, guess)?;
+        require(to.is_some(), Refusal::UnknownPayee)?;
 
         self.end_hold(slot);
         self.pay(Payment { from, to, amount });
@@ -75,22 +71,30 @@ impl Rules<'_> {
         self.find_hold(member, id).map(|slot| self.end_hold(slot))
     }
 
+    /// Releases the longest of the member's holds that would last until `time`, for the operator.
+    pub(super) fn release_all(&mut self, member: MemberId, time: Timestamp) -> Verdict {
+        self.state.member(member).ok_or(Refusal::UnknownMember)?;
+        let lasting = self.state.holds.slots().lasting_until(member, time);
+        let ids: Vec<_> = lasting.take(self.sweep_rows_max()).collect();
+        require(!ids.is_empty(), Refusal::UnknownHold)?;
+        ids.into_iter().try_for_each(|id| self.release(member, id))
+    }
+
     fn find_hold(&self, member: MemberId, id: HoldId) -> Result<Slot, Refusal> {
         self.state.holds.slots().by_id.get(&(member, id)).copied().ok_or(Refusal::UnknownHold)
     }
 
     fn end_hold(&mut self, slot: Slot) {
-        let HoldRow { member, from, to, amount, .. } = self.state.holds[slot];
+        let hold = self.state.holds[slot];
         self.state.holds.swap_remove(slot);
-        self.state.edit_member(member).holds -= 1;
-        self.reserve(Payment { from, to, amount: -amount });
+        self.state.edit_member(hold.member).holds -= 1;
+        self.reserve(&hold, -hold.amount);
     }
 
-    fn reserve(&mut self, Payment { from, to, amount }: Payment) {
-        let creditor = self.state.accounts[to].position;
-        let payer = self.state.accounts.edit(from);
+    fn reserve(&mut self, hold: &HoldRow, amount: i64) {
+        let payer = self.state.accounts.edit(hold.from);
         payer.held += amount;
-        if payer.position != creditor {
+        if hold.is_external {
             self.state.positions.edit(payer.position).held += amount;
         }
     }

@@ -19,8 +19,8 @@ use kestrel_types::{MemberId, Opening, Operation, Refusal, RulesVersion, Support
 
 use crate::{
     Limits,
-    state::State,
-    storage::{Bits, Slot},
+    state::{ROWS_MAX, State},
+    storage::{Bits, Row, Slot, Table},
 };
 
 /// Whether an operation took effect.
@@ -45,6 +45,10 @@ pub(crate) struct Rules<'a> {
 }
 
 impl Rules<'_> {
+    fn sweep_rows_max(&self) -> usize {
+        self.limits.sweep_rows_max.get() as usize
+    }
+
     /// Applies an operation of `sender`, given guesses that start with one for each of its transfers.
     #[inline]
     pub(crate) fn apply(
@@ -57,7 +61,7 @@ impl Rules<'_> {
             Operation::Transfer(transfer) => self.transfer(sender, transfer, guesses[0]),
             Operation::Linked(transfers) => self.link(sender, transfers, guesses),
             Operation::Hold(hold) => self.hold(sender, hold, guesses[0]),
-            Operation::Confirm(confirm) => self.confirm(sender, confirm),
+            Operation::Confirm(confirm) => self.confirm(sender, confirm, guesses[0]),
             Operation::Release(hold) => self.release(sender, *hold),
             Operation::Admin(admin) => self.administer(sender, admin),
         }
@@ -98,4 +102,8 @@ impl Openings {
 #[inline]
 fn require(condition: bool, refusal: Refusal) -> Verdict {
     if condition { Ok(()) } else { Err(refusal) }
+}
+
+fn require_room<R: Row>(table: &Table<R>) -> Verdict {
+    require(table.rows().len() < ROWS_MAX, Refusal::LedgerFull)
 }

@@ -1,4 +1,8 @@
 //! Transfers, alone and linked.
+//!
+//! A refusal tells its sender only about its own affairs, with one exception: a request that would
+//! otherwise have paid another member's account is told that it could not. So that is checked last,
+//! even across a link's transfers, and has one reason whatever is wrong with the account.
 
 use kestrel_types::{
     AccountId, AccountStatus, Balance, LINKED_TRANSFERS_MAX, MemberId, Opening, Refusal,
@@ -8,11 +12,12 @@ use kestrel_types::{
 use super::{Guess, Rules, Verdict, require};
 use crate::{rows::AccountRow, storage::Slot};
 
-/// A transfer that has passed every check.
+/// A transfer that has passed every check of the sender's own affairs.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Payment {
     pub(super) from: Slot,
-    pub(super) to: Slot,
+    /// `None` if the payee is not the sender's own and cannot be paid.
+    pub(super) to: Option<Slot>,
     pub(super) amount: i64,
 }
 
@@ -25,6 +30,7 @@ impl Rules<'_> {
         guess: Guess,
     ) -> Verdict {
         let payment = self.check(sender, transfer, guess)?;
+        require(payment.to.is_some(), Refusal::UnknownPayee)?;
         self.pay(payment);
         Ok(())
     }
@@ -38,24 +44,23 @@ impl Rules<'_> {
     ) -> Verdict {
         require((1..=LINKED_TRANSFERS_MAX).contains(&link.len()), Refusal::InvalidLink)?;
         let openings = self.openings.list.len();
-        let mut paid = [Payment::default(); LINKED_TRANSFERS_MAX];
-        for (nth, (transfer, guess)) in link.iter().zip(guesses).enumerate() {
-            match self.check(sender, transfer, *guess) {
-                Ok(payment) => paid[nth] = payment,
-                Err(refusal) => {
-                    for Payment { from, to, amount } in paid[..nth].iter().copied().rev() {
-                        self.pay(Payment { from: to, to: from, amount });
-                    }
-                    self.openings.truncate(openings);
-                    return Err(refusal);
-                }
+        let (mut paid, mut count) = ([Payment::default(); LINKED_TRANSFERS_MAX], 0);
+        let verdict = link.iter().zip(guesses).try_for_each(|(transfer, guess)| {
+            paid[count] = self.check(sender, transfer, *guess)?;
+            self.pay(paid[count]);
+            count += 1;
+            Ok(())
+        });
+        let are_payable = paid[..count].iter().all(|payment| payment.to.is_some());
+        verdict.and(require(are_payable, Refusal::UnknownPayee)).inspect_err(|_| {
+            for payment in paid[..count].iter().rev() {
+                self.pay(Payment { amount: -payment.amount, ..*payment });
             }
-            self.pay(paid[nth]);
-        }
-        Ok(())
+            self.openings.truncate(openings);
+        })
     }
 
-    /// Whether `sender` may make `transfer`, or reserve money for it.
+    /// Whether its own affairs let `sender` make `transfer`, or reserve money for it.
     #[inline]
     pub(super) fn check(
         &self,
@@ -63,45 +68,68 @@ impl Rules<'_> {
         transfer: &Transfer,
         guess: Guess,
     ) -> Result<Payment, Refusal> {
-        let [from, to] = self.parties(sender, transfer, guess)?;
-        let (payer, payee) = (&self.state.accounts[from], &self.state.accounts[to]);
+        let (from, to) = self.parties(sender, transfer, guess)?;
+        let payer = &self.state.accounts[from];
         let amount = i64::try_from(transfer.amount.0).ok().filter(|sum| *sum <= payer.available());
-        let amount = amount.ok_or(Refusal::InsufficientFunds)?;
+        let payment = Payment { from, to, amount: amount.ok_or(Refusal::InsufficientFunds)? };
         let position = &self.state.positions[payer.position];
-        if let Some(cap) = position.cap.filter(|_| payer.position != payee.position) {
-            let exposure = position.net_debit + position.held + amount;
+        if let Some(cap) = position.cap.filter(|_| self.is_external(payment)) {
+            let exposure = position.net_debit + position.held + payment.amount;
             require(i128::from(exposure) <= i128::from(cap.0), Refusal::DebitCapExceeded)?;
         }
-        Ok(Payment { from, to, amount })
+        Ok(payment)
     }
 
-    /// The payer and the payee, after every check that no payment can affect.
+    /// The payer and the [payee](Payment::to), after every check that no payment can affect.
     #[inline]
     pub(crate) fn parties(
         &self,
         sender: MemberId,
         transfer: &Transfer,
         guess: Guess,
-    ) -> Result<[Slot; 2], Refusal> {
+    ) -> Result<(Slot, Option<Slot>), Refusal> {
         let amount_min = if self.version >= RulesVersion::TRIAL { 2 } else { 1 };
         require(transfer.amount.0 >= amount_min, Refusal::ZeroAmount)?;
         require(transfer.from != transfer.to, Refusal::SameAccount)?;
-        let from = self.find(transfer.from, guess[0]).ok_or(Refusal::UnknownPayer)?;
-        let to = self.find(transfer.to, guess[1]).ok_or(Refusal::UnknownPayee)?;
-        let (payer, payee) = (&self.state.accounts[from], &self.state.accounts[to]);
-        require(payer.owner == sender, Refusal::NotOwner)?;
-        require_open([payer, payee])?;
-        require(payer.currency == payee.currency, Refusal::CurrencyMismatch)?;
-        Ok([from, to])
+        self.find_parties(sender, transfer, guess)
     }
 
-    /// Moves the money.
+    /// The same, after the checks of the accounts alone.
+    #[inline]
+    pub(super) fn find_parties(
+        &self,
+        sender: MemberId,
+        transfer: &Transfer,
+        guess: Guess,
+    ) -> Result<(Slot, Option<Slot>), Refusal> {
+        let accounts = &self.state.accounts;
+        let is_own = |slot: &Slot| accounts[*slot].owner == sender;
+        let from = self.find(transfer.from, guess[0]).filter(is_own).ok_or(Refusal::NotOwner)?;
+        let (payer, to) = (&accounts[from], self.find(transfer.to, guess[1]));
+        let can_pay = |to: Slot| {
+            require_open([payer, &accounts[to]])?;
+            require(payer.currency == accounts[to].currency, Refusal::CurrencyMismatch)
+        };
+        match to.filter(is_own) {
+            Some(own) => can_pay(own).map(|()| (from, to)),
+            None => require_open([payer]).map(|()| (from, to.filter(|to| can_pay(*to).is_ok()))),
+        }
+    }
+
+    /// Whether the money would leave its member.
+    #[inline]
+    pub(super) fn is_external(&self, Payment { from, to, .. }: Payment) -> bool {
+        let accounts = &self.state.accounts;
+        to.is_none_or(|to| accounts[to].owner != accounts[from].owner)
+    }
+
+    /// Moves the money. With no payee it only leaves the payer, until its link is reversed.
     #[inline]
     pub(super) fn pay(&mut self, Payment { from, to, amount }: Payment) {
-        let (debtor, creditor) = (self.credit(from, -amount), self.credit(to, amount));
-        if debtor != creditor {
+        let (debtor, creditor) = (self.credit(from, -amount), to.map(|to| self.credit(to, amount)));
+        if creditor != Some(debtor) {
             self.state.positions.edit(debtor).net_debit += amount;
-            self.state.positions.edit(creditor).net_debit -= amount;
+            creditor.inspect(|slot| self.state.positions.edit(*slot).net_debit -= amount);
         }
     }
 

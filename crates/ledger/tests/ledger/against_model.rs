@@ -96,7 +96,13 @@ fn the_traffic_meets_every_rule() {
     }
     let refusals = Refusal::ALL.iter().filter(|refusal| **refusal != Refusal::LedgerFull);
     let outcomes = refusals.map(|refusal| Outcome::Refused(*refusal)).chain([Outcome::Settled]);
-    let unrecorded = [Effect::Duplicate, Effect::OverBound, Effect::KeyRevoked];
+    let unrecorded = [
+        Effect::Duplicate,
+        Effect::OverBound,
+        Effect::KeyRevoked,
+        Effect::Suspended,
+        Effect::Retired,
+    ];
     for effect in outcomes.map(Effect::Recorded).chain(unrecorded) {
         assert!(seen.contains(&effect), "{effect:?} never happened");
     }
@@ -117,6 +123,10 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
             (one.currency, one.net_debit, model.held_for_others(member, one.currency), one.cap)
         });
         assert!(positions.eq(expected));
+        assert_eq!(state.limits(member), model.limits(member));
+        for client in (0..11).map(|number| ClientId { member, number }) {
+            assert_eq!(state.is_retired(client), model.is_retired(client));
+        }
 
         for id in (0..3).map(KeyId) {
             let key = key(member, id);

@@ -3,6 +3,7 @@
 mod against_model;
 mod checkpoints;
 mod genesis;
+mod limits;
 mod proofs;
 mod redo;
 mod rollback;

@@ -1,16 +1,18 @@
 //! The rules as tables. Each line is a block of one request, or a look at an account:
 //!
 //! ```text
-//! MEMBER[#SEQ][/KEY] OPERATION => EFFECT      a transfer is FROM>TO:AMOUNT
+//! MEMBER[.CLIENT][#SEQ][/KEY] OPERATION => EFFECT      a transfer is FROM>TO:AMOUNT
 //! account ID => BALANCE held HELD available AVAILABLE
 //! after MILLISECONDS
 //! ```
 
-use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options, Quota};
+use std::num::NonZero;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options};
 use kestrel_model::{block, key};
 use kestrel_types::{
-    Admin, Batch, ClientId, Confirm, Currency, Effect, Hold, KeyId, MemberId, Operation, Request,
-    Timestamp, Transfer,
+    Admin, Batch, ClientId, Confirm, Currency, Effect, Hold, KeyId, LimitsChange, MemberId,
+    MemberLimits, Operation, Request, Timestamp, Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -28,11 +30,12 @@ fn transfers() {
     run("
         1 pay 10>20:0    => refused:zero_amount
         1 pay 10>10:5    => refused:same_account
-        1 pay 99>20:5    => refused:unknown_payer
+        1 pay 99>20:5    => refused:not_owner
         1 pay 10>99:5    => refused:unknown_payee
         2 pay 10>20:5    => refused:not_owner
         0 pay 10>1:5     => refused:not_owner
-        1 pay 10>22:5    => refused:currency_mismatch
+        1 pay 10>12:5    => refused:currency_mismatch
+        1 pay 10>22:5    => refused:unknown_payee
         1 pay 10>20:101  => refused:insufficient_funds
         1 pay 10>20:18446744073709551615 => refused:insufficient_funds
         1 pay 10>20:100  => settled
@@ -47,10 +50,59 @@ fn the_first_broken_rule_is_the_one_given() {
     run("
         2 pay 99>99:0    => refused:zero_amount
         2 pay 99>99:500  => refused:same_account
-        2 pay 99>98:500  => refused:unknown_payer
-        2 pay 10>98:500  => refused:unknown_payee
         2 pay 10>22:500  => refused:not_owner
+        2 pay 20>22:500  => refused:currency_mismatch
+        2 pay 20>98:500  => refused:insufficient_funds
+        2 pay 20>98:100  => refused:unknown_payee
     ");
+}
+
+/// Account 31 is another member's, in each state that it can be in. No request that leaves it unpaid
+/// may have an effect that depends on which.
+#[test]
+fn a_request_that_pays_nothing_into_anothers_account_shows_nothing_about_it() {
+    let states = [
+        "",
+        "0 open 31 3 => settled",
+        "0 open 31 3 => settled\n0 freeze 31 => settled",
+        "0 open 31 3 => settled\n0 close 31 => settled",
+        "0 open 31 3 USD => settled",
+    ];
+    let probes = "
+        1 pay 31>10:1               => refused:not_owner
+        1 pay 20>31:1               => refused:not_owner
+        1 pay 10>31:101             => refused:insufficient_funds
+        1 hold 1 10>31:101 1000     => refused:insufficient_funds
+        1 link 10>31:1 10>20:100    => refused:insufficient_funds
+        1 link 10>31:1 10>20:0      => refused:zero_amount
+        1 link 10>31:1 10>12:1      => refused:currency_mismatch
+        1 link 10>31:1 10>22:1      => refused:unknown_payee
+        1 link 10>31:1 10>99:1      => refused:unknown_payee
+        0 cap 1 10                  => settled
+        1 pay 10>31:11              => refused:debit_cap_exceeded
+        1 link 10>31:5 10>20:6      => refused:debit_cap_exceeded
+        1 hold 1 10>31:10 1000      => settled
+        1 pay 10>20:1               => refused:debit_cap_exceeded
+        1 confirm 1 10>31:11        => refused:exceeds_hold
+        0 freeze 10                 => settled
+        1 confirm 1 10>31:1         => refused:account_frozen
+        1 pay 10>31:1               => refused:account_frozen
+        1 release 1                 => settled
+        account 10                  => 100 held 0 available 100
+    ";
+    for state in states {
+        run(&format!("{state}{probes}"));
+    }
+    // Whoever would really have paid learns that it cannot, and not why.
+    for state in [states[0], states[2], states[3], states[4]] {
+        run(&format!(
+            "{state}
+            1 pay 10>31:1           => refused:unknown_payee
+            1 hold 1 10>31:1 1000   => settled
+            1 confirm 1 10>31:1     => refused:unknown_payee
+            account 10              => 100 held 1 available 99"
+        ));
+    }
 }
 
 #[test]
@@ -101,8 +153,9 @@ fn holds_are_confirmed_released_or_expire() {
 #[test]
 fn a_member_whose_holds_expire_together_waits_for_their_release_and_nobody_else_does() {
     run_with(
-        Quota { assured: 1, member_max: 8, total_max: 16 },
+        1,
         "
+        0 limit 1 holds 6         => settled
         1#1 hold 1 10>20:10 1000  => settled
         1#2 hold 2 10>20:10 1000  => settled
         1#3 hold 3 10>20:10 1000  => settled
@@ -167,18 +220,18 @@ fn accounts_open_freeze_and_close() {
         0 open 0 1              => refused:account_exists
         0 open 40 4             => refused:unknown_member
         0 open 31 3             => settled
-        1 hold 1 10>31:5 1000   => settled
+        3 hold 1 30>31:5 1000   => settled
         0 freeze 31             => settled
-        1 pay 10>31:5           => refused:account_frozen
-        1 confirm 1 10>31:5     => refused:account_frozen
+        3 pay 30>31:5           => refused:account_frozen
+        3 confirm 1 30>31:5     => refused:account_frozen
         0 issue 31 5            => refused:account_frozen
         0 thaw 31               => settled
         1 pay 10>31:5           => settled
         0 close 31              => refused:account_not_empty
         3 pay 31>30:5           => settled
         0 close 31              => settled
-        1 confirm 1 10>31:5     => refused:account_closed
-        1 pay 10>31:5           => refused:account_closed
+        3 confirm 1 30>31:5     => refused:account_closed
+        3 pay 30>31:5           => refused:account_closed
         0 thaw 31               => refused:account_closed
         0 open 31 3             => refused:account_exists
         0 close 99              => refused:unknown_account
@@ -243,16 +296,95 @@ fn a_number_is_used_once_and_one_that_adjoins_a_range_is_always_admitted() {
     ");
 }
 
-fn at_most(assured: u32) -> Quota {
-    Quota { assured, member_max: 0, total_max: 0 }
+#[test]
+fn the_operator_sets_each_members_limits_but_not_its_own() {
+    run("
+        2 limit 2 holds 9       => refused:not_operator
+        0 limit 9 holds 9       => refused:unknown_member
+        0 limit 0 ranges 0      => refused:invalid_limit
+        0 limit 0 suspended 1   => refused:invalid_limit
+        0 limit 1 rate 0        => refused:invalid_limit
+        0 limit 1 weight 0      => refused:invalid_limit
+        0 limit 1 weight 1001   => refused:invalid_limit
+        1#1 hold 1 10>20:1 1000 => settled
+        0 limit 1 holds 0       => settled
+        0 limit 1 ranges 1      => settled
+        1#2 hold 2 10>20:1 1000 => refused:too_many_holds
+        1.1 pay 10>20:1         => OverBound
+        2.1 hold 1 20>10:1 1000 => settled
+        1#3 confirm 1 10>20:1   => settled
+        0 limit 1 ranges 2      => settled
+        1.1 pay 10>20:1         => settled
+    ");
+}
+
+#[test]
+fn a_suspended_member_records_nothing_and_is_still_paid() {
+    run("
+        1#1 pay 10>20:1         => settled
+        0 limit 1 suspended 1   => settled
+        1#2 pay 10>20:1         => Suspended
+        1#1 pay 10>20:1         => Duplicate
+        2 pay 20>10:5           => settled
+        0 limit 1 suspended 0   => settled
+        1#2 pay 10>20:1         => settled
+        account 10              => 103 held 0 available 103
+    ");
+}
+
+#[test]
+fn retiring_clients_frees_their_ranges_and_bars_all_their_numbers() {
+    run("
+        1.5#1 pay 10>20:1       => settled
+        1.6#1 pay 10>20:1       => settled
+        1.6#3 pay 10>20:1       => settled
+        1.9#1 pay 10>20:1       => OverBound
+        0 retire 1 7 4          => refused:invalid_clients
+        0 retire 1 4 7          => settled
+        1.5#1 pay 10>20:1       => Retired
+        1.6#3 pay 10>20:1       => Retired
+        1.6#4 pay 10>20:1       => Retired
+        1.7#1 pay 10>20:1       => Retired
+        2.5#1 pay 20>30:1       => settled
+        1.3#1 pay 10>20:1       => settled
+        1.8#1 pay 10>20:1       => settled
+        1.9#1 pay 10>20:1       => OverBound
+        0 retire 1 4 7          => settled
+        0 retire 1 5 7          => refused:already_retired
+        1.9#1 pay 10>20:1       => settled
+        0 retire 1 9 18446744073709551615 => settled
+        0 retire 1 0 3          => settled
+        0 retire 1 8 8          => refused:invalid_clients
+        1.8#2 pay 10>20:1       => settled
+        account 10              => 93 held 0 available 93
+    ");
+}
+
+#[test]
+fn the_operator_releases_a_members_longest_holds() {
+    run("
+        0 limit 1 holds 4       => settled
+        1 hold 1 10>20:1 1000   => settled
+        1 hold 2 10>20:2 2000   => settled
+        1 hold 3 10>20:4 3000   => settled
+        1 hold 4 10>20:8 4000   => settled
+        2 hold 4 20>10:8 4000   => settled
+        0 unhold 1 2000         => settled
+        account 10              => 100 held 3 available 97
+        0 unhold 1 2000         => settled
+        0 unhold 1 2000         => refused:unknown_hold
+        1 confirm 2 10>20:2     => refused:unknown_hold
+        account 10              => 100 held 1 available 99
+        account 20              => 100 held 8 available 92
+    ");
 }
 
 fn run(table: &str) {
-    run_with(at_most(2), table);
+    run_with(2, table);
 }
 
-fn run_with(holds: Quota, table: &str) {
-    let (mut ledger, mut now, mut next_seqs) = (genesis(holds), 0, [100; 5]);
+fn run_with(sweep_rows_max: u32, table: &str) {
+    let (mut ledger, mut now, mut next_seqs) = (genesis(sweep_rows_max), 0, [100; 5]);
     for line in table.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (action, expected) = line.split_once("=>").unwrap_or((line, ""));
         let mut execute = |now, batches: &[Batch]| {
@@ -280,14 +412,17 @@ fn run_with(holds: Quota, table: &str) {
     }
 }
 
-fn genesis(holds: Quota) -> Ledger {
+fn genesis(sweep_rows_max: u32) -> Ledger {
     let members = (0..4).map(MemberId).map(|id| GenesisMember {
         id,
         name: "".into(),
         keys: vec![(KeyId(0), key(id, KeyId(0)).hash())],
     });
     let genesis = Genesis {
-        limits: Limits { ranges: at_most(3), holds },
+        limits: Limits {
+            member: MemberLimits { ranges_max: 3, holds_max: 2, ..MemberLimits::default() },
+            sweep_rows_max: NonZero::new(sweep_rows_max).unwrap(),
+        },
         members: members.collect(),
         accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),
         ..Genesis::default()
@@ -298,10 +433,11 @@ fn genesis(holds: Quota) -> Ledger {
 fn batch(sender: &str, words: &[&str], next_seqs: &mut [u64]) -> Batch {
     let (sender, key) = sender.split_once('/').unwrap_or((sender, "0"));
     let (member, seq) = sender.split_once('#').unwrap_or((sender, ""));
+    let (member, number) = member.split_once('.').unwrap_or((member, "0"));
     let next_seq = &mut next_seqs[parse::<usize>(member)];
     *next_seq += 1;
     let seq = seq.parse().unwrap_or(kestrel_types::Seq(*next_seq));
-    let client = ClientId { member: parse(member), number: 0 };
+    let client = ClientId { member: parse(member), number: parse(number) };
     Batch { client, key: parse(key), requests: vec![Request { seq, operation: operation(words) }] }
 }
 
@@ -328,6 +464,9 @@ fn admin(words: &[&str]) -> Admin {
         ("key", [id]) => Admin::AddKey { member, key: parse(id), hash: Default::default() },
         ("revoke", [id]) => Admin::RevokeKey { member, key: parse(id) },
         ("open", [owner]) => Admin::OpenAccount { account, owner: parse(owner), currency },
+        ("open", [owner, code]) => {
+            Admin::OpenAccount { account, owner: parse(owner), currency: parse(code) }
+        }
         (verb @ ("freeze" | "thaw"), []) => Admin::SetFrozen { account, frozen: verb == "freeze" },
         ("close", []) => Admin::CloseAccount { account },
         ("issue", [amount]) => Admin::Issue { account, amount: parse(amount) },
@@ -335,7 +474,27 @@ fn admin(words: &[&str]) -> Admin {
         ("cap", cap) => {
             Admin::SetDebitCap { member, currency, cap: cap.first().copied().map(parse) }
         }
+        ("limit", [name, value]) => Admin::SetLimits { member, change: change(name, parse(value)) },
+        ("retire", [first, last]) => {
+            Admin::RetireClients { member, first: parse(first), last: parse(last) }
+        }
+        ("unhold", [milliseconds]) => {
+            let lasting_until = Timestamp(1000 * parse::<u64>(milliseconds));
+            Admin::ReleaseHolds { member, lasting_until }
+        }
         _ => panic!("no such operation: {words:?}"),
+    }
+}
+
+fn change(name: &str, value: u32) -> LimitsChange {
+    let given = |wanted| (name == wanted).then_some(value);
+    LimitsChange {
+        ranges_max: given("ranges"),
+        holds_max: given("holds"),
+        transfers_per_second: given("rate"),
+        history_bytes_per_day: None,
+        weight: given("weight"),
+        suspended: given("suspended").map(|value| value == 1),
     }
 }
 

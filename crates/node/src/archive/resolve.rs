@@ -122,11 +122,13 @@ impl Pending {
         let Some(found) = self.search.get_or_insert_with(start).step(history) else { return false };
         let block = found.iter().flatten().map(|first| first.place.height).next();
         self.search = None;
+        let effect = self.unresolved.effects[self.answers.len()];
         self.answers.push(match found {
             Ok(Some(first)) if first.operation == request.operation => {
                 Answer::Final(first.outcome, first.place)
             }
             Ok(Some(_)) => Answer::Conflict,
+            Ok(None) if effect == Effect::Retired => Answer::Retired,
             Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
             Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
         });
@@ -142,7 +144,8 @@ impl Pending {
                 Effect::Recorded(outcome) => Answer::Final(outcome, place),
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
-                Effect::Duplicate => return false,
+                Effect::Suspended => Answer::Suspended,
+                Effect::Duplicate | Effect::Retired => return false,
             });
         }
         true

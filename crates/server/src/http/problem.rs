@@ -52,9 +52,9 @@ impl From<Problem> for Rejection {
         let status = match problem.code {
             ProblemCode::Invalid => StatusCode::UNPROCESSABLE_ENTITY,
             ProblemCode::Unauthenticated => StatusCode::UNAUTHORIZED,
-            ProblemCode::Forbidden => StatusCode::FORBIDDEN,
+            ProblemCode::Forbidden | ProblemCode::Suspended => StatusCode::FORBIDDEN,
             ProblemCode::NotFound => StatusCode::NOT_FOUND,
-            ProblemCode::Conflict => StatusCode::CONFLICT,
+            ProblemCode::Conflict | ProblemCode::Retired => StatusCode::CONFLICT,
             ProblemCode::TooOld => StatusCode::GONE,
             ProblemCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ProblemCode::CatchingUp

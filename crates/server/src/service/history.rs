@@ -12,7 +12,7 @@ use kestrel_types::{
     Request, Seq, Timestamp, Transfer,
 };
 
-use super::{Service, Use, access::View, not_found, retryable, turned_away};
+use super::{Service, Use, access::View, not_found, retired, retryable, turned_away};
 
 type History = HistoryReader<RealDisk>;
 
@@ -70,16 +70,22 @@ impl Service {
         let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
-            let is_used = view.state.is_used(client, seq);
-            Ok((client, is_used, view.height()))
+            Ok((
+                client,
+                view.state.is_used(client, seq),
+                view.state.is_retired(client),
+                view.height(),
+            ))
         };
-        let (client, is_used, height) = self.view(key, request.token, look).await?;
-        if !is_used {
+        let (client, is_used, is_retired, height) = self.view(key, request.token, look).await?;
+        if !is_used && !is_retired {
             return Ok(pb::GetRequestResponse { request: None, answer: None, height: height.0 });
         }
         let attempt = self.look_up(key, height, move |history| history.find(client, seq)).await?;
         let detail = "the number was used before this cluster's history begins";
-        let attempt = attempt.ok_or_else(|| Problem::new(ProblemCode::TooOld, detail))?;
+        let missing =
+            || if is_retired { retired() } else { Problem::new(ProblemCode::TooOld, detail) };
+        let attempt = attempt.ok_or_else(missing)?;
         Ok(pb::GetRequestResponse {
             request: Some((&Request { seq, operation: attempt.operation }).into()),
             answer: Some(Answer::Final(attempt.outcome, attempt.place).into()),

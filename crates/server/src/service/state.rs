@@ -73,6 +73,9 @@ impl Service {
             keys: keys(false),
             revoked_keys: keys(true),
             positions: positions.collect(),
+            limits: Some(member.limits.into()),
+            ranges: member.ranges,
+            holds: member.holds,
         };
         Ok(pb::GetMemberResponse { member: Some(member), height: height.0 })
     }
@@ -105,6 +108,11 @@ impl Service {
         self.view(key, request.token, move |view| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
+            if view.state.is_retired(client) {
+                let detail = "the operator has retired this client. Its requests may have settled: \
+                              look each up, or send it again under the same number";
+                return Err(Problem::new(ProblemCode::Retired, detail));
+            }
             let used: Vec<_> = (view.state.used(client, USED_RANGES_MAX).iter())
                 .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
                 .collect();

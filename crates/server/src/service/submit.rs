@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, lookout::Pass, retryable, turned_away};
+use super::{Service, access::bad_key, lookout::Pass, retired, retryable, suspended, turned_away};
 
 /// How long a batch outside a stream waits for a majority.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -73,6 +73,8 @@ impl Service {
                  or expired holds that are still being released (send the same again)",
             )),
             Answer::KeyRevoked => Err(bad_key()),
+            Answer::Suspended => Err(suspended()),
+            Answer::Retired => Err(retired()),
         }
     }
 

@@ -78,10 +78,16 @@ impl Answers {
             Answer::Conflict => {
                 (first.is_some_and(|first| first.0 != request.operation), Some(Mark::Conflict))
             }
+            // A restored cluster has no history of what a client sent before.
+            Answer::TooOld if chain.is_retired(client) && chain.genesis() > Height(0) => {
+                (first.is_none() || self.history_expires, Some(Mark::TooOld))
+            }
             Answer::TooOld => (repeated && self.history_expires, Some(Mark::TooOld)),
             Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
             Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
             Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
+            Answer::Suspended => (fate.is_some_and(|it| it.turned_away), Some(Mark::Suspended)),
+            Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };
         ensure!(
             right,

@@ -4,7 +4,11 @@
 //! later than any replica can. Each such block is executed once more, on a ledger that never
 //! speculates, rolls back or restarts; and that ledger's balances are checked by plain arithmetic.
 
-use std::{collections::BTreeMap, slice, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice,
+    sync::Arc,
+};
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
@@ -75,13 +79,14 @@ pub(crate) struct Chain {
     /// By height. There is one for each term at most.
     candidates: BTreeMap<Height, Vec<Candidate>>,
     fates: BTreeMap<(ClientId, Seq), Fate>,
+    retired: BTreeSet<ClientId>,
 }
 
 impl Chain {
     pub(crate) fn new(reference: Ledger, replicas: usize) -> Self {
         let links = vec![Link::of(&reference)];
-        let (candidates, fates) = Default::default();
-        Self { quorum: quorum(replicas), reference, links, candidates, fates }
+        let (candidates, fates, retired) = Default::default();
+        Self { quorum: quorum(replicas), reference, links, candidates, fates, retired }
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -226,10 +231,12 @@ impl Chain {
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
         for (index, (client, request)) in (0..).zip(executed.body.requests()) {
             let (seq, operation) = (request.seq, &request.operation);
+            let is_retired = self.is_retired(client);
             let fate = self.fates.entry((client, seq)).or_default();
             let effect = executed.effects[index as usize];
             match effect {
                 Effect::Recorded(outcome) => {
+                    ensure!(!is_retired, AtMostOnce, "{seq} of the retired {client:?} was applied");
                     let place = Place { height: executed.header.height, index };
                     let earlier = fate.first.replace((operation.clone(), outcome, place));
                     ensure!(earlier.is_none(), AtMostOnce, "{seq} of {client:?} was applied twice");
@@ -238,7 +245,13 @@ impl Chain {
                     ensure!(fate.first.is_some(), NeverLost, "{seq} of {client:?} is no duplicate");
                     fate.repeated = true;
                 }
-                Effect::OverBound | Effect::KeyRevoked => fate.turned_away = true,
+                Effect::Retired => {
+                    ensure!(is_retired, NeverLost, "{client:?} is not retired");
+                    fate.repeated = true;
+                }
+                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                    fate.turned_away = true;
+                }
             }
             if effect != Effect::Recorded(Outcome::Settled) {
                 continue;
@@ -247,13 +260,20 @@ impl Chain {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
-            if let Operation::Admin(admin) = operation
-                && let Admin::Issue { account, amount } = **admin
-            {
-                credit(account, amount.0 as i64);
+            let Operation::Admin(admin) = operation else { continue };
+            match **admin {
+                Admin::Issue { account, amount } => credit(account, amount.0 as i64),
+                Admin::RetireClients { member, first, last } => {
+                    self.retired.extend((first..=last).map(|number| ClientId { member, number }));
+                }
+                _ => {}
             }
         }
         Ok(balances)
+    }
+
+    pub(crate) fn is_retired(&self, client: ClientId) -> bool {
+        self.retired.contains(&client)
     }
 
     fn tip(&self) -> &Link {

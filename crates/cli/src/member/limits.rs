@@ -1,0 +1,144 @@
+//! The part of `kestrel member` that bounds a member, and frees what it has used up.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use kestrel_client::{Decision, Member};
+use kestrel_types::{
+    Admin, LimitsChange, MemberId, MemberLimits, Operation, Outcome, Refusal, Timestamp,
+};
+
+use super::{
+    history::parse_time,
+    number::{Numbering, Submitted},
+    session::Session,
+};
+use crate::limits::LimitOptions;
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Change some of a member's limits. `member show` gives them all.
+    Limits {
+        member: MemberId,
+        #[command(flatten)]
+        limits: LimitOptions,
+    },
+    /// Record none of a member's requests. It can still read, and be paid.
+    Suspend { member: MemberId },
+    /// Lift a suspension.
+    Resume { member: MemberId },
+    /// Bar a span of a member's client numbers for ever, and free their ranges.
+    RetireClients {
+        member: MemberId,
+        /// The lowest client number to retire.
+        #[arg(long, value_name = "CLIENT")]
+        first: u64,
+        /// The highest, included.
+        #[arg(long, value_name = "CLIENT")]
+        last: u64,
+        /// Clients within the span that are to stay.
+        #[arg(long, value_name = "CLIENT", value_delimiter = ',')]
+        keep: Vec<u64>,
+    },
+    /// Release a member's holds without paying them.
+    ReleaseHolds {
+        member: MemberId,
+        /// Spare those that expire before this time, such as 2027-01-31T00:00:00Z.
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        lasting_until: Option<Timestamp>,
+    },
+}
+
+pub(super) async fn run(
+    command: Command,
+    session: &Session,
+    numbering: &Numbering,
+) -> Result<ExitCode> {
+    let set_suspended =
+        |suspended| LimitsChange { suspended: Some(suspended), ..Default::default() };
+    let (member, change) = match command {
+        Command::Limits { member, limits } => (member, limits.into()),
+        Command::Suspend { member } => (member, set_suspended(true)),
+        Command::Resume { member } => (member, set_suspended(false)),
+        Command::RetireClients { member, first, last, keep } => {
+            let retire = |(first, last)| Admin::RetireClients { member, first, last };
+            let commands = spans(first, last, keep).into_iter().map(retire).collect();
+            return sweep(session, numbering, commands, Refusal::AlreadyRetired).await;
+        }
+        Command::ReleaseHolds { member, lasting_until } => {
+            let lasting_until = lasting_until.unwrap_or_default();
+            let commands = vec![Admin::ReleaseHolds { member, lasting_until }];
+            return sweep(session, numbering, commands, Refusal::UnknownHold).await;
+        }
+    };
+    ensure!(change != LimitsChange::default(), "name a limit to change: see --help");
+    let set = Operation::Admin(Box::new(Admin::SetLimits { member, change }));
+    numbering.submit(session, set).await?.report(session, &[])
+}
+
+/// Sends each command until it is refused with `done`, since one request frees only so many rows.
+/// Reports the last that settled, or else the refusal, or whatever went wrong.
+async fn sweep(
+    session: &Session,
+    numbering: &Numbering,
+    commands: Vec<Admin>,
+    done: Refusal,
+) -> Result<ExitCode> {
+    ensure!(!commands.is_empty(), "that span holds no client to retire");
+    let mut reported: Option<Submitted> = None;
+    for command in commands {
+        loop {
+            let numbering = if reported.is_none() { numbering } else { &Numbering::FRESH };
+            let operation = Operation::Admin(Box::new(command.clone()));
+            let submitted = numbering.submit(session, operation).await?;
+            match submitted.result {
+                Ok(Decision { outcome: Outcome::Settled, .. }) => reported = Some(submitted),
+                Ok(Decision { outcome: Outcome::Refused(why), .. }) if why == done => {
+                    reported.get_or_insert(submitted);
+                    break;
+                }
+                _ => return submitted.report(session, &[]),
+            }
+        }
+    }
+    reported.expect("a command was sent").report(session, &[])
+}
+
+/// The spans that hold every number from `first` to `last` but those to `keep`.
+fn spans(first: u64, last: u64, mut keep: Vec<u64>) -> Vec<(u64, u64)> {
+    keep.retain(|kept| (first..=last).contains(kept));
+    keep.sort_unstable();
+    let firsts = [Some(first)].into_iter().chain(keep.iter().map(|kept| kept.checked_add(1)));
+    let lasts = keep.iter().map(|kept| kept.checked_sub(1)).chain([Some(last)]);
+    let spans = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
+    spans.filter(|(first, last)| first <= last).collect()
+}
+
+/// The lines of `member show` about limits.
+pub(super) fn describe(&Member { limits, ranges, holds, .. }: &Member) -> Vec<String> {
+    if limits == MemberLimits::UNLIMITED {
+        return vec![format!("{ranges} ranges, {holds} holds, no limits")];
+    }
+    let MemberLimits { ranges_max, holds_max, weight, .. } = limits;
+    let (rate, bytes) = (limits.transfers_per_second, limits.history_bytes_per_day);
+    let mut lines = vec![
+        format!("{ranges} of {ranges_max} ranges, {holds} of {holds_max} holds"),
+        format!("{rate} transfers a second, {bytes} bytes of history a day, weight {weight}"),
+    ];
+    lines.extend(limits.suspended.then(|| "SUSPENDED".into()));
+    lines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_leave_out_exactly_the_kept_clients() {
+        assert_eq!(spans(3, 9, vec![12, 6, 5, 6]), [(3, 4), (7, 9)]);
+        assert_eq!(spans(0, u64::MAX, vec![0, u64::MAX]), [(1, u64::MAX - 1)]);
+        assert_eq!(spans(4, 4, vec![4]), []);
+        assert_eq!(spans(5, 4, vec![]), []);
+    }
+}
