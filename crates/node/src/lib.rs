@@ -9,7 +9,8 @@
 //! ```
 //!
 //! Along the bottom runs the one chain that does not pass through the replica: the log gives up
-//! blocks only once both a snapshot and the history hold them durably.
+//! blocks only once both a snapshot and the history hold them durably. A fetched snapshot replaces
+//! the whole log, so it too waits for the history to be synced before it counts.
 
 mod archive;
 mod boot;

@@ -13,7 +13,7 @@ use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height};
 
 use self::{backfill::Backfill, resolve::Resolver};
-use crate::{Fatal, LogWork, Work, Worker};
+use crate::{Fatal, LogWork, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -31,6 +31,8 @@ pub enum ArchiveWork {
     Job(ArchiveJob),
     /// A snapshot at this height is durable. Once the history is too, the log can be compacted.
     SnapshotSaved(Height),
+    /// A fetched snapshot is about to take the place of the log, so the history must be durable.
+    SnapshotFetched,
 }
 
 /// Keeps the final history, answers retries from it, and shares it with peers.
@@ -122,6 +124,10 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         for job in jobs {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, out)?,
+                ArchiveWork::SnapshotFetched => {
+                    self.history.sync()?;
+                    out(Work::Snapshot(SnapshotWork::HistorySynced));
+                }
                 ArchiveWork::SnapshotSaved(height) => {
                     self.snapshot = self.snapshot.max(height);
                     self.unreached = self.unreached.max(Some(height));

@@ -63,6 +63,8 @@ pub enum SnapshotWork {
     Save(Box<(Checkpoint, Finality)>),
     /// The history has reached the last snapshot: durably remove these segments of the log.
     Discard(Vec<String>),
+    /// The history is durable: the snapshot that was fetched may go on the shelf.
+    HistorySynced,
 }
 
 /// Saves, serves and fetches snapshots.
@@ -81,6 +83,9 @@ pub struct SnapshotWorker<D: Disk> {
     /// from the snapshot before, so no new one may push that off the shelf.
     history_lags: bool,
     fetch: Option<Fetch<D>>,
+    /// What the last fetch brought, until the history is durable. Once it is on the shelf, a boot
+    /// prefers it to the log, and can no longer replay the blocks that the history had not synced.
+    fetched: Option<Fetched<D>>,
 }
 
 impl<D: Disk> SnapshotWorker<D> {
@@ -103,6 +108,7 @@ impl<D: Disk> SnapshotWorker<D> {
             shredder: Shredder::new(),
             history_lags: false,
             fetch: None,
+            fetched: None,
         };
         if let Some(SnapshotWork::Save(snapshot)) = save {
             worker.save(*snapshot)?;
@@ -137,7 +143,7 @@ impl<D: Disk> SnapshotWorker<D> {
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.shelf.add(height, saving.into_draft())?;
-            if self.fetch.is_none() {
+            if self.fetch.is_none() && self.fetched.is_none() {
                 self.shelf.disk().remove(shelf::FETCHING)?;
             }
             tracing::info!(%height, "saved a snapshot");
@@ -177,17 +183,23 @@ impl<D: Disk> SnapshotWorker<D> {
             fetch.follow_up(&self.peers, out);
             return Ok(());
         }
-        let mut report = None;
-        if let Some(Fetched { ledger, finality, draft }) =
-            self.fetch.take().map(Fetch::finish).transpose()?.flatten()
-        {
-            self.shelf.add(finality.header.height, draft)?;
-            // An older one would keep the whole of the replaced state in memory until it was done.
-            let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
-            older.map(|saving| saving.into_draft().abandon()).transpose()?;
-            report = Some(Box::new(finality.clone()));
-            out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
-        }
+        self.fetched = self.fetch.take().map(Fetch::finish).transpose()?.flatten();
+        out(match self.fetched {
+            Some(_) => Work::Archive(ArchiveWork::SnapshotFetched),
+            None => Work::Replica(Event::SnapshotFetched(None)),
+        });
+        Ok(())
+    }
+
+    fn shelve_fetched(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
+        let Fetched { ledger, finality, draft } =
+            self.fetched.take().expect("only a fetch has the history synced");
+        self.shelf.add(finality.header.height, draft)?;
+        // An older one would keep the whole of the replaced state in memory until it was done.
+        let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
+        older.map(|saving| saving.into_draft().abandon()).transpose()?;
+        let report = Some(Box::new(finality.clone()));
+        out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
         out(Work::Replica(Event::SnapshotFetched(report)));
         Ok(())
     }
@@ -216,6 +228,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     self.receive(now, route, &bytes, out)?;
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
+                SnapshotWork::HistorySynced => self.shelve_fetched(out)?,
                 SnapshotWork::Discard(names) => {
                     names.iter().try_for_each(|name| self.discard(name))?;
                     self.history_lags = false;

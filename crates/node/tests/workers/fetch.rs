@@ -5,7 +5,7 @@ use kestrel_replica::{
     Command, Endpoint, Envelope, Event, ExecutionJob, Message, Route, SnapshotJob, Tick,
 };
 use kestrel_store::{Disk, snapshot};
-use kestrel_types::{Header, Height, Incarnation, Provenance, ReplicaId};
+use kestrel_types::{Header, Height, Incarnation, Provenance, Record, ReplicaId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -280,4 +280,20 @@ fn a_fetched_snapshot_alone_never_compacts_the_log() {
     rig.command(Command::Execute(ExecutionJob::Install { wanted: false })).unwrap();
     assert_eq!(*rig.node.execution.final_state().header(), header(6));
     assert_eq!(network.hosts[0].files("log-"), segments);
+}
+
+/// A fetched snapshot takes the place of the log, which until then stood in for all that the history
+/// had not synced.
+#[test]
+fn a_power_cut_after_a_fetch_loses_no_block_that_was_final_before_it() {
+    for seed in 0..20 {
+        let mut network = Network::new(&[0, 24, 24]);
+        network.rigs[0].settle(1..=9).unwrap();
+        network.rigs[0].events.clear();
+        assert_eq!(network.fetch(9, |_, _| {}).unwrap(), Some(header(20)));
+        network.rigs[0].write([Record::Restart(header(20).id())]).unwrap();
+        network.hosts[0].lose_power(seed);
+        let gaps = network.hosts[0].boot().node.history.gaps();
+        assert_eq!(gaps, [Height(10)..=Height(20)], "seed {seed}");
+    }
 }
