@@ -79,3 +79,4 @@ prototypes that came before the first commit.
 
 | | Chosen |
 |---|---|
+| [Ledger time](ledger-time.md) | bounds on the true time, held over on the monotonic clock |

@@ -141,7 +141,7 @@ class History:
                 self.hold("2 time never goes back", header.time_us >= parent.time_us, header, parent)
                 claimed = (header.time_us, header.requests_total - parent.requests_total)
                 self.hold("2 the log fits the headers", claimed == (block.time_us, len(block.entries)), header)
-            self.ledger.begin(height, block.time_us)
+            self.ledger.begin(height, block.time_us, block.holds_from_us)
             for index, entry in enumerate(block.entries):
                 self._execute(height, index, entry)
 

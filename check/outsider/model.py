@@ -67,7 +67,7 @@ class Ledger:
         self.rows, self.draft, self.expiries = {}, {}, defaultdict(list)
         self.in_arrears = set()  # members with expired holds that this block did not release
         self.past = defaultdict(lambda: ([], []))
-        self.height = self.time_us = 0
+        self.height = self.time_us = self.holds_from_us = 0
 
     def __getitem__(self, name):
         return self.draft[name] if name in self.draft else self.rows.get(name)
@@ -94,8 +94,8 @@ class Ledger:
                 values.append(value)
         self.draft = {}
 
-    def begin(self, height, time_us):
-        self.height, self.time_us = height, time_us
+    def begin(self, height, time_us, holds_from_us):
+        self.height, self.time_us, self.holds_from_us = height, time_us, holds_from_us
         self.in_arrears = {member for member, queue in self.expiries.items() if not self._release_expired(queue)}
         self._commit()
 
@@ -200,7 +200,7 @@ class Ledger:
         require(not self[name], "hold_exists")
         self._affordable(member, t)
         self._shift(payer(t), t.to, held=t.amount)
-        expires_us = self.time_us + hold.lifetime_ms * 1_000
+        expires_us = self.holds_from_us + hold.lifetime_ms * 1_000
         self.draft[name] = Hold(payer(t), t.to, t.amount, expires_us, bool(self._own(member, t.to)))
         heapq.heappush(self.expiries[member], (expires_us, name))
 

@@ -15,6 +15,8 @@ from .wire import Key
 
 FLOOD_STREAMS, BATCHES_A_STREAM, SINGLE_BATCHES, BATCH_MAX = 4, 16, 8, 1_024
 HOARD, REVOCATION_BOUND_S, KEYS_A_SECOND, FIRST_KEY = 800, 10, 3, 1_000_000
+# One every 3 ms. A hold outlives its lifetime by about 0.4 s.
+CHASERS = 200
 # A fault can reorder a batch or two even where there is only one queue.
 OVERTAKINGS_MIN = 3
 
@@ -116,13 +118,13 @@ class Neighbours(Worker):
             await self.hoard()
 
     async def hoard(self):
-        """Equal holds that all expire in the next block, chased by confirmations, payments and reads."""
+        """Equal holds that all expire in one block, chased by confirmations, payments and reads until they have."""
         key, replica = self.cast.hoarder, self.anywhere()
         source = self.cast.account(key.member, 0)
         payment, numbers = transfer(source, source + 1, 1), self.numbers(key, self.client, HOARD)
         holds = [pb.Request(seq=seq, hold=pb.Hold(id=seq, transfer=payment, lifetime_ms=1)) for seq in numbers]
         self.spawn(self.settle_from(replica, key, holds))
-        for seq in self.numbers(key, self.client, 12):
+        for seq in self.numbers(key, self.client, CHASERS):
             confirm = pb.Request(seq=seq, confirm=pb.Confirm(id=self.random.choice(numbers), transfer=payment))
             self.spawn(self.settle_from(replica, key, [confirm if seq % 2 else pb.Request(seq=seq, transfer=payment)]))
             await asyncio.sleep(0.003)

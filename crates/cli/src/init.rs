@@ -7,7 +7,6 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -135,7 +134,8 @@ pub(crate) fn create(
     let genesis = Genesis {
         cluster: ClusterId(Digest(rand::random())),
         secret: rand::random(),
-        time: Timestamp(UNIX_EPOCH.elapsed()?.as_micros() as u64),
+        // Ledger time never goes back, so one machine's clock must not set it. The first block does.
+        time: Timestamp(0),
         limits: Limits { member: limits, ..Limits::default() },
         members: members.collect(),
         accounts,

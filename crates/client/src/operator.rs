@@ -23,6 +23,8 @@ pub struct LogBlock {
     pub height: Height,
     /// Its time.
     pub time: Timestamp,
+    /// The time from which its holds count their lifetimes.
+    pub holds_from: Timestamp,
     /// Every request by its index, repeats too, with its sender and what execution did with it.
     pub entries: Vec<(ClientId, Request, Effect)>,
 }
@@ -46,7 +48,8 @@ impl Client {
         let block = |block: pb::LogBlock| {
             let entries = block.entries.into_iter().map(TryInto::try_into);
             let (height, time) = (Height(block.height), Timestamp(block.time_us));
-            Ok(LogBlock { height, time, entries: entries.collect::<Result<_, _>>()? })
+            let holds_from = Timestamp(block.holds_from_us);
+            Ok(LogBlock { height, time, holds_from, entries: entries.collect::<Result<_, _>>()? })
         };
         Ok(LogPage {
             blocks: page.blocks.into_iter().map(block).collect::<Result<_, Error>>()?,

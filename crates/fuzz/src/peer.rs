@@ -41,7 +41,9 @@ pub(crate) fn blocks() -> Vec<Vec<u8>> {
     let ticket = RECORDING.blocks.iter().find_map(|it| it.executed.body.tickets.first());
     let parcel = kestrel_types::Parcel { ticket: ticket.expect("there are parcels").0, bytes };
     let recorded = RECORDING.blocks.iter().map(|block| block.executed.block.bytes.to_vec());
-    recorded.chain([Block::pack(Default::default(), &[0; 32], &[parcel]).to_vec()]).collect()
+    recorded
+        .chain([Block::pack(kestrel_types::Timestamp(0), &[0; 32], &[parcel]).to_vec()])
+        .collect()
 }
 
 /// A chunk's index, then its bytes. A false chunk must not spoil the true one that follows it.

@@ -113,6 +113,7 @@ impl Stages<'_> {
                     next_version: version,
                     support,
                     now: time,
+                    holds_from: time.max(prepared.body.holds_from),
                     openings,
                 };
                 rules.expire_holds();

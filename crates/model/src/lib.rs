@@ -14,7 +14,7 @@ use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currency, Digest, Effect,
     Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation, Outcome, Request,
-    RulesVersion, requests_root,
+    RulesVersion, Timestamp, requests_root,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -37,6 +37,8 @@ pub struct Model {
     pub retirements: Vec<(MemberId, u64, u64)>,
     /// Every member, with its name and its limits.
     pub members: Vec<(MemberId, Box<str>, MemberLimits)>,
+    /// Where the lifetimes of the present block's holds begin.
+    holds_from: Timestamp,
     /// What genesis and the operator have created. Balances must always add up to it.
     money: Vec<(Currency, i128)>,
     /// What the last block attests.
@@ -76,6 +78,7 @@ impl Model {
         });
         let mut model = Self {
             header: Header { cluster: genesis.cluster, time: genesis.time, ..Header::default() },
+            holds_from: genesis.time,
             accounts: Vec::new(),
             holds: Vec::new(),
             ranges: Vec::new(),
@@ -107,6 +110,7 @@ impl Model {
         let before: BTreeMap<_, _> =
             self.accounts.iter().map(|one| (one.id, one.balance)).collect();
         self.header.time = parent.time.max(body.time);
+        self.holds_from = self.header.time.max(body.holds_from);
         self.expire_holds();
 
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());

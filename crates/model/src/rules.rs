@@ -120,7 +120,7 @@ impl Model {
         let own = self.holds.iter().filter(|hold| hold.member == member).count();
         refuse_if([(own >= self.member(member)?.holds_max as usize, TooManyHolds)])?;
         let Transfer { from, to, amount, .. } = *transfer;
-        let expires = self.header.time.0.saturating_add(lifetime_ms * 1000);
+        let expires = self.holds_from.0.saturating_add(lifetime_ms * 1000);
         let is_external = self.own(member, to).is_none();
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
         self.edit(from).held.0 += amount.0;

@@ -4,10 +4,10 @@ use std::num::NonZero;
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
-    AccountId, Admin, Amount, Batch, Block, BlockId, ClientId, Confirm, Currency, Height, Hold,
-    HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey, MemberLimits,
-    Operation, Parcel, ReplicaId, Request, RulesVersion, Seq, Support, Term, Ticket, Timestamp,
-    Transfer, codec,
+    AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
+    Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
+    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesVersion, Seq, Support, Term, Ticket,
+    Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -23,14 +23,14 @@ pub fn key(member: MemberId, key: KeyId) -> MemberKey {
 }
 
 /// A block of term 1 that holds `batches`.
-pub fn block(height: Height, time: Timestamp, batches: &[Batch]) -> Block {
+pub fn block(height: Height, time: impl Into<BlockTime>, batches: &[Batch]) -> Block {
     attested_block(height, time, &Support::default(), batches)
 }
 
 /// The same, from a leader that says which rules the replicas can run.
 pub fn attested_block(
     height: Height,
-    time: Timestamp,
+    time: impl Into<BlockTime>,
     support: &Support,
     batches: &[Batch],
 ) -> Block {
@@ -102,7 +102,9 @@ impl Traffic {
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
         let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
-        let Block { id, bytes } = block(height, Timestamp(time), &batches);
+        let holds_from = Timestamp(self.now + self.random.random_range(0..3) * 1000);
+        let Block { id, bytes } =
+            block(height, BlockTime { time: Timestamp(time), holds_from }, &batches);
         let mut bytes = bytes.to_vec();
         match self.random.random_range(0..30) {
             0 => bytes.clear(),

@@ -8,12 +8,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use kestrel_types::{Block, Parcel, ReplicaId, Support, Term, Ticket, Timestamp, quorum};
+use kestrel_types::{Block, BlockTime, Parcel, ReplicaId, Support, Term, Ticket};
 
 use crate::{Lane, Pipeline, Replica, lanes::Lanes, order::Order};
-
-/// How far a block's time may lie from that of a majority's clocks.
-const SKEW_US_MAX: u64 = 1_000_000;
 
 pub(crate) struct Cutter {
     /// The term that this replica leads or stands for. Gateways send parcels again for another.
@@ -40,7 +37,7 @@ enum Heard {
 impl Replica {
     pub(crate) fn on_parcel(&mut self, from: ReplicaId, lane: Lane, parcel: Parcel) {
         self.cutter.enter(self.own_term());
-        if self.cutter.term.is_some() && parcel.ticket.replica == from {
+        if self.cutter.term.is_some() {
             let has_room = self.cutter.lanes.has_room(lane, 2 * self.tuning.gateway_bytes_max);
             if has_room && self.cutter.taken.insert(parcel.ticket) {
                 self.cutter.lanes.push(self.now(), lane, parcel);
@@ -56,7 +53,8 @@ impl Replica {
         while self.block_due().is_some_and(|due| due <= self.now()) {
             let bytes_max = self.brake.block_bytes_max(self.tuning.block_bytes_max);
             let parcels = self.cutter.lanes.take(bytes_max, self.room_for_heavy());
-            let bytes = self.cutter.pack(self.now(), self.block_time(), &self.attest(), &parcels);
+            let time = self.ledger_clock.stamp(self.clock.wall, self.now());
+            let bytes = self.cutter.pack(self.now(), time, &self.attest(), &parcels);
             self.brake.charge(self.now(), bytes.len());
             self.order.as_mut().expect("only a leader has a block due").propose(bytes);
             self.order();
@@ -64,8 +62,10 @@ impl Replica {
     }
 
     pub(crate) fn block_due(&self) -> Option<Duration> {
-        let may_cut =
-            self.leads_durably() && !self.elector.is_handing_over() && self.window_has_room();
+        let may_cut = self.leads_durably()
+            && !self.elector.is_handing_over()
+            && self.window_has_room()
+            && self.ledger_clock.is_set();
         let (cutter, interval) = (&self.cutter, self.beat.block_interval);
         let (lanes, room) = (&cutter.lanes, self.room_for_heavy());
         let ready_bytes = lanes.shared_bytes() + lanes.own_bytes().min(room);
@@ -90,23 +90,6 @@ impl Replica {
     fn own_term(&self) -> Option<Term> {
         let (term, leader) = self.order.as_ref().and_then(Order::leader_or_choice)?;
         (leader == self.id()).then_some(term)
-    }
-
-    /// The leader's clock, kept close to the time that a majority of clocks have reached. The
-    /// ledger's time never goes back, so one block from next year would expire every hold, put all
-    /// history past retention, and then stop time for a year. Zero takes the parent's time.
-    fn block_time(&self) -> Timestamp {
-        let mut clocks: Vec<_> =
-            self.peers.wall_clocks(self.now()).chain([self.clock.wall]).collect();
-        clocks.sort_unstable();
-        let Some(Timestamp(agreed)) =
-            clocks.into_iter().nth_back(quorum(self.peers.replicas()) - 1)
-        else {
-            return Timestamp(0);
-        };
-        let (earliest, latest) =
-            (agreed.saturating_sub(SKEW_US_MAX), agreed.saturating_add(SKEW_US_MAX));
-        Timestamp(self.clock.wall.0.clamp(earliest, latest))
     }
 
     /// Which rules the replicas can run. That takes room in a block only during an upgrade.
@@ -154,7 +137,7 @@ impl Cutter {
     fn pack(
         &mut self,
         now: Duration,
-        time: Timestamp,
+        time: BlockTime,
         support: &Support,
         parcels: &[Parcel],
     ) -> Bytes {

@@ -1,6 +1,9 @@
 //! Forward: the gateway wraps admitted batches in parcels, sends them to the leader, and keeps them
 //! until they are final. Sending a parcel twice is harmless, since the ledger applies each request
 //! at most once, so the gateway sends again whenever one may have been lost.
+//!
+//! A leader needs only a majority, so it may stay in office although one gateway cannot reach it.
+//! That gateway relays its parcels through a peer that can.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,7 +13,7 @@ use std::{
 use bytes::BytesMut;
 use kestrel_types::{BATCH_REQUESTS_MAX, Parcel, ReplicaId, Term, Ticket};
 
-use crate::{Endpoint, Lane, Message, Notice, Replica, Submission};
+use crate::{Endpoint, Lane, Message, Notice, Replica, Standing, Submission};
 
 /// A parcel that is not final this long after it was last sent, plus twice what blocks have lately
 /// taken, is sent again.
@@ -27,9 +30,18 @@ pub(crate) struct Forwarder {
     /// Sealed and not yet final, by number.
     in_flight: BTreeMap<u64, InFlight>,
     /// Where those were last sent.
-    target: Option<(Term, ReplicaId)>,
+    target: Option<Target>,
     /// The weight of the shared lane's batches, sealed or not.
     shared_requests: u64,
+}
+
+/// Where parcels go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target {
+    term: Term,
+    replica: ReplicaId,
+    /// Whether that is not the leader of the term, but a follower that passes them on.
+    relays: bool,
 }
 
 struct InFlight {
@@ -65,9 +77,20 @@ impl Replica {
 
     pub(crate) fn on_reconnected(&mut self, peer: ReplicaId) {
         self.pulse_soon();
-        if self.forwarder.target.is_some_and(|(_, target)| target == peer) {
+        if self.forwarder.target.is_some_and(|target| target.replica == peer) {
             self.resend(|_| Duration::ZERO);
         }
+    }
+
+    pub(crate) fn on_relay(&mut self, lane: Lane, parcel: Parcel) {
+        if let Some(leader) = self.leader_in_touch() {
+            self.send(leader, Message::Forward(lane, parcel));
+        }
+    }
+
+    /// The leader, if that is another replica and each of the two hears the other.
+    pub(crate) fn leader_in_touch(&self) -> Option<ReplicaId> {
+        self.leader().filter(|leader| self.peers.live_pulse(*leader, self.now()).is_some())
     }
 
     pub(crate) fn resend_overdue(&mut self) {
@@ -84,11 +107,25 @@ impl Replica {
 
     /// The leader or, during an election, the candidate that this replica voted for: parcels that
     /// travel with the vote are in the new leader's first blocks, a round trip sooner.
-    fn parcel_target(&self) -> Option<(Term, ReplicaId)> {
-        match &self.order {
+    fn parcel_target(&self) -> Option<Target> {
+        let direct = match &self.order {
             Some(order) => order.leader_or_choice(),
             None => self.peers.claimed_leader(self.now()),
+        };
+        self.relay().or(direct.map(|(term, replica)| Target { term, replica, relays: false }))
+    }
+
+    /// The nearest follower of a leader that this replica cannot reach. A recovering replica never
+    /// relays: the leader must know of its new incarnation before it orders its barrier.
+    fn relay(&self) -> Option<Target> {
+        let now = self.now();
+        let is_cut_off = self.is_leaderless(now) && self.peers.claimed_leader(now).is_none();
+        if !is_cut_off || self.standing() == Standing::Suspect {
+            return None;
         }
+        self.peers.nearest_first(now).into_iter().find_map(|replica| {
+            Some(Target { term: self.peers.last_pulse(replica)?.follows?, replica, relays: true })
+        })
     }
 
     /// Sends again each parcel that was last sent at least its lane's `age` ago.
@@ -111,10 +148,13 @@ impl Replica {
     }
 
     fn dispatch(&mut self, lane: Lane, parcel: Parcel) {
-        match self.forwarder.target {
-            Some((_, target)) if target == self.id() => self.on_parcel(target, lane, parcel),
-            Some((_, target)) => self.send(target, Message::Forward(lane, parcel)),
-            None => {}
+        let Some(Target { replica, relays, .. }) = self.forwarder.target else { return };
+        if relays {
+            self.send(replica, Message::Relay(lane, parcel));
+        } else if replica == self.id() {
+            self.on_parcel(replica, lane, parcel);
+        } else {
+            self.send(replica, Message::Forward(lane, parcel));
         }
     }
 }

@@ -16,7 +16,7 @@
 //! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `lanes`
 //! and `throttle` (who waits under overload), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
 //! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back), `recency` (how old
-//! the state may be). `replica` holds the parts and calls them in turn.
+//! the state may be), `ledger_time` (what time it is). `replica` holds the parts and calls them in turn.
 
 mod admit;
 mod answer;
@@ -31,6 +31,7 @@ mod elect;
 mod forward;
 mod interface;
 mod lanes;
+mod ledger_time;
 mod message;
 mod order;
 mod peers;
@@ -45,6 +46,7 @@ mod throttle;
 
 pub use config::*;
 pub use interface::*;
+pub use ledger_time::{TimeBounds, TimeReport};
 pub use message::*;
 pub use replica::Replica;
 pub use status::{PeerStatus, Standing, Status};

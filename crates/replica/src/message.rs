@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_types::{
     Block, BlockId, Certificate, Height, Incarnation, MemberId, Parcel, ReplicaId, RulesVersion,
-    Term, Timestamp, Vote,
+    Term, Vote,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::{Standing, TimeReport};
 
 /// No encoded [`Envelope`] is longer, whatever the default [`Tuning`](crate::Tuning) lets through.
 pub const ENVELOPE_BYTES_MAX: usize = 32 << 20;
@@ -65,6 +65,8 @@ pub enum Message {
     Pulse(Box<Pulse>),
     /// From a gateway to the leader.
     Forward(Lane, Parcel),
+    /// From a gateway that cannot reach the leader, to a peer that can and will forward it.
+    Relay(Lane, Parcel),
     /// Raft's own traffic.
     Raft(RaftMessage),
     /// From all to all, for each block.
@@ -110,8 +112,8 @@ pub struct Challenge(pub u64);
 pub struct Pulse {
     /// The sender's monotonic clock.
     pub sent: Duration,
-    /// Its wall clock.
-    pub wall: Timestamp,
+    /// Its wall clock, and what it knows of the true time.
+    pub time: TimeReport,
     /// The `sent` of the receiver's latest pulse, plus the time that the sender has held it. `None`
     /// says that the sender has not heard from the receiver lately.
     pub echo: Option<Duration>,
@@ -121,6 +123,8 @@ pub struct Pulse {
     pub rules_max: RulesVersion,
     /// Its term, if it leads that term.
     pub leads: Option<Term>,
+    /// Its term, if it is in touch with another replica that leads that term.
+    pub follows: Option<Term>,
     /// The end of its log.
     pub ordered: Height,
     /// How far it is final.

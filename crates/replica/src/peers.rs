@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, RulesVersion, Support, Term, Timestamp};
+use kestrel_types::{Incarnation, ReplicaId, RulesVersion, Support, Term};
 
 use crate::{
     Challenge, Command, Endpoint, Envelope, Message, Pulse, Replica, Route, Standing, Tuning,
@@ -81,11 +81,12 @@ impl Replica {
         let (now, header) = (self.now(), self.chain.final_header());
         let pulse = Pulse {
             sent: now,
-            wall: self.clock.wall,
+            time: self.ledger_clock.report(self.clock.wall, now),
             echo: None,
             standing: self.standing(),
             rules_max: self.peers.rules_max,
             leads: self.is_leader().then_some(self.promise.term),
+            follows: self.leader_in_touch().map(|_| self.promise.term),
             ordered: self.chain.end().height,
             final_height: header.height,
             final_requests: header.requests_total,
@@ -126,6 +127,7 @@ impl Replica {
         if let Some(echo) = pulse.echo {
             peer.round_trips.truncate(SAMPLES_MAX - 1);
             peer.round_trips.push_front(now.saturating_sub(echo));
+            self.ledger_clock.hear(from, pulse.time, now.saturating_sub(echo), now);
         }
         // It has pulled much that the leader would otherwise send again, from where it left off.
         let was_away = |(last, _): &(Pulse, _)| last.standing != Standing::Active;
@@ -182,14 +184,6 @@ impl Peers {
 
     pub(crate) fn standing(&self, id: ReplicaId, now: Duration) -> Option<Standing> {
         self.live_pulse(id, now).map(|pulse| pulse.standing)
-    }
-
-    /// What each peer's wall clock must say by now, going by its last pulse.
-    pub(crate) fn wall_clocks(&self, now: Duration) -> impl Iterator<Item = Timestamp> {
-        let heard = self.peers.iter().flat_map(|peer| &peer.heard);
-        heard.map(move |(pulse, at)| {
-            Timestamp(pulse.wall.0.saturating_add((now - *at).as_micros() as u64))
-        })
     }
 
     /// The newest rules that each replica can run, going by those that are live.

@@ -17,6 +17,7 @@ use crate::{
     cut::Cutter,
     elect::Elector,
     forward::Forwarder,
+    ledger_time::LedgerClock,
     order::Order,
     peers::Peers,
     persist::Writer,
@@ -35,6 +36,7 @@ pub struct Replica {
     pub(crate) tuning: Tuning,
     pub(crate) provenance: Provenance,
     pub(crate) clock: Clock,
+    pub(crate) ledger_clock: LedgerClock,
     /// Given to the writer whenever it changes. Its term is at least that of every block.
     pub(crate) promise: Promise,
 
@@ -82,6 +84,7 @@ impl Replica {
         Self {
             provenance,
             clock,
+            ledger_clock: LedgerClock::new(id, verifier.replicas(), final_header.time, now),
             promise,
             admission: Admission::new(&tuning),
             forwarder: Forwarder::new(me),
@@ -178,6 +181,7 @@ impl Replica {
             Message::Hello(_) | Message::Welcome(_) => {}
             Message::Pulse(pulse) => self.on_pulse(from, *pulse),
             Message::Forward(lane, parcel) => self.on_parcel(from, lane, parcel),
+            Message::Relay(lane, parcel) => self.on_relay(lane, parcel),
             Message::Raft(message) => self.on_raft(from, message),
             Message::Vote(vote) => self.certifier.count(from, vote),
             Message::FinalBlocks(blocks) => self.on_final_blocks(from, blocks),

@@ -84,7 +84,8 @@ impl Replica {
         chain.execute_wait.add(now - slot.arrived_at);
         chain.executed = id.height;
         chain.unexecuted_bytes -= slot.block.bytes.len();
-        self.throttle.on_executed(now, slot.dispatched_at, slot.block.bytes.len());
+        // A small block is mostly framing, which would make the executor seem faster than it is.
+        self.throttle.on_executed(now, slot.dispatched_at, slot.block.parcels_bytes());
     }
 }
 

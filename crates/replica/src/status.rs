@@ -139,12 +139,17 @@ impl Replica {
         }
     }
 
+    /// Whether it has been out of touch with a leader for longer than an election explains.
+    pub(crate) fn is_leaderless(&self, now: Duration) -> bool {
+        self.elector.led_at.is_none_or(|at| now - at >= LEADERLESS_MAX)
+    }
+
     fn is_serving(&self, now: Duration) -> bool {
         let behind = self.certifier.certified_height().above(self.chain.final_height());
         self.standing() == Standing::Active
             && !self.halted
             && self.peers.trusted(now) + 1 >= quorum(self.peers.replicas())
-            && self.elector.led_at.is_some_and(|at| now - at < LEADERLESS_MAX)
+            && !self.is_leaderless(now)
             && behind <= self.tuning.window_blocks_max / 4
             && !self.is_lagging()
     }

@@ -69,6 +69,7 @@ fn message(message: &Message) -> String {
             format!("Pulse {standing:?} leads {leads:?} final {height} {vote:?} {certified:?}")
         }
         Message::Forward(_, parcel) => format!("Forward {}", parcel.ticket.number),
+        Message::Relay(_, parcel) => format!("Relay {}", parcel.ticket.number),
         Message::Vote(vote) => format!("Vote {}", name(vote.claim.block)),
         Message::Raft(raft) => match &raft.kind {
             RaftKind::Append { parent, blocks, .. } => {

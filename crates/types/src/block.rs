@@ -1,7 +1,7 @@
 //! A block at each stage of its life: ordered, executed, final.
 //!
 //! ```text
-//! Block.bytes   = time, salt, [Parcel], Support?   or nothing, for a new leader's first block
+//! Block.bytes   = times, salt, [Parcel], Support?  or nothing, for a new leader's first block
 //! Parcel.bytes  = Batch, Batch, ...                or nothing, for a barrier
 //! ```
 //!
@@ -65,11 +65,30 @@ pub struct Block {
 /// path says nothing about other members' requests.
 pub type Salt = [u8; 32];
 
+/// The times that a leader gives a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockTime {
+    /// See [`Body::time`].
+    pub time: Timestamp,
+    /// See [`Body::holds_from`].
+    pub holds_from: Timestamp,
+}
+
+/// The times by a clock that is exact.
+impl From<Timestamp> for BlockTime {
+    fn from(time: Timestamp) -> Self {
+        Self { time, holds_from: time }
+    }
+}
+
 /// A decoded block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body {
-    /// The leader's clock, or zero. The header's time is the later of this and its parent's.
+    /// The time by the leader, or zero. The header's time is the later of this and its parent's.
     pub time: Timestamp,
+    /// The block's holds count their lifetimes from here, or from the header's time if that is later.
+    /// It lies ahead by all that the leader cannot be sure of, so that no hold expires early.
+    pub holds_from: Timestamp,
     /// See [`Salt`].
     pub salt: Salt,
     /// Which rules the replicas could run.
@@ -84,16 +103,26 @@ pub struct Body {
 
 impl Block {
     /// The bytes of a block that holds these parcels, and in which no rules can be activated.
-    pub fn pack(time: Timestamp, salt: &Salt, parcels: &[Parcel]) -> Bytes {
-        codec::encode(&(time, salt, parcels)).into()
+    pub fn pack(time: impl Into<BlockTime>, salt: &Salt, parcels: &[Parcel]) -> Bytes {
+        codec::encode(&(time.into(), salt, parcels)).into()
     }
 
     /// The bytes of a block that also says which rules the replicas can run.
-    pub fn pack_with(time: Timestamp, salt: &Salt, support: &Support, parcels: &[Parcel]) -> Bytes {
+    pub fn pack_with(
+        time: impl Into<BlockTime>,
+        salt: &Salt,
+        support: &Support,
+        parcels: &[Parcel],
+    ) -> Bytes {
         if support.0.is_empty() {
             return Self::pack(time, salt, parcels);
         }
-        codec::encode(&(time, salt, parcels, support)).into()
+        codec::encode(&(time.into(), salt, parcels, support)).into()
+    }
+
+    /// The size of its parcels, without what every block carries however little it holds.
+    pub fn parcels_bytes(&self) -> usize {
+        codec::decode_prefix::<(BlockTime, Salt)>(&self.bytes).map_or(0, |(_, rest)| rest.len())
     }
 
     /// Whether `blocks` could follow `parent` in a log: heights in a row, and terms that never fall
@@ -112,12 +141,13 @@ impl Block {
     /// release that predates an operation those two are the same, so all releases read alike. The
     /// [`Body`] says where each parcel ended, and its gateway answers for the rest.
     pub fn open(&self, rules: RulesVersion) -> Body {
-        type Parts<'a> = (Timestamp, Salt, Vec<(Ticket, &'a [u8])>);
+        type Parts<'a> = (BlockTime, Salt, Vec<(Ticket, &'a [u8])>);
         let Ok(((time, salt, parcels), rest)) = codec::decode_prefix::<Parts<'_>>(&self.bytes)
         else {
             return Body { unread_bytes: self.bytes.len(), ..Body::default() };
         };
-        let mut body = Body { time, salt, ..Body::default() };
+        let BlockTime { time, holds_from } = time;
+        let mut body = Body { time, holds_from, salt, ..Body::default() };
         match codec::decode(rest) {
             Ok(support) => body.support = support,
             Err(codec::Malformed) => body.unread_bytes = rest.len(),

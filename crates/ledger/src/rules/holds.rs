@@ -41,7 +41,7 @@ impl Rules<'_> {
         require_room(&self.state.holds)?;
 
         self.state.edit_member(member).holds += 1;
-        let expires = Timestamp(self.now.0.saturating_add(hold.lifetime_ms * 1000));
+        let expires = Timestamp(self.holds_from.0.saturating_add(hold.lifetime_ms * 1000));
         let (id, to, is_external) = (hold.id, hold.transfer.to, self.is_external(payment));
         let row = HoldRow { member, id, from, to, is_external, amount, expires };
         self.state.holds.push(row);

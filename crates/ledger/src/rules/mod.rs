@@ -41,6 +41,8 @@ pub(crate) struct Rules<'a> {
     pub(crate) support: &'a Support,
     /// The block's time.
     pub(crate) now: Timestamp,
+    /// Where the lifetime of a new hold begins. Never before `now`.
+    pub(crate) holds_from: Timestamp,
     pub(crate) openings: &'a mut Openings,
 }
 

@@ -244,6 +244,7 @@ fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogRespo
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
+                holds_from_us: header.time.max(body.holds_from).0,
                 entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
             });
         }

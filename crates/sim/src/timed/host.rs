@@ -186,7 +186,8 @@ impl Cluster {
     /// Signals have a connection of their own, and so pass whatever queues on the link.
     fn carry(&mut self, envelope: Envelope) {
         let (from, to) = (envelope.route.from.replica.index(), envelope.route.to.replica.index());
-        if self.sites[from].cut_off || self.sites[to].cut_off {
+        let is_broken = self.sites[from].unreachable.contains(&to);
+        if is_broken || self.sites[from].cut_off || self.sites[to].cut_off {
             return;
         }
         let mut arrival = self.now + self.setup.delays.one_way(from, to);

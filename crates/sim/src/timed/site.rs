@@ -13,6 +13,8 @@ use crate::{agenda::Moment, dice::us};
 pub struct Site {
     /// It neither sends to the other replicas nor hears from them.
     pub cut_off: bool,
+    /// The sites that get nothing of what it sends.
+    pub unreachable: Vec<usize>,
     /// How much later all but signals reach it, as behind a jam.
     pub jam: Duration,
     /// How long its disk takes for a sync.
@@ -72,6 +74,7 @@ impl Site {
         };
         Self {
             cut_off: false,
+            unreachable: Vec::new(),
             jam: Duration::ZERO,
             sync_time: us(250),
             request_time,

@@ -2,6 +2,7 @@
 //! same on any machine. Safety under random faults is the simulator's business.
 
 mod lanes;
+mod links;
 
 use std::time::Duration;
 

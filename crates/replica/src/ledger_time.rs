@@ -1,0 +1,154 @@
+//! Ledger time: bounds on the true time that hold while any minority of wall clocks is wrong.
+//!
+//! As in Spanner's TrueTime, a replica never claims to know the time, only an interval that contains
+//! it. It narrows that interval from two sources:
+//!
+//! - **The wall clocks.** Each gives an interval of its own, and every majority has a right one
+//!   among it. So the true time is no earlier than what a majority has reached, and no later than
+//!   what a majority has not passed (Marzullo's algorithm).
+//! - **What was known before**, here or at a peer, carried forward on the monotonic clock (NTP's
+//!   *holdover*). That keeps the interval narrow when too few right clocks are left to outvote the
+//!   wrong ones, as with three replicas down.
+//!
+//! A block's time is then at most [`LEAD_MAX`] ahead of the true time, and its holds count their
+//! lifetimes from that much beyond the interval's end. So none expires early, however wide the
+//! interval is and whatever ledger time does next. A wide interval only makes them late.
+
+use std::time::Duration;
+
+use kestrel_types::{BlockTime, ReplicaId, Timestamp, quorum};
+use serde::{Deserialize, Serialize};
+
+/// A wall clock that is further than this from the true time counts as wrong.
+const ERROR_MAX: Duration = Duration::from_millis(100);
+/// A monotonic clock gains or loses at most one part in this many, as TrueTime assumes.
+const DRIFT_DIVISOR: u32 = 5000;
+/// How far a block's time may lie beyond the earliest that the true time can be. An exact clock lies
+/// [`ERROR_MAX`] and one message's delay beyond that, so its leader usually stamps what it says.
+const LEAD_MAX: Duration = Duration::from_millis(250);
+
+/// An interval that contains the true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeBounds {
+    /// Since the Unix epoch. A [`Timestamp`] would be too coarse for the drift of a millisecond.
+    earliest: Duration,
+    latest: Duration,
+}
+
+/// What a replica says of the time in each heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeReport {
+    /// Its wall clock, which may be wrong.
+    pub wall: Timestamp,
+    /// What it knows, which is right as long as a majority of wall clocks is.
+    pub bounds: TimeBounds,
+}
+
+/// One replica's knowledge of the time. Every `now` is a reading of its monotonic clock.
+pub(crate) struct LedgerClock {
+    me: ReplicaId,
+    /// By replica: where the true time lies if the clock was right when it was last read.
+    walls: Vec<TimeBounds>,
+    known: TimeBounds,
+    /// The moment that `walls` and `known` are true of.
+    as_of: Duration,
+}
+
+impl LedgerClock {
+    /// The clock of a replica that has just started, and holds a block of time `last`.
+    pub(crate) fn new(me: ReplicaId, replicas: usize, last: Timestamp, now: Duration) -> Self {
+        let earliest = Duration::from_micros(last.0).saturating_sub(LEAD_MAX);
+        let known = TimeBounds { earliest, ..TimeBounds::UNKNOWN };
+        Self { me, walls: vec![TimeBounds::UNKNOWN; replicas], known, as_of: now }
+    }
+
+    /// Reads this replica's own wall clock, and returns what to tell the peers.
+    pub(crate) fn report(&mut self, wall: Timestamp, now: Duration) -> TimeReport {
+        self.advance(now);
+        self.walls[self.me.index()] = TimeBounds::around(wall);
+        self.consult_walls();
+        TimeReport { wall, bounds: self.known }
+    }
+
+    /// Takes in a peer's report, which was made at most `age` ago.
+    pub(crate) fn hear(
+        &mut self,
+        from: ReplicaId,
+        report: TimeReport,
+        age: Duration,
+        now: Duration,
+    ) {
+        self.advance(now);
+        self.walls[from.index()] = TimeBounds::around(report.wall).aged(Duration::ZERO, age);
+        let theirs = report.bounds.aged(Duration::ZERO, age);
+        self.known = self.known.intersection(theirs).unwrap_or(self.known);
+        self.consult_walls();
+    }
+
+    /// Whether blocks can be stamped. That takes one report from a peer that can, or from a majority.
+    pub(crate) fn is_set(&self) -> bool {
+        self.known.latest < TimeBounds::UNKNOWN.latest
+    }
+
+    /// The times for a block that is cut now.
+    pub(crate) fn stamp(&mut self, wall: Timestamp, now: Duration) -> BlockTime {
+        let TimeBounds { earliest, latest } = self.report(wall, now).bounds;
+        let lead = |time: Duration| timestamp(time.saturating_add(LEAD_MAX));
+        BlockTime {
+            time: wall.clamp(timestamp(earliest), lead(earliest)),
+            holds_from: lead(latest),
+        }
+    }
+
+    fn advance(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.as_of, now);
+        for bounds in self.walls.iter_mut().chain([&mut self.known]) {
+            *bounds = bounds.aged(elapsed, elapsed);
+        }
+    }
+
+    /// Where the wall clocks contradict what was known, an assumption has failed: a majority was set
+    /// to another time, or this machine was suspended. The clocks then have the last word.
+    fn consult_walls(&mut self) {
+        let majority = quorum(self.walls.len());
+        let sorted = |end: fn(&TimeBounds) -> Duration| {
+            let mut ends = Vec::from_iter(self.walls.iter().map(end));
+            ends.sort_unstable();
+            ends
+        };
+        let earliest = sorted(|it| it.earliest)[self.walls.len() - majority];
+        let latest = sorted(|it| it.latest)[majority - 1];
+        assert!(earliest <= latest, "two majorities have a clock in common");
+        let agreed = TimeBounds { earliest, latest };
+        self.known = self.known.intersection(agreed).unwrap_or(agreed);
+    }
+}
+
+impl TimeBounds {
+    const UNKNOWN: Self = Self { earliest: Duration::ZERO, latest: Duration::MAX };
+
+    fn around(wall: Timestamp) -> Self {
+        let wall = Duration::from_micros(wall.0);
+        Self { earliest: wall.saturating_sub(ERROR_MAX), latest: wall + ERROR_MAX }
+    }
+
+    /// The bounds after a time that a monotonic clock puts between `least` and `most`.
+    fn aged(self, least: Duration, most: Duration) -> Self {
+        Self {
+            earliest: self.earliest.saturating_add(least - least / DRIFT_DIVISOR),
+            latest: self.latest.saturating_add(most).saturating_add(most / DRIFT_DIVISOR),
+        }
+    }
+
+    fn intersection(self, other: Self) -> Option<Self> {
+        let (earliest, latest) = (self.earliest.max(other.earliest), self.latest.min(other.latest));
+        (earliest <= latest).then_some(Self { earliest, latest })
+    }
+}
+
+fn timestamp(since_epoch: Duration) -> Timestamp {
+    Timestamp(since_epoch.as_micros().try_into().unwrap_or(u64::MAX))
+}
+
+#[cfg(test)]
+mod tests;

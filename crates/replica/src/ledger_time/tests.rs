@@ -1,0 +1,177 @@
+use std::ops::Range;
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR_MS: i64 = 3_600_000;
+const ROUND_TRIP: Duration = Duration::from_millis(160);
+/// What docs/guarantees.md allows a hold to be late by, before any drift.
+const LATE_MAX: Duration = Duration::from_millis(650 + 2 * 160);
+
+/// Seven clocks that exchange reports once a second. Each report is a full round trip old.
+struct Cluster {
+    now: Duration,
+    /// `None` while the replica is down.
+    clocks: [Option<LedgerClock>; 7],
+    errors_ms: [i64; 7],
+    /// The time of the last block.
+    time: Timestamp,
+}
+
+/// A hold, with the true time at which its lifetime is over.
+struct Hold {
+    expires: Timestamp,
+    over: Duration,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let (now, clocks) = (1_800_000_000 * SECOND, Default::default());
+        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time: Timestamp(0) };
+        cluster.start(0..7);
+        cluster.run(1);
+        cluster
+    }
+
+    fn start(&mut self, ids: Range<usize>) {
+        for id in ids {
+            self.clocks[id] = Some(LedgerClock::new(ReplicaId(id as u8), 7, self.time, self.now));
+        }
+    }
+
+    fn stop(&mut self, ids: Range<usize>) {
+        self.clocks[ids].fill_with(|| None);
+    }
+
+    fn wall(&self, id: usize) -> Timestamp {
+        Timestamp(timestamp(self.now).0.strict_add_signed(self.errors_ms[id] * 1000))
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.now += SECOND - ROUND_TRIP;
+            let reports = Vec::from_iter((0..7).filter_map(|id| {
+                let wall = self.wall(id);
+                Some((ReplicaId(id as u8), self.clocks[id].as_mut()?.report(wall, self.now)))
+            }));
+            self.now += ROUND_TRIP;
+            for clock in self.clocks.iter_mut().flatten() {
+                for (from, report) in reports.clone().into_iter() {
+                    if from != clock.me {
+                        clock.hear(from, report, ROUND_TRIP, self.now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn cut(&mut self, leader: usize) -> BlockTime {
+        let wall = self.wall(leader);
+        let stamp = self.clocks[leader].as_mut().unwrap().stamp(wall, self.now);
+        self.time = self.time.max(stamp.time);
+        stamp
+    }
+
+    fn hold(&mut self, leader: usize, seconds: u32) -> Hold {
+        let from = self.cut(leader).holds_from.max(self.time);
+        let expires = Timestamp(from.0 + u64::from(seconds) * 1_000_000);
+        Hold { expires, over: self.now + seconds * SECOND }
+    }
+
+    /// Cuts blocks until the hold expires, every 10 ms towards the end. Returns how late that was.
+    fn lateness(&mut self, leader: usize, hold: &Hold) -> Duration {
+        while self.cut(leader).time < hold.expires {
+            if timestamp(self.now + 2 * SECOND) < hold.expires {
+                self.run(1);
+            }
+            self.now += SECOND / 100;
+        }
+        self.now.checked_sub(hold.over).expect("the hold expired early")
+    }
+}
+
+#[test]
+fn a_leader_with_a_right_clock_stamps_what_it_says() {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms[4..].copy_from_slice(&[HOUR_MS, -HOUR_MS, -50]);
+    cluster.run(1);
+    assert_eq!(cluster.cut(6).time, cluster.wall(6));
+}
+
+#[test]
+fn a_clock_is_set_by_a_majority_or_by_one_peer_that_is_set() {
+    let (wall, now) = (Timestamp(1 << 50), Duration::ZERO);
+    let new = |id| LedgerClock::new(ReplicaId(id), 7, Timestamp(0), now);
+    let mut clock = new(0);
+    for id in 1..=3 {
+        clock.report(wall, now);
+        assert!(!clock.is_set());
+        clock.hear(ReplicaId(id), new(id).report(wall, now), ROUND_TRIP, now);
+    }
+    let mut other = new(6);
+    other.hear(ReplicaId(0), clock.report(wall, now), ROUND_TRIP, now);
+    assert!(clock.is_set() && other.is_set());
+}
+
+/// Three replicas go down, and the others restart one by one. Then one leader takes a hold, the
+/// wrong clocks change sides, a fifth replica may return, and another leader sees the hold out.
+#[test]
+fn with_three_down_and_up_to_three_wrong_a_hold_is_never_early_and_hardly_late() {
+    let errors = [-HOUR_MS, -900, -150, 150, 900, HOUR_MS];
+    let choices = [1, 3].into_iter().flat_map(|wrong| errors.map(|error| (wrong, error)));
+    for ((wrong, error_ms), case) in choices.flat_map(|it| (0..32).map(move |case| (it, case))) {
+        let (first, second, fifth_returns) = (case % 4, case / 4 % 4, case >= 16);
+        let mut cluster = Cluster::new();
+        cluster.errors_ms = [100, -100, 100, -100, 100, -100, 0];
+        cluster.stop(4..7);
+        cluster.errors_ms[..wrong].fill(error_ms);
+        for id in 0..4 {
+            cluster.start(id..id + 1);
+            cluster.run(15);
+        }
+        let hold = cluster.hold(first, 30);
+        cluster.errors_ms[..wrong].fill(-error_ms);
+        cluster.start(4..4 + usize::from(fifth_returns));
+        cluster.run(2);
+        let late = cluster.lateness(second, &hold);
+        assert!(late <= LATE_MAX, "{late:?} with {wrong} clocks off by {error_ms} ms, case {case}");
+    }
+}
+
+#[test]
+fn without_four_right_clocks_a_hold_is_later_by_the_drift() {
+    let mut cluster = Cluster::new();
+    cluster.stop(4..7);
+    cluster.errors_ms[0] = -24 * HOUR_MS;
+    cluster.run(3600);
+    let hold = cluster.hold(0, 30);
+    assert!(cluster.lateness(0, &hold) <= LATE_MAX + Duration::from_millis(1500));
+}
+
+/// With nothing to hold over, four clocks of which one disagrees do not tell the time.
+#[test]
+fn after_all_have_restarted_a_wrong_clock_makes_a_hold_late_until_four_are_right() {
+    for error_ms in [-HOUR_MS, HOUR_MS] {
+        let mut cluster = Cluster::new();
+        cluster.cut(0);
+        cluster.stop(0..7);
+        cluster.run(600);
+        cluster.errors_ms[0] = error_ms;
+        cluster.start(0..4);
+        cluster.run(1);
+        let doubtful = cluster.hold(0, 30);
+        cluster.start(4..5);
+        cluster.run(1);
+        let sure = cluster.hold(0, 20);
+        assert!(cluster.lateness(0, &sure) <= LATE_MAX);
+        assert!(cluster.lateness(0, &doubtful) <= LATE_MAX + 3600 * SECOND);
+    }
+}
+
+#[test]
+fn a_majority_of_wall_clocks_has_the_last_word() {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms[..4].fill(HOUR_MS);
+    cluster.run(1);
+    assert!(cluster.cut(6).time.0.abs_diff(cluster.wall(0).0) < 300_000);
+}
