@@ -134,3 +134,4 @@ bounded, a refusal of any other member fails the test too.
 
 | Change | Why the old test had to change | Why the new one is as strict | Review |
 |---|---|---|---|
+| The outsider's hoarder chases its holds with 200 requests, not 12, and the model counts lifetimes from the block's `holds_from_us` | A hold of 1 ms now expires about 0.4 s later, and not in the next block | The first 12 are as before, and the rest go on until the holds have expired. Expiry is still checked to the microsecond | not yet reviewed |
