@@ -93,3 +93,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+
+      - alert: KestrelUpgradeUnfinished
+        expr: count by (job) (count by (job, version) (kestrel_build_info)) > 1
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "The replicas have run different releases for a day."
+
+      - alert: KestrelUnreadableBlock
+        expr: increase(kestrel_events_total{event="unread"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found bytes in a block that its rules cannot read."

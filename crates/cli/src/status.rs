@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
-use kestrel_server::{Config, Diagnosis, Health, Report};
+use kestrel_server::{Config, Diagnosis, Health, Report, Versions};
 use serde_json::json;
 
 use crate::{
@@ -55,6 +55,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     };
     let mut paragraphs =
         vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
+    paragraphs.push(rules(&reports));
     paragraphs.extend(advice);
     show(json, &status, paragraphs.join("\n\n"))?;
     Ok(exit)
@@ -108,7 +109,7 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
 }
 
 fn table(reports: &[Option<Report>]) -> String {
-    let heading = "replica  role          term     ordered    executed       final  state digest";
+    let heading = "replica  role          term     ordered    executed       final  state digest  release  rules up to";
     let rows = reports.iter().enumerate().map(|(id, report)| match report {
         Some(report) => format!("{id:>7}  {}", row(report)),
         None => format!("{id:>7}  unreachable"),
@@ -125,5 +126,24 @@ fn row(report: &Report) -> String {
         Standing::Draining => "draining",
     };
     let Report { term, ordered, executed, final_height, final_digest, .. } = report;
-    format!("{role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}")
+    let Versions { release, rules_max, .. } = &report.versions;
+    format!(
+        "{role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}  \
+         {release:<7}{rules_max:>13}"
+    )
+}
+
+/// The rules in force, and whether newer ones are waiting for the operator.
+fn rules(reports: &[Option<Report>]) -> String {
+    let reached = reports.iter().flatten();
+    let in_force = reached.map(|report| report.versions.rules).max().unwrap_or_default();
+    let newest = |report: &Option<Report>| report.as_ref().map(|it| it.versions.rules_max);
+    let sentence = format!("Rules version {in_force} is in force.");
+    match reports.iter().map(newest).min().flatten().filter(|common| *common > in_force) {
+        Some(common) => format!(
+            "{sentence} Every replica can run version {common}: once you will not roll back, \
+             run `kestrel rules activate {common}`."
+        ),
+        None => sentence,
+    }
 }

@@ -1,7 +1,9 @@
 //! What only the operator can read: the whole log, every balance, and what a backup holds.
 
 use kestrel_api::pb;
-use kestrel_types::{AccountId, Balance, ClientId, Effect, Height, Request, Timestamp};
+use kestrel_types::{
+    AccountId, Balance, ClientId, Effect, Height, Request, RulesVersion, Support, Timestamp,
+};
 
 use crate::{Client, Error, Freshness, call::operator};
 
@@ -56,6 +58,17 @@ impl Client {
             next: Height(page.next_height),
             through: self.observe(page.to_height),
         })
+    }
+
+    /// Which rules the replicas can run, as far as the one that answers knows.
+    pub async fn support(&self) -> Result<Support, Error> {
+        let request = pb::GetStatusRequest {};
+        let status =
+            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        let peers = status.peers.iter().map(|peer| (peer.replica, peer.rules_max));
+        let mut all = Vec::from_iter(peers.chain([(status.replica, Some(status.rules_max))]));
+        all.sort_unstable();
+        Ok(Support(all.into_iter().map(|(_, newest)| newest.map(RulesVersion)).collect()))
     }
 
     /// For `kestrel backup`: a chunk of the snapshot at this height, or else the summary of the

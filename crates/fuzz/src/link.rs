@@ -55,6 +55,7 @@ fn report(id: u8) -> Report {
         final_height: Height(6),
         final_digest: "00".into(),
         requests_total: 5,
+        versions: Default::default(),
         execute_wait_ms: 300.0,
         durable_wait_ms: 1.5,
         stuck_ms: 0,

@@ -255,6 +255,7 @@ mod tests {
                 final_height: height,
                 final_digest: String::new(),
                 requests_total: 0,
+                versions: Default::default(),
                 execute_wait_ms: 1.0,
                 durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
                 stuck_ms: if sketch.contains('H') { 9000 } else { 0 },

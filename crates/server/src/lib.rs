@@ -43,5 +43,5 @@ pub use gateway::{Gateway, Submitted};
 pub use host::{DirectoryLock, write_secret};
 pub use peers::Transcript;
 pub use process::{embed, run};
-pub use report::{Counters, Happening, LinkDown, Report};
+pub use report::{Counters, Happening, LinkDown, Report, Versions};
 pub use tls::{Authority, Credentials};

@@ -47,6 +47,8 @@ impl Metrics {
         let retries = Family::<Label, Counter>::default();
         // Prometheus sees no rise in a series that it first meets above zero.
         retries.get_or_create(&[("reason", "overloaded")]).inc_by(0);
+        let notices = Family::<Label, Counter>::default();
+        notices.get_or_create(&[("event", "unread")]).inc_by(0);
         Self {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
@@ -54,7 +56,7 @@ impl Metrics {
             answers: Family::default(),
             refusals: Family::default(),
             retries,
-            notices: Family::default(),
+            notices,
             rolled_back_blocks: Counter::default(),
             waits: Histogram::new(WAIT_BUCKETS_MS.map(|ms| f64::from(ms) / 1e3)),
             rounds: Family::new_with_constructor(|| {
@@ -210,7 +212,7 @@ fn describe(notice: Notice) -> (&'static str, String) {
         }
         Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
         Notice::RulesActivated { rules, from } => {
-            ("rules_activated", format!("rules version {rules} are in force from height {from}"))
+            ("rules_activated", format!("rules version {rules} is in force from height {from}"))
         }
         Notice::Unread { height, bytes } => {
             ("unread", format!("{bytes} bytes of block {height} are unreadable: this is a bug"))

@@ -1,12 +1,13 @@
 //! What a replica tells people about itself.
 //!
 //! Replicas pass their reports to each other, so that any one of them can show the whole cluster.
-//! Nothing in the protocol reads them.
+//! Nothing in the protocol reads them. The release before must be able to read them too, so a
+//! field is never removed, and a new one has a `#[serde(default)]`.
 
 use std::collections::VecDeque;
 
-use kestrel_replica::Standing;
-use kestrel_types::{Height, Provenance, ReplicaId, Term, Timestamp};
+use kestrel_replica::{Standing, Status};
+use kestrel_types::{Height, Provenance, ReplicaId, RulesVersion, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// One replica at one moment.
@@ -16,6 +17,8 @@ pub struct Report {
     pub id: ReplicaId,
     /// When, by its own clock.
     pub at: Timestamp,
+    /// What it runs.
+    pub versions: Versions,
     /// What it is able to do.
     pub standing: Standing,
     /// What it made of its disk when it started.
@@ -56,6 +59,27 @@ pub struct Report {
     pub counters: Counters,
     /// The last few things that happened to it, oldest first.
     pub happenings: VecDeque<Happening>,
+}
+
+/// What a replica runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// The version of its software.
+    pub release: String,
+    /// The rules in force after its final height.
+    pub rules: RulesVersion,
+    /// The newest rules that it can run.
+    pub rules_max: RulesVersion,
+}
+
+impl Versions {
+    pub(crate) fn of(status: &Status) -> Self {
+        Self {
+            release: env!("CARGO_PKG_VERSION").into(),
+            rules: status.final_header.next_rules,
+            rules_max: status.support.0[status.id.index()].expect("a replica knows itself"),
+        }
+    }
 }
 
 /// A peer that cannot be dialed.

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Submission};
-use kestrel_types::{Answer, Batch, ClientId, Height, MemberId, ReplicaId, Request, Seq};
+use kestrel_types::{
+    Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq,
+};
 
 use crate::{
     Mark,
@@ -18,6 +20,8 @@ use crate::{
 
 /// A client with this many errands open starts no more.
 const ERRANDS_MAX: usize = 12;
+/// Which of the clients acts for the operator, if there are that many.
+pub(crate) const OPERATORS_CLIENT: usize = MEMBERS as usize;
 
 /// Numbers errands in the order they began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,6 +127,14 @@ impl World {
     /// Has the first client send a batch to this replica, however busy that client is.
     pub(crate) fn press(&mut self, replica: ReplicaId) {
         self.begin_batch(0, replica);
+    }
+
+    /// Has the operator send this operation to this replica.
+    pub(crate) fn command(&mut self, replica: ReplicaId, operation: Operation) {
+        let made = &mut self.clients.all[OPERATORS_CLIENT].made;
+        let request = Request { seq: Seq(made.last().map_or(0, |last| last.seq.0 + 1)), operation };
+        made.push(request.clone());
+        self.begin(OPERATORS_CLIENT, replica, Errand::Settle(vec![request]));
     }
 
     /// Has each client send a batch and make a linearizable read.
@@ -232,6 +244,7 @@ impl World {
                 self.read_at(replica, height, self.clients.all[client].id)?;
             }
             (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
+            (Reply::Retry(_, Retry::NotInRules), _) => self.marks.hit(Mark::BatchUnread),
             (Reply::Retry(..), _) => {}
             (reply, _) => return Promise::NeverLost.broken(format!("{reply:?} is the wrong kind")),
         }

@@ -43,7 +43,7 @@ impl World {
                 keys.sign(claim, replica)
             }),
             verifier: self.keys.clone(),
-            rules_max: kestrel_types::RulesVersion::NEWEST,
+            rules_max: self.upgrade.start(replica),
             tuning: self.scenario.tuning.clone(),
         };
         let options = self.scenario.options(machine.boots);
@@ -53,6 +53,7 @@ impl World {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),
         };
+        self.check_rules(replica, node.execution.final_state().header())?;
         let latencies = self.scenario.latencies_max.map(|limit| self.dice.up_to(limit));
         let process = Process::new(node, signed, latencies, (self.now(), clock));
         let found = (process.provenance, process.final_height, process.node.history.gaps());
@@ -115,11 +116,16 @@ impl World {
                 machine.replace_disk(SimDisk::new(), Loss::Emptied);
                 Death::Process
             }
+            (Fatal::Upgrade(_), _) => {
+                self.on_upgrade_needed(replica, lane)?;
+                Death::Process
+            }
             _ => {
                 return Promise::KeepsRunning.broken(format!("replica {replica} stopped: {fatal}"));
             }
         };
         // The other threads take a moment to notice, and act on what this one had reported.
+        let machine = &mut self.machines[replica.index()];
         let life = machine.lives;
         if let Some((process, lane)) = machine.process.as_mut().zip(lane) {
             process.pace(lane).failed = true;

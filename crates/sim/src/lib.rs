@@ -26,6 +26,7 @@ mod process;
 mod scenario;
 pub mod timed;
 mod trace;
+mod upgrade;
 mod violation;
 mod workload;
 mod world;

@@ -89,6 +89,20 @@ marks! {
     Retired,
     /// A linearizable read had to wait for a block that had been acknowledged elsewhere.
     ReadWaited,
+    /// A replica was put back on the release before.
+    ReleaseRolledBack,
+    /// An activation of new rules did not settle.
+    ActivationRefused,
+    /// One did.
+    RulesActivated,
+    /// A replica stopped at a block that activates rules that it lacks.
+    NewerRulesInBlock,
+    /// A replica stopped at a peer's snapshot under such rules.
+    NewerRulesInSnapshot,
+    /// A replica found such rules on its own disk.
+    NewerRulesAtBoot,
+    /// A gateway answered for a batch that the ledger could not read.
+    BatchUnread,
     /// A majority made progress while the other replicas kept their faults.
     MajorityAlone,
 }

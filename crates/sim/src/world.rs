@@ -9,7 +9,7 @@ use kestrel_types::{ReplicaId, Timestamp, Verifier, codec};
 use crate::{
     Marks,
     agenda::{Agenda, Moment},
-    clients::{Clients, ErrandId},
+    clients::{Clients, ErrandId, OPERATORS_CLIENT},
     dice::{Dice, ms},
     keys::Keys,
     machine::{Death, Machine},
@@ -20,6 +20,7 @@ use crate::{
     process::{Lane, Process},
     scenario::{CLUSTER, Scenario},
     trace::Trace,
+    upgrade::Upgrade,
     violation::{Checked, ensure},
 };
 
@@ -38,6 +39,7 @@ pub(crate) enum Happening {
     Retry { client: usize, errand: ErrandId, tried: ReplicaId },
     Review,
     Mischief,
+    Upgrade,
     Strike(ReplicaId, Fault),
     Partition(Vec<ReplicaId>),
     Press(ReplicaId),
@@ -53,6 +55,7 @@ pub(crate) struct World {
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
     pub(crate) nemesis: Nemesis,
+    pub(crate) upgrade: Upgrade,
     pub(crate) chain: Chain,
     pub(crate) answers: Answers,
     pub(crate) marks: Marks,
@@ -63,8 +66,12 @@ pub(crate) struct World {
 impl World {
     pub(crate) fn new(seed: u64, trace: Trace) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice);
+        let mut scenario = Scenario::draw(&mut dice);
         let replicas = scenario.replicas;
+        let upgrade = Upgrade::draw(seed, replicas);
+        if upgrade.is_planned() {
+            scenario.clients = scenario.clients.max(OPERATORS_CLIENT + 1);
+        }
         trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
         let keys = match scenario.real_signatures {
             true => Keys::ed25519(CLUSTER, replicas),
@@ -77,6 +84,7 @@ impl World {
             machines: (0..replicas).map(|_| scenario.new_machine()).collect(),
             clients: Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect()),
             nemesis: Nemesis::default(),
+            upgrade,
             chain: Chain::new(scenario.genesis_ledger(), keys.replicas()),
             answers: Answers::new(scenario.history_expires()),
             keys: Arc::new(keys),
@@ -96,6 +104,9 @@ impl World {
         self.agenda.after(ms(0), Happening::Review);
         self.agenda.after(ms(300), Happening::StirClients);
         self.agenda.after(self.dice.up_to(ms(2000)), Happening::Mischief);
+        if self.upgrade.is_planned() {
+            self.agenda.after(ms(1000), Happening::Upgrade);
+        }
         while let Some(happening) = self.agenda.advance().filter(|_| self.phase != Phase::Over) {
             self.steps += 1;
             ensure!(self.steps < STEPS_MAX, KeepsRunning, "something spins");
@@ -128,6 +139,7 @@ impl World {
             Happening::Review => self.review()?,
             _ if self.nemesis.is_retired() => {}
             Happening::Mischief => self.make_mischief(),
+            Happening::Upgrade => self.advance_upgrade(),
             Happening::Strike(victim, fault) => self.strike(victim, fault),
             Happening::Partition(side) => self.set_apart(&side),
             Happening::Press(replica) => self.press(replica),
@@ -135,7 +147,8 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn send(&mut self, envelope: Envelope) {
+    pub(crate) fn send(&mut self, mut envelope: Envelope) {
+        self.garble(&mut envelope);
         self.overhear(&envelope);
         let link = (envelope.route.from.replica, envelope.route.to.replica);
         let [first, again] = self.network.arrivals(link, self.agenda.now(), &mut self.dice);

@@ -11,6 +11,7 @@ mod number;
 mod pay;
 mod proof;
 mod read;
+mod rules;
 pub(crate) mod session;
 
 use std::process::ExitCode;
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Account(administer::AccountArgs),
     /// Admit members and manage their keys, caps and limits, as the operator.
     Member(administer::MemberArgs),
+    /// Show the version of the ledger's rules, or activate a newer one, as the operator.
+    Rules(rules::Args),
 }
 
 pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
@@ -54,5 +57,6 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json),
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Rules(args) => rules::run(args, json).await,
     }
 }

@@ -4,6 +4,7 @@ mod deploy;
 mod dev;
 mod recover;
 mod rotate;
+mod upgrade;
 mod watch;
 
 use std::{

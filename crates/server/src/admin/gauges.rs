@@ -11,7 +11,7 @@ use kestrel_replica::{Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{peers::LinkState, switchboard::Switchboard};
+use crate::{Versions, peers::LinkState, switchboard::Switchboard};
 
 pub(super) struct Gauges {
     pub(super) board: Arc<Switchboard>,
@@ -30,6 +30,7 @@ impl Collector for Gauges {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
         role(&mut page, &status)?;
+        versions(&mut page, &status)?;
         pipeline(&mut page, &status)?;
         let stuck = self.board.stuck_for().as_secs_f64();
         page.gauge(
@@ -56,6 +57,13 @@ fn role(page: &mut Page<'_>, status: &Status) -> fmt::Result {
     ];
     let standings = standings.map(|(name, standing)| (name, (standing == status.standing).into()));
     page.gauges("standing", "1 for what it is able to do.", "standing", standings)
+}
+
+fn versions(page: &mut Page<'_>, status: &Status) -> fmt::Result {
+    let Versions { release, rules, rules_max } = Versions::of(status);
+    page.gauges("build_info", "1 for the version of its software.", "version", [(release, 1.0)])?;
+    page.gauge("rules_version", "The rules in force.", rules.0.into())?;
+    page.gauge("rules_version_max", "The newest rules that it can run.", rules_max.0.into())
 }
 
 fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {

@@ -130,6 +130,7 @@ impl Admin {
         Report {
             id: status.id,
             at: board.epoch.clock().wall,
+            versions: crate::Versions::of(&status),
             standing: status.standing,
             provenance: status.provenance,
             serving: status.serving,

@@ -216,14 +216,22 @@ async fn a_peer_that_breaks_the_rules_loses_its_link() {
 }
 
 #[tokio::test]
+async fn a_newer_release_that_still_speaks_this_wire_version_is_let_in() {
+    let greeting = Greeting { replica: ReplicaId(1), lane: Lane::Bulk };
+    let mut newer = greeting.encode();
+    newer[12] += 1;
+    assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), greeting);
+}
+
+#[tokio::test]
 async fn both_ends_learn_of_an_unknown_wire_version() {
     let rig = Rig::new();
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let mut greeting = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
-    assert_eq!(greeting, b"KESTREL\0\x03\0\0\0\x01\0");
-    greeting[8] = 99;
+    assert_eq!(greeting, b"KESTREL\0\x01\0\0\0\x01\0\0\0\x01\0");
+    (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
-    assert!(matches!(refusal, Broken::UnknownVersion(99)));
+    assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
 
     let stream = TcpStream::connect(&peer.peers[0].address).await.unwrap();
     let connect = peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);

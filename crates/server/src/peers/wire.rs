@@ -2,14 +2,17 @@
 //!
 //! ```text
 //! link     = greeting frame*                                     in each direction
-//! greeting = "KESTREL\0" version:u32 replica:u8 lane:u8
+//! greeting = "KESTREL\0" oldest:u32 newest:u32 replica:u8 lane:u8
 //! frame    = length:u32 payload                                  numbers are little-endian
 //! ```
 //!
 //! From the end that dialed, a payload is one [`Envelope`]; from the other, one
 //! [`Report`](crate::Report) as JSON. Either may be empty, to show that the link is alive.
+//!
+//! The greeting has this form in every release. It names the wire versions that its sender can
+//! speak, and the link carries the newest that both ends can.
 
-use std::{io, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_replica::{Envelope, Message};
@@ -20,7 +23,8 @@ use tokio::{
 };
 
 const MAGIC: [u8; 8] = *b"KESTREL\0";
-const VERSION: u32 = 3;
+/// A release that changes any message adds a version, and still speaks that of the release before.
+const VERSIONS: RangeInclusive<u32> = 1..=1;
 const LENGTH_BYTES: usize = 4;
 
 /// Each end sends something at least this often.
@@ -62,8 +66,11 @@ pub(super) enum Broken {
     Silent,
     #[error("the other end is not a Kestrel replica's peer port")]
     NotKestrel,
-    #[error("the other end speaks wire version {0}, and this replica only {VERSION}")]
-    UnknownVersion(u32),
+    #[error(
+        "the other end speaks wire versions {0:?}, and this replica {VERSIONS:?}: upgrade the \
+         older of the two, one release at a time"
+    )]
+    NoCommonVersion(RangeInclusive<u32>),
     #[error("the other end spoke as replica {0}, which its certificate does not prove")]
     Impostor(ReplicaId),
     #[error("the other end announced a frame of {0} bytes, which is too long")]
@@ -87,16 +94,17 @@ pub(super) struct Greeting {
 
 impl Greeting {
     pub(super) fn encode(self) -> Vec<u8> {
-        [&MAGIC[..], &VERSION.to_le_bytes(), &[self.replica.0, self.lane as u8]].concat()
+        let versions = [VERSIONS.start(), VERSIONS.end()].map(|version| version.to_le_bytes());
+        [&MAGIC[..], versions.as_flattened(), &[self.replica.0, self.lane as u8]].concat()
     }
 
     pub(super) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, Broken> {
         if stream.read_u64().await?.to_be_bytes() != MAGIC {
             return Err(Broken::NotKestrel);
         }
-        match stream.read_u32_le().await? {
-            VERSION => {}
-            version => return Err(Broken::UnknownVersion(version)),
+        let theirs = stream.read_u32_le().await?..=stream.read_u32_le().await?;
+        if !VERSIONS.into_iter().any(|version| theirs.contains(&version)) {
+            return Err(Broken::NoCommonVersion(theirs));
         }
         let replica = ReplicaId(stream.read_u8().await?);
         let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));

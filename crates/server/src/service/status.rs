@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kestrel_api::{Problem, pb};
 use kestrel_replica::{PeerStatus, Standing};
-use kestrel_types::{MemberKey, Provenance};
+use kestrel_types::{MemberKey, Provenance, Support};
 use tokio::sync::watch;
 
 use super::Service;
+use crate::Versions;
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
@@ -37,6 +38,7 @@ impl Service {
             Provenance::Unknown => pb::Provenance::Unknown,
             Provenance::WentBack => pb::Provenance::WentBack,
         };
+        let Versions { release, rules_max, .. } = Versions::of(&status);
         Ok(pb::ReplicaStatus {
             replica: status.id.0.into(),
             standing: standing(status.standing).into(),
@@ -58,17 +60,20 @@ impl Service {
             window_bytes: status.window_bytes as u64,
             gateway_window_requests: status.gateway_window_requests,
             waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
-            peers: status.peers.iter().map(peer).collect(),
+            peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+            release,
+            rules_max: rules_max.0,
         })
     }
 }
 
-fn peer(peer: &PeerStatus) -> pb::PeerStatus {
+fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
     pb::PeerStatus {
         replica: peer.id.0.into(),
         standing: peer.standing.map(standing).unwrap_or_default().into(),
         final_height: peer.final_height.0,
         round_trip_us: peer.round_trip.map(micros),
+        rules_max: support.0[peer.id.index()].map(|rules| rules.0),
     }
 }
 

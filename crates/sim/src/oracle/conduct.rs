@@ -90,6 +90,8 @@ impl World {
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
             Work::Replica(Event::Executed(executed)) => {
                 self.chain.learn(replica, executed)?;
+                self.check_rules(replica, &executed.header)?;
+                self.check_activations(executed)?;
                 self.check_time(&executed.header)?;
             }
             Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
@@ -120,6 +122,7 @@ impl World {
                 self.process(replica).transfer = finality.as_ref().map(|_| Transfer::Installing);
                 if let Some(finality) = finality {
                     self.chain.check_final(replica, &finality.header)?;
+                    self.check_rules(replica, &finality.header)?;
                     self.ambush_with(replica, self.scenario.ambush.max(0.2));
                 }
             }

@@ -1,0 +1,68 @@
+//! `kestrel rules`: which version of the rules is in force, and activating a newer one.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use kestrel_types::{
+    Admin, MemberId, Operation, Outcome, Refusal, ReplicaId, RulesVersion, Support,
+};
+use serde_json::json;
+
+use super::{
+    number::Numbering,
+    session::{Connection, Session},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the rules in force, and the newest that each replica can run.
+    Show,
+    /// Put newer rules in force. No replica can then go back to a release that lacks them.
+    Activate {
+        /// Their version. Every replica must be up and able to run it.
+        rules: RulesVersion,
+        /// Go on without these replicas, which then stop until they are upgraded.
+        #[arg(long, value_delimiter = ',', value_name = "REPLICA")]
+        without: Vec<ReplicaId>,
+    },
+}
+
+pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let session = args.connection.open(MemberId::OPERATOR, json)?;
+    let Command::Activate { rules, without } = args.command else { return show(&session).await };
+    let activate = Admin::ActivateRules { rules, without: without.into() };
+    let submitted = args.numbering.submit(&session, Operation::Admin(activate.into())).await?;
+    let unsupported = Outcome::Refused(Refusal::RulesUnsupported);
+    if submitted.result.as_ref().is_ok_and(|decision| decision.outcome == unsupported)
+        && let Ok(support) = session.client.support().await
+    {
+        eprintln!("{}", describe(&support));
+    }
+    submitted.report(&session, &[])
+}
+
+async fn show(session: &Session) -> Result<ExitCode> {
+    let (header, _) = session.wait("the newest header", session.client.header(None)).await?;
+    let (rules, support) = (header.next_rules, session.client.support().await?);
+    let text = format!("rules version {rules} is in force\n{}", describe(&support));
+    session.show(&json!({ "rules": rules, "rules_max": support }), text)
+}
+
+fn describe(support: &Support) -> String {
+    let lines = support.0.iter().enumerate().map(|(id, newest)| match newest {
+        Some(newest) => format!("  replica {id} can run the rules up to version {newest}"),
+        None => format!("  replica {id} has not been heard from lately"),
+    });
+    Vec::from_iter(lines).join("\n")
+}

@@ -1,0 +1,149 @@
+//! An upgrade in the middle of the storm, by a hasty operator.
+//!
+//! The old release runs the newest real rules, and the new one the trial rules too. The operator
+//! upgrades replicas and rolls them back in any order, also after the activation, and asks for that
+//! whether or not they are ready. Gateways meanwhile send some parcels that cannot be read to their
+//! end, as one would that forwarded an operation of later rules.
+
+use kestrel_replica::{Envelope, Message};
+use kestrel_types::{Admin, Effect, Executed, Header, Operation, Outcome, ReplicaId, RulesVersion};
+
+use crate::{
+    Mark,
+    dice::{Dice, ms},
+    nemesis::Fault,
+    process::Lane,
+    violation::{Checked, ensure},
+    world::{Happening, World},
+};
+
+const OLD: RulesVersion = RulesVersion::NEWEST;
+const NEW: RulesVersion = RulesVersion::TRIAL;
+
+/// Which release each machine has, and what the operator has done about that.
+pub(crate) struct Upgrade {
+    /// Its own, so that a seed without an upgrade runs as if there were no such thing.
+    dice: Dice,
+    is_planned: bool,
+    /// The newest rules of the release that is installed on each machine.
+    installed: Vec<RulesVersion>,
+    /// Those of the release that each last started,
+    running: Vec<RulesVersion>,
+    /// and the newest that it ever started.
+    ever_ran: Vec<RulesVersion>,
+    activation_was_sent: bool,
+}
+
+impl Upgrade {
+    pub(crate) fn draw(seed: u64, replicas: usize) -> Self {
+        let mut dice = Dice::new(!seed);
+        let is_planned = dice.chance(0.25);
+        let done_already = if is_planned { dice.pick(&[0.0, 0.6, 0.9]) } else { 0.0 };
+        let release = |_| if dice.chance(done_already) { NEW } else { OLD };
+        let installed = (0..replicas).map(release).collect();
+        let (running, ever_ran) = (vec![OLD; replicas], vec![OLD; replicas]);
+        Self { dice, is_planned, installed, running, ever_ran, activation_was_sent: false }
+    }
+
+    pub(crate) fn is_planned(&self) -> bool {
+        self.is_planned
+    }
+
+    /// A replica starts. Returns the newest rules that it can run in this life.
+    pub(crate) fn start(&mut self, replica: ReplicaId) -> RulesVersion {
+        let (id, release) = (replica.index(), self.installed[replica.index()]);
+        (self.running[id], self.ever_ran[id]) = (release, release.max(self.ever_ran[id]));
+        release
+    }
+}
+
+impl World {
+    /// The operator takes one step, and plans the next.
+    pub(crate) fn advance_upgrade(&mut self) {
+        let Upgrade { dice, installed, .. } = &mut self.upgrade;
+        self.agenda.after(dice.spread(ms(50), ms(1000)), Happening::Upgrade);
+        let ids = (0..installed.len() as u8).map(ReplicaId);
+        let old = dice.shuffled(ids.clone().filter(|id| installed[id.index()] == OLD));
+        let any = ReplicaId(dice.index(ids.len()) as u8);
+        match dice.within(0..=9) {
+            0..4 => old.first().into_iter().for_each(|replica| self.install(*replica, NEW)),
+            4..6 => self.install(any, OLD),
+            step => {
+                let without = if step < 8 { old } else { Vec::new() };
+                self.upgrade.activation_was_sent = true;
+                let activate = Admin::ActivateRules { rules: NEW, without: without.into() };
+                self.command(any, Operation::Admin(activate.into()));
+            }
+        }
+    }
+
+    fn install(&mut self, replica: ReplicaId, release: RulesVersion) {
+        self.trace.note(self.now(), format_args!("r{replica} RELEASE for rules {release}"));
+        if std::mem::replace(&mut self.upgrade.installed[replica.index()], release) > release {
+            self.marks.hit(Mark::ReleaseRolledBack);
+        }
+        let restart = self.upgrade.dice.pick(&[Fault::Kill, Fault::Drain]);
+        self.strike(replica, restart);
+    }
+
+    /// Now and then cuts a forwarded parcel short.
+    pub(crate) fn garble(&mut self, envelope: &mut Envelope) {
+        let Upgrade { dice, is_planned, .. } = &mut self.upgrade;
+        if let Message::Forward(_, parcel) = &mut envelope.message
+            && *is_planned
+            && !self.nemesis.is_retired()
+            && dice.chance(0.03)
+        {
+            parcel.bytes.truncate(dice.index(parcel.bytes.len() + 1));
+        }
+    }
+
+    /// A replica stopped, or would not start, for want of newer rules. The operator gives it those,
+    /// though during the storm perhaps only after another try, or one with an empty disk.
+    pub(crate) fn on_upgrade_needed(&mut self, replica: ReplicaId, lane: Option<Lane>) -> Checked {
+        let Upgrade { dice, installed, running, activation_was_sent, .. } = &mut self.upgrade;
+        let has_reason = *activation_was_sent && running[replica.index()] == OLD;
+        ensure!(has_reason, KeepsRunning, "replica {replica} asked for an upgrade needlessly");
+        if self.nemesis.is_retired() || dice.chance(0.3) {
+            installed[replica.index()] = NEW;
+        } else if dice.chance(0.5) {
+            self.agenda.after(ms(10), Happening::Strike(replica, Fault::Wipe));
+        }
+        self.marks.hit(match lane {
+            None => Mark::NewerRulesAtBoot,
+            Some(Lane::Snapshot) => Mark::NewerRulesInSnapshot,
+            Some(_) => Mark::NewerRulesInBlock,
+        });
+        Ok(())
+    }
+
+    /// A replica has reached this header, by executing or from a snapshot.
+    pub(crate) fn check_rules(&self, replica: ReplicaId, header: &Header) -> Checked {
+        let can_run = header.next_rules <= self.upgrade.running[replica.index()];
+        ensure!(can_run, OneOrder, "replica {replica} went on to rules that it lacks: {header:?}");
+        Ok(())
+    }
+
+    /// Rules change only by an activation, and that settles only if each replica that it does not
+    /// leave out has run the new release.
+    pub(crate) fn check_activations(&mut self, executed: &Executed) -> Checked {
+        let Executed { body, effects, header, .. } = executed;
+        let mut expected = header.rules;
+        for ((_, request), effect) in body.requests().zip(effects) {
+            let Operation::Admin(admin) = &request.operation else { continue };
+            let Admin::ActivateRules { rules, without } = &**admin else { continue };
+            if *effect != Effect::Recorded(Outcome::Settled) {
+                self.marks.hit(Mark::ActivationRefused);
+                continue;
+            }
+            let counted = self.replicas().filter(|id| !without.contains(id));
+            let is_ready = counted.clone().all(|id| self.upgrade.ever_ran[id.index()] >= *rules)
+                && 2 * counted.count() > self.scenario.replicas;
+            ensure!(is_ready, OneOrder, "{:?} activated rules too soon", header.id());
+            self.marks.hit(Mark::RulesActivated);
+            expected = *rules;
+        }
+        ensure!(header.next_rules == expected, OneOrder, "the rules are wrong after {header:?}");
+        Ok(())
+    }
+}
