@@ -1,7 +1,7 @@
 //! One replica as a process: the threads, sockets and clock that `kestrel-node` leaves out.
 //!
 //! ```text
-//!  members ── clients ── API ── Gateway ─┐           ┌─ log
+//!  members ─── port ──── API ── Gateway ─┐           ┌─ log
 //!                                        ▼           ├─ execution       threads
 //!  replicas ── peers ◄──────────► Switchboard ◄────► ├─ archive
 //!                                        ▲           ├─ snapshots
@@ -12,7 +12,7 @@
 
 mod admin;
 mod api;
-mod clients;
+mod budget;
 mod config;
 mod diagnosis;
 mod failure;
@@ -21,11 +21,12 @@ mod grpc;
 mod host;
 mod http;
 mod inbox;
-mod lobby;
+mod listener;
 mod mailbox;
 mod members;
 mod metrics;
 mod peers;
+mod port;
 mod process;
 mod report;
 mod service;

@@ -22,11 +22,14 @@ use tokio::{
 use crate::{
     Config, DirectoryLock, Failure, Gateway,
     admin::Admin,
-    clients::ClientPort,
+    api,
+    budget::{Budgets, CpuBudget},
     failure, host,
     inbox::Inbox,
+    listener::{Limits, Listener},
     peers::Peers,
-    service::SnapshotFiles,
+    port::{self, ClientPort, Runtimes},
+    service::{Service, SnapshotFiles},
     switchboard::{Epoch, Switchboard},
     threads,
     tls::Tls,
@@ -36,6 +39,14 @@ use crate::{
 const DRAIN_MAX: Duration = Duration::from_secs(3);
 /// For the last answers and votes to reach their sockets.
 const LINGER: Duration = Duration::from_millis(20);
+/// Threads that may be reading the history, so that reads cannot starve the pipeline of cores.
+const HISTORY_THREADS_MAX: usize = 4;
+/// Threads that carry on settling while others decode large messages.
+const STAND_INS_MAX: usize = 8;
+/// The share of the threads for chores that each port's strangers may use.
+const PUBLIC_PORT_SHARE: f64 = 0.45;
+const ADMIN_PORT_SHARE: f64 = 0.1;
+const ADMIN_CONNECTIONS: Limits = Limits { silent: 64, strangers: 256 };
 
 /// Runs a replica until SIGTERM or SIGINT has drained it. Once it has started, a failure ends the
 /// process instead of returning: see [`Failure::exit`].
@@ -71,26 +82,42 @@ pub fn run(config: &Config) -> Result<(), Failure> {
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
-    let clients = pool("clients", config.client_threads())?;
+    let settling = pool("clients", config.client_threads(), STAND_INS_MAX)?;
+    let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
     // Handshakes and the admin port are slow or open to anyone, so no transfer waits behind them.
-    let chores = pool("chores", (cores() / 2).clamp(1, 2))?;
+    let chore_threads = (cores() / 2).clamp(1, 2);
+    let chores = pool("chores", chore_threads, HISTORY_THREADS_MAX)?;
+    let listener = |socket, limits, share| {
+        Listener::new(socket, limits, share * chore_threads as f64, gateway.usage().clone())
+    };
+    let [for_peers, for_clients] = [for_peers, for_clients]
+        .map(|it| listener(it, Limits::public(files_max), PUBLIC_PORT_SHARE));
+    let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_SHARE);
+
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
-    let stopped = clients.block_on(async {
-        let api = crate::api::routes(gateway);
+    let stopped = settling.block_on(async {
+        let capacity = port::capacity(files_max, config.client_threads());
+        let service = Service::start(gateway, Budgets::new(capacity, for_clients.cpu.clone()));
+        let routes = api::routes(&service);
         let port = ClientPort {
             tls: tls.accept_client.clone(),
-            doorman: chores.handle().clone(),
-            routes: api.clone(),
+            cluster: config.cluster,
+            service,
+            routes: routes.clone(),
+            runtimes: Runtimes {
+                settling: settling.handle().clone(),
+                reading: reading.handle().clone(),
+            },
             connections: board.metrics.connections.clone(),
+            files_max,
         };
-        tokio::spawn(port.serve(for_clients, files_max));
+        chores.spawn(port.serve(for_clients));
         chores.spawn(admin.clone().keep_reporting());
-        chores.spawn(admin.serve(for_admin, api));
+        chores.spawn(admin.serve(for_admin, routes));
         drain_on_signal(&board).await
     });
-    clients.shutdown_background();
-    chores.shutdown_background();
+    [settling, reading, chores].into_iter().for_each(runtime::Runtime::shutdown_background);
     Ok(stopped?)
 }
 
@@ -104,7 +131,8 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let (board, gateway) = connect(config, &node, files, Arc::new(config.read_tls()?), epoch);
     threads::start(node, &board);
     _ = gateway.status().wait_for(|status| status.serving).await;
-    Ok(crate::api::routes(gateway))
+    let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
+    Ok(api::routes(&Service::start(gateway, Budgets::new(port::capacity(0, 1), no_handshakes))))
 }
 
 fn connect(
@@ -134,9 +162,14 @@ fn cores() -> usize {
 
 /// Of this flavour even with one thread. The current-thread one makes a system call for every task
 /// that another thread wakes, and so one for each stream that a block answers.
-fn pool(name: &str, threads: usize) -> io::Result<runtime::Runtime> {
+fn pool(name: &str, threads: usize, blocking_max: usize) -> io::Result<runtime::Runtime> {
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.thread_name(name).worker_threads(threads).max_blocking_threads(16).enable_all().build()
+    builder
+        .thread_name(name)
+        .worker_threads(threads)
+        .max_blocking_threads(blocking_max)
+        .enable_all()
+        .build()
 }
 
 fn boot(

@@ -44,6 +44,21 @@ pub(crate) fn prefer_cubic(socket: &Socket) {
     prefer(socket, &["cubic", "reno"]);
 }
 
+/// Keeps a caller that reads nothing from filling the kernel's memory, which the links share. A
+/// listener passes this on too. It does not bound what is in flight, and so costs no throughput.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn limit_unsent(listener: &std::net::TcpListener) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(listener).set_tcp_notsent_lowat(128 << 10);
+}
+
+/// Has this runtime's IO driver watch a socket that another runtime accepted. Otherwise the other's
+/// thread would have to pass on every wake-up.
+pub(crate) fn register_here(stream: &mut TcpStream) -> io::Result<()> {
+    *stream = TcpStream::from_std(SockRef::from(&*stream).try_clone()?.into())?;
+    Ok(())
+}
+
 /// Takes the first congestion control that Linux has and allows. Only Reno and the machine's default
 /// are open to all. If none is, the link works all the same.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
@@ -99,7 +114,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::lobby::Lobby;
+    use crate::listener::{Limits, Listener};
 
     fn congestion(stream: &TcpStream) -> String {
         let name = SockRef::from(stream).tcp_congestion().unwrap();
@@ -108,10 +123,17 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_end_that_is_renewed_uses_bbr_and_it_does_wherever_it_may() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
-        let mut lobby = Lobby::new(listener, 1);
-        let (dialed, accepted) = (connect(&address).await.unwrap(), lobby.accept().await.0);
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("localhost:{}", socket.local_addr().unwrap().port());
+        let listener = Listener::new(socket, Limits::public(100), 1.0, Default::default());
+        let (sender, mut streams) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(listener.run(move |stream, _| {
+            _ = sender.send(stream);
+            async {}
+        }));
+        let mut dialed = connect(&address).await.unwrap();
+        dialed.write_u8(7).await.unwrap();
+        let accepted = streams.recv().await.unwrap();
         assert!(dialed.nodelay().unwrap() && accepted.nodelay().unwrap());
         assert!(["cubic", "reno"].contains(&&*congestion(&accepted)));
 

@@ -16,7 +16,6 @@ mod gauges;
 
 use std::{
     io,
-    net::TcpListener,
     path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -38,11 +37,10 @@ use tokio::time::{sleep, timeout};
 
 use self::gauges::Gauges;
 use crate::{
-    Config, Gateway, LinkDown, Report, clients, lobby::Lobby, switchboard::Switchboard,
-    write_secret,
+    Config, Gateway, LinkDown, Report, budget::Slots, listener::Listener, port,
+    switchboard::Switchboard, write_secret,
 };
 
-const CONNECTIONS_MAX: usize = 64;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the protocol's thread may take to show that it has heard.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -84,7 +82,7 @@ impl Admin {
         Ok(Self { board, gateway, registry, token: blake3::hash(token.as_bytes()) })
     }
 
-    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener, api: Router) {
+    pub(crate) async fn serve(self: Arc<Self>, listener: Listener, api: Router) {
         let routes = console::routes(&self, api)
             .route("/healthz", get(health))
             .route("/readyz", get(readiness))
@@ -92,14 +90,17 @@ impl Admin {
             .route("/status", get(status))
             .route("/vouch", post(vouch))
             .with_state(self);
-        let mut lobby = Lobby::new(listener, CONNECTIONS_MAX);
-        loop {
-            let (stream, guest) = lobby.accept().await;
+        let (connections, cpu) = (Slots::new(listener.limits.strangers), listener.cpu.clone());
+        let serve = move |stream, occupant| {
+            let (slot, cpu) = (connections.take(&occupant), cpu.clone());
             let routes = TowerToHyperService::new(routes.clone());
-            tokio::spawn(async move {
-                guest.stay_for(clients::http().serve_connection(TokioIo::new(stream), routes)).await
-            });
-        }
+            async move {
+                let _slot = slot;
+                let http = port::http1().serve_connection(TokioIo::new(stream), routes);
+                _ = occupant.unless_evicted(cpu.meter(http)).await;
+            }
+        };
+        listener.run(serve).await;
     }
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {

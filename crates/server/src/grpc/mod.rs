@@ -25,7 +25,10 @@ use kestrel_types::MemberKey;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, Use, bearer};
+use crate::{
+    http::{read_body, too_long},
+    service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, Use, bearer},
+};
 
 /// Every gRPC route.
 ///
@@ -64,16 +67,22 @@ fn path_of<S: NamedService>(_: &S) -> String {
     format!("/{}/{{call}}", S::NAME)
 }
 
+/// tonic would decode a batch and then wait for the body to end, which a caller can put off while
+/// the decoded batch takes thirty times its size. So it is given the body only once that is whole.
 async fn reserve_batch(
     State(service): State<Arc<Service>>,
     request: axum::extract::Request,
     next: Next,
 ) -> HttpResponse {
-    let key = bearer(request.headers());
-    match async { service.reserve(&key?, Use::Batch).await }.await {
-        Ok(_quota) => next.run(request).await,
-        Err(problem) => Status::from(problem).into_http(),
-    }
+    const PREFIX_BYTES: usize = 5;
+    let (head, body) = request.into_parts();
+    let run = async {
+        let _quota = service.reserve(&bearer(&head.headers)?, Use::Batch).await?;
+        let body = read_body(body, PREFIX_BYTES + BATCH_BYTES_MAX).await?;
+        let body = body.ok_or_else(|| Status::out_of_range(too_long()))?;
+        Ok(next.run(axum::extract::Request::from_parts(head, body.into())).await)
+    };
+    run.await.unwrap_or_else(Status::into_http)
 }
 
 async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
@@ -152,9 +161,13 @@ serve! {
         &self,
         request: Request<Streaming<pb::SubmitRequest>>,
     ) -> Reply<Self::SubmitStream> {
+        let meter = request.extensions().get().cloned();
         let (key, inbound) = open(request)?;
-        let inbound = inbound.map_err(|error| Problem::new(ProblemCode::Invalid, error.message()));
-        let session = self.0.submit(&key, inbound).await?;
+        let inbound = inbound.map_err(|error| {
+            let invalid = || Problem::new(ProblemCode::Invalid, error.message());
+            Problem::from_status(&error).unwrap_or_else(invalid)
+        });
+        let session = self.0.submit(&key, inbound, meter).await?;
         let responses = stream::unfold(Box::new(session), |mut session| async {
             Some((session.next().await?.map_err(Status::from), session))
         });

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use axum::{
     RequestExt,
-    body::to_bytes,
+    body::Body,
     extract::{RawPathParams, Request},
     http::StatusCode,
 };
+use http_body_util::BodyExt;
 use kestrel_api::{
     Problem, ProblemCode,
     json::{self, FieldDescriptor, MessageDescriptor},
@@ -15,6 +16,7 @@ use kestrel_api::{
 use prost::Name;
 use serde_json::json;
 use tokio::time::timeout;
+use tonic::Status;
 
 use super::Rejection;
 use crate::service::BATCH_BYTES_MAX;
@@ -25,17 +27,39 @@ fn malformed(detail: impl ToString) -> Rejection {
     Rejection::new(StatusCode::BAD_REQUEST, Problem::new(ProblemCode::Invalid, detail.to_string()))
 }
 
+pub(crate) fn too_long() -> String {
+    format!("the body is cut short, or longer than {BATCH_BYTES_MAX} bytes")
+}
+
+/// A whole body, or `None` if it is [`too_long`]. It fails if its caller cannot afford the memory.
+pub(crate) async fn read_body(
+    mut body: Body,
+    bytes_max: usize,
+) -> Result<Option<Vec<u8>>, Problem> {
+    let mut bytes = Vec::new();
+    while let Some(frame) = body.frame().await {
+        match frame.map(|frame| frame.into_data().unwrap_or_default()) {
+            Ok(data) if bytes.len() + data.len() <= bytes_max => bytes.extend_from_slice(&data),
+            Ok(_) => return Ok(None),
+            Err(error) => {
+                return Problem::from_status(&Status::from_error(error.into()))
+                    .map_or(Ok(None), Err);
+            }
+        }
+    }
+    Ok(Some(bytes))
+}
+
 /// The message in a POST's body, whatever type that claims to be: `curl -d` calls JSON a form.
 pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejection> {
-    let upload = timeout(UPLOAD_MAX, to_bytes(request.into_body(), BATCH_BYTES_MAX)).await;
-    let bytes =
-        upload.map_err(|_| malformed("the body did not arrive in time"))?.map_err(|_| {
-            let detail = format!("the body is cut short, or longer than {BATCH_BYTES_MAX} bytes");
-            Rejection::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                Problem::new(ProblemCode::Invalid, detail),
-            )
-        })?;
+    let upload = timeout(UPLOAD_MAX, read_body(request.into_body(), BATCH_BYTES_MAX)).await;
+    let bytes = upload.map_err(|_| malformed("the body did not arrive in time"))??;
+    let bytes = bytes.ok_or_else(|| {
+        Rejection::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            Problem::new(ProblemCode::Invalid, too_long()),
+        )
+    })?;
     let value = json::parse(&bytes);
     json::decode(&value.map_err(|error| malformed(format!("the body is not JSON: {error}")))?)
         .map_err(malformed)

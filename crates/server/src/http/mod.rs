@@ -25,7 +25,10 @@ use kestrel_api::{
 use kestrel_types::MemberKey;
 use prost::Name;
 
-pub(crate) use self::problem::Rejection;
+pub(crate) use self::{
+    input::{read_body, too_long},
+    problem::Rejection,
+};
 use crate::service::{Service, Use, bearer};
 
 /// Rows for calls that go to a method of the [`Service`] and answer in JSON.

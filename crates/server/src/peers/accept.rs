@@ -2,7 +2,6 @@
 
 use std::{
     convert::Infallible,
-    net::TcpListener,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -19,42 +18,39 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
-use crate::{
-    lobby::{Guest, Lobby},
-    tcp, tls,
-};
-
-const STRANGERS_MAX: usize = 256;
+use crate::{budget::Slots, listener::Listener, tcp, tls, usage::Party};
 
 type Greeted = (TlsStream<TcpStream>, Greeting);
 
 impl Peers {
-    pub(super) async fn keep_accepting(self: Arc<Self>, listener: TcpListener, doorman: Handle) {
-        let mut lobby = Lobby::new(listener, STRANGERS_MAX);
-        loop {
-            let (stream, guest) = lobby.accept().await;
-            let (peers, links) = (self.clone(), Handle::current());
-            doorman.spawn(async move {
-                if let Some((stream, greeting)) = peers.screen(stream, guest).await {
-                    links.spawn(peers.serve(stream, greeting));
+    /// Runs the handshakes here, on the listener's budget, and hands each link to the runtime `links`.
+    pub(super) async fn keep_accepting(self: Arc<Self>, listener: Listener, links: Handle) {
+        let strangers = Slots::new(listener.limits.strangers);
+        let shared = Arc::new((listener.cpu.clone(), listener.usage.clone(), links));
+        let serve = move |stream, occupant| {
+            let (peers, shared, slot) = (self.clone(), shared.clone(), strangers.take(&occupant));
+            async move {
+                let ((cpu, usage, links), _slot) = (&*shared, slot);
+                let greet = timeout(HANDSHAKE_MAX, cpu.meter(peers.greet(stream)));
+                let greeted = occupant.unless_evicted(greet).await.ok().and_then(Result::ok);
+                match greeted.unwrap_or(Err(Broken::Silent)) {
+                    Ok((stream, greeting)) => _ = links.spawn(peers.serve(stream, greeting)),
+                    // Anyone can cause this as often as they like, so it is counted and not logged.
+                    Err(why) => {
+                        peers.turned_away.fetch_add(1, Ordering::Relaxed);
+                        usage.refuse(Party::Address(occupant.address), "not_a_peer");
+                        tracing::debug!(address = %occupant.address, %why, "turned away at the peer port");
+                    }
                 }
-            });
-        }
-    }
-
-    async fn screen(&self, stream: TcpStream, guest: Guest) -> Option<Greeted> {
-        let address = stream.peer_addr().ok();
-        let greeted = guest.stay_for(timeout(HANDSHAKE_MAX, self.greet(stream))).await;
-        let greeted = greeted.and_then(Result::ok).unwrap_or(Err(Broken::Silent));
-        // Anyone can cause this as often as they like, so it is counted and not logged.
-        let turn_away = |why: &Broken| {
-            self.turned_away.fetch_add(1, Ordering::Relaxed);
-            tracing::debug!(?address, %why, "turned away at the peer port");
+            }
         };
-        greeted.inspect_err(turn_away).ok()
+        listener.run(serve).await;
     }
 
-    async fn serve(self: Arc<Self>, stream: TlsStream<TcpStream>, greeting: Greeting) {
+    async fn serve(self: Arc<Self>, mut stream: TlsStream<TcpStream>, greeting: Greeting) {
+        if tcp::register_here(stream.get_mut().0).is_err() {
+            return;
+        }
         let peer = &self.peers[greeting.replica.index()];
         peer.seen.notify_waiters();
         let replaced = &peer.replaced[greeting.lane as usize];

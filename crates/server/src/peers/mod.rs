@@ -17,7 +17,6 @@ mod trickle;
 mod wire;
 
 use std::{
-    net::TcpListener,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -32,7 +31,7 @@ use tokio::{runtime::Handle, sync::Notify};
 
 pub use self::transcript::Transcript;
 use self::{outbox::Outbox, trickle::Trickle, wire::Lane};
-use crate::{Report, inbox::Inbox, mailbox::Budget, tls::Tls};
+use crate::{Report, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(2);
@@ -95,14 +94,14 @@ impl Peers {
     }
 
     /// Keeps every link up, for ever. Anyone can make a replica spend CPU on a handshake, so those
-    /// run on the `doorman` runtime and not between votes.
-    pub(crate) async fn run(self: Arc<Self>, listener: TcpListener, doorman: Handle) {
+    /// run on the runtime `handshakes`, and not between votes.
+    pub(crate) async fn run(self: Arc<Self>, listener: Listener, handshakes: Handle) {
         for peer in self.others() {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
         }
-        self.keep_accepting(listener, doorman).await;
+        _ = handshakes.spawn(self.keep_accepting(listener, Handle::current())).await;
     }
 
     /// Sends messages, from any thread, without waiting. Those for one link leave together, and

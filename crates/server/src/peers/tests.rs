@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{net::TcpListener, time::Duration};
 
 use bytes::Bytes;
 use kestrel_replica::{Endpoint, Event, Message, RaftKind, RaftMessage, Route};
@@ -14,7 +14,7 @@ use super::{
     wire::{Broken, Greeting},
     *,
 };
-use crate::{Authority, tls::peer_name};
+use crate::{Authority, listener::Limits, tls::peer_name};
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
@@ -47,13 +47,14 @@ impl Rig {
         ))
     }
 
+    fn listener(&self, id: u8) -> Listener {
+        let socket = self.listeners[usize::from(id)].try_clone().unwrap();
+        Listener::new(socket, Limits::public(2000), 1.0, Default::default())
+    }
+
     fn run(&self, id: u8) -> Arc<Peers> {
         let peers = self.replica(id, id, &self.authority);
-        tokio::spawn(
-            peers
-                .clone()
-                .run(self.listeners[usize::from(id)].try_clone().unwrap(), Handle::current()),
-        );
+        tokio::spawn(peers.clone().run(self.listener(id), Handle::current()));
         peers
     }
 }
@@ -193,7 +194,7 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
 async fn a_dialer_takes_no_other_replica_for_the_one_it_wants() {
     let rig = Rig::new();
     let impostor = rig.replica(0, 2, &rig.authority);
-    tokio::spawn(impostor.keep_accepting(rig.listeners[0].try_clone().unwrap(), Handle::current()));
+    tokio::spawn(impostor.keep_accepting(rig.listener(0), Handle::current()));
     let dialed = rig.replica(1, 1, &rig.authority).dial(ReplicaId(0), Lane::Urgent).await;
     assert!(dialed.unwrap_err().to_string().contains("not valid for name"));
 }
@@ -245,13 +246,13 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
 async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
     let rig = Rig::new();
     let (dialer, mute) = (rig.run(0), rig.replica(1, 1, &rig.authority));
-    let mut lobby = crate::lobby::Lobby::new(rig.listeners[1].try_clone().unwrap(), 8);
-    tokio::spawn(async move {
-        let mut held_open = Vec::new();
-        loop {
-            held_open.push(mute.greet(lobby.accept().await.0).await);
+    tokio::spawn(rig.listener(1).run(move |stream, _| {
+        let mute = mute.clone();
+        async move {
+            let _held_open = mute.greet(stream).await;
+            std::future::pending().await
         }
-    });
+    }));
     until(|| dialer.inbox.len() >= 2).await;
     let events = dialer.inbox.collect_with(None, None);
     assert!(events.iter().all(|(event, _)| matches!(event, Event::Reconnected(ReplicaId(1)))));

@@ -16,7 +16,7 @@ use kestrel_replica::Freshness;
 use kestrel_types::{Digest, Finality, Height, Identity, MemberId, MemberKey};
 use parking_lot::RwLock;
 
-use super::{Service, Use, retryable, turned_away};
+use super::{Service, Use, keys::KeyChecker, turned_away};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -50,6 +50,14 @@ impl KnownKeys {
     fn contains(&self, key: &MemberKey) -> bool {
         let hash = key.hash();
         self.0.read().get(&key.identity) == Some(&hash)
+    }
+
+    fn note(&self, key: &MemberKey, is_in_force: bool) {
+        match (self.contains(key), is_in_force) {
+            (false, true) => _ = self.0.write().insert(key.identity, key.hash()),
+            (true, false) => _ = self.0.write().remove(&key.identity),
+            _ => {}
+        }
     }
 }
 
@@ -97,38 +105,47 @@ impl View<'_> {
 impl Service {
     /// Checks `key` against the newest final state here, however old that is.
     pub(super) async fn authenticate_locally(&self, key: &MemberKey) -> Result<Caller, Problem> {
-        let caller = self.inspect(key, |view| Ok(view.caller)).await?;
-        if !self.known_keys.contains(key) {
-            self.known_keys.0.write().insert(key.identity, key.hash());
-        }
-        Ok(caller)
+        self.screen_locally(key).await?;
+        self.inspect(key, |view| Ok(view.caller)).await
     }
 
-    /// Checks `key`. One that is unknown here may be brand new, so it gets a second, linearizable
-    /// look: a replica that lags never calls a good key bad.
+    /// Checks `key`. A replica that lags never calls a good key bad.
     pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<Caller, Problem> {
-        match self.authenticate_locally(key).await {
-            Err(problem) if problem.code == ProblemCode::Unauthenticated => {}
-            decided => return decided,
-        }
-        let _waiting = self.strangers.try_acquire().map_err(|_| {
-            retryable(ProblemCode::Overloaded, "too many unknown keys are being checked")
-        })?;
-        self.gateway.read(Freshness::Linearizable).await.map_err(turned_away)?;
-        self.authenticate_locally(key).await
+        self.screen(key).await?;
+        self.inspect(key, |view| Ok(view.caller)).await
     }
 
-    /// Whether `key` is in force as far as this replica knew when it last looked.
-    pub(crate) async fn recognises(&self, key: &MemberKey) -> bool {
-        self.known_keys.contains(key) || self.authenticate_locally(key).await.is_ok()
+    /// Whether `key` was in force when this replica last looked.
+    pub(crate) fn knows(&self, key: &MemberKey) -> bool {
+        self.known_keys.contains(key)
     }
 
-    /// Turns strangers away before they can take up anything that members need.
-    pub(super) async fn screen(&self, key: &MemberKey) -> Result<(), Problem> {
-        if !self.known_keys.contains(key) {
-            self.authenticate(key).await?;
+    /// Turns strangers away before they can take up anything that members need. A key that is
+    /// unknown here may be brand new, so it gets a second look once the replica is current.
+    pub(crate) async fn screen(&self, key: &MemberKey) -> Result<(), Problem> {
+        match self.screen_locally(key).await {
+            Err(problem) if problem.code == ProblemCode::Unauthenticated => {
+                self.check(&self.current_checks, key).await
+            }
+            decided => decided,
         }
-        Ok(())
+    }
+
+    /// Likewise, with no second look, and so with no wait for any other replica.
+    pub(crate) async fn screen_locally(&self, key: &MemberKey) -> Result<(), Problem> {
+        if self.knows(key) { Ok(()) } else { self.check(&self.local_checks, key).await }
+    }
+
+    /// Whether a key that was once in force no longer is.
+    pub(crate) async fn is_revoked(&self, key: &MemberKey) -> bool {
+        let checked = self.check(&self.local_checks, key).await;
+        checked.is_err_and(|problem| problem.code == ProblemCode::Unauthenticated)
+    }
+
+    async fn check(&self, checker: &KeyChecker, key: &MemberKey) -> Result<(), Problem> {
+        let is_in_force = checker.is_in_force(key).await?;
+        self.known_keys.note(key, is_in_force);
+        is_in_force.then_some(()).ok_or_else(bad_key)
     }
 
     /// Runs `look` on a final state that reaches `token`, or linearizably if there is none. It
@@ -179,23 +196,21 @@ impl Service {
         self.gateway.read(Freshness::AtLeast(height)).await.map(drop).map_err(turned_away)
     }
 
+    /// The key must have been screened, or a stranger could take the turns of any member.
     async fn inspect<T: Send + 'static>(
         &self,
         key: &MemberKey,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        // A stranger may name any member, and must not take its turns.
-        let member = self.known_keys.contains(key).then_some(key.identity.member);
-        let (turn, presented) = (self.quotas.wait_for(member, Use::Look).await, key.clone());
+        let turn = self.quotas.wait_for(key.identity.member, Use::Look).await;
+        let presented = key.clone();
         let seen = self.gateway.inspect(move |state, finality| {
             let _turn = turn;
             let caller = Caller(state.authenticate(&presented)?.member);
             Some(look(View { caller, state, finality }))
         });
         seen.await.map_err(turned_away)?.unwrap_or_else(|| {
-            if self.known_keys.contains(key) {
-                self.known_keys.0.write().remove(&key.identity);
-            }
+            self.known_keys.note(key, false);
             Err(bad_key())
         })
     }

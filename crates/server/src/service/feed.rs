@@ -7,10 +7,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
-use kestrel_store::{
-    HistoryReader, RealDisk,
-    history::{self, FeedEntry, Movement, Sent, Unavailable},
-};
+use kestrel_store::history::{self, FeedEntry, Movement, Sent, Unavailable};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -20,12 +17,13 @@ use tokio::{
 use super::{
     Service,
     access::{View, bad_key, is_recent},
-    history::unavailable,
+    history::{History, unavailable},
     lookout::Pass,
     retryable, turned_away,
 };
 
-const PAGE_ENTRIES_MAX: usize = 1024;
+/// Keeps a page to about 200 KiB.
+const PAGE_TRANSFERS_MAX: usize = 1024;
 /// A feed that is further behind than this may have to wait for the disk, so it is not *live*.
 const LIVE_BLOCKS_MAX: u64 = 512;
 const LIVE_READS_QUEUED_MAX: usize = 1024;
@@ -106,10 +104,12 @@ impl Feed {
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {
         let (member, from) = (self.member, self.next);
+        let (service, reader) = (&self.service, self.key.identity.member);
+        let read = move |history: &History| history.feed(member, from, PAGE_TRANSFERS_MAX);
         let page = if through.above(from.height) < LIVE_BLOCKS_MAX {
-            self.service.live_feeds.read(member, from).await?
+            service.live_feeds.read(Box::new(service.scan(reader, read).await)).await?
         } else {
-            self.service.read_history(move |it| it.feed(member, from, PAGE_ENTRIES_MAX)).await?
+            service.read_history(reader, read).await?
         };
         self.next = page.next.min(Place { height: through.next(), index: 0 });
         Ok(page.entries.into_iter().take_while(|one| one.place < self.next).map(entry).collect())
@@ -120,18 +120,19 @@ impl Feed {
 ///
 /// They all wake on the same tick and want the same few blocks. A page then takes less time than
 /// the two thread switches that it would cost to read each by itself.
-pub(super) struct LiveFeeds(mpsc::Sender<(MemberId, Place, oneshot::Sender<Page>)>);
+pub(super) struct LiveFeeds(mpsc::Sender<(Read, oneshot::Sender<Page>)>);
 
+type Read = Box<dyn FnOnce(&History) -> Page + Send>;
 type Page = Result<history::Feed, Unavailable>;
 
 impl LiveFeeds {
-    pub(super) fn start(history: HistoryReader<RealDisk>) -> Self {
+    pub(super) fn start(history: History) -> Self {
         let (sender, mut receiver) = mpsc::channel(LIVE_READS_QUEUED_MAX);
         let feeds = Self(sender);
         let run = move || {
             let mut round = Vec::new();
             while receiver.blocking_recv_many(&mut round, LIVE_READS_QUEUED_MAX) > 0 {
-                let read = |(member, from, to)| (to, history.feed(member, from, PAGE_ENTRIES_MAX));
+                let read = |(read, to): (Read, _)| (to, read(&history));
                 let pages: Vec<(oneshot::Sender<Page>, _)> = round.drain(..).map(read).collect();
                 pages.into_iter().for_each(|(to, page)| _ = to.send(page));
             }
@@ -140,9 +141,9 @@ impl LiveFeeds {
         feeds
     }
 
-    async fn read(&self, member: MemberId, from: Place) -> Result<history::Feed, Problem> {
+    async fn read(&self, read: Read) -> Result<history::Feed, Problem> {
         let (sender, page) = oneshot::channel();
-        _ = self.0.send((member, from, sender)).await;
+        _ = self.0.send((read, sender)).await;
         page.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
     }
 }

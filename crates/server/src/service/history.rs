@@ -8,13 +8,13 @@ use kestrel_store::{
     history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
 };
 use kestrel_types::{
-    AccountId, Admin, Answer, ClientId, Executed, Height, MemberKey, Operation, Place, Receipt,
-    Request, Seq, Timestamp, Transfer,
+    AccountId, Admin, Answer, ClientId, Executed, Height, MemberId, MemberKey, Operation, Place,
+    Receipt, Request, Seq, Timestamp, Transfer,
 };
 
 use super::{Service, Use, access::View, not_found, retired, retryable, turned_away};
 
-type History = HistoryReader<RealDisk>;
+pub(super) type History = HistoryReader<RealDisk>;
 
 const STATEMENT_ENTRIES: u32 = 100;
 const STATEMENT_ENTRIES_MAX: u32 = 1000;
@@ -35,17 +35,28 @@ pub(super) fn unavailable(why: Unavailable) -> Problem {
 }
 
 impl Service {
-    /// Runs `read` where it may wait for the disk.
+    /// Waits for `reader`'s turn, and wraps `read` so that whichever thread runs it charges them.
+    pub(super) async fn scan<T, R: FnOnce(&History) -> T>(
+        &self,
+        reader: MemberId,
+        read: R,
+    ) -> impl FnOnce(&History) -> T + use<T, R> {
+        let (turn, budget) =
+            (self.quotas.wait_for(reader, Use::Scan).await, self.budgets.of(reader));
+        move |history| {
+            let _turn = turn;
+            budget.reading.spend(|| read(history)).0
+        }
+    }
+
+    /// Runs `read` where it may wait for the disk, on `reader`'s budget.
     pub(super) async fn read_history<T: Send + 'static>(
         &self,
+        reader: MemberId,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let thread = self.history_threads.clone().acquire_owned().await;
-        let history = self.gateway.history().clone();
-        let read = tokio::task::spawn_blocking(move || {
-            let _thread = thread;
-            read(&history)
-        });
+        let (scan, history) = (self.scan(reader, read).await, self.gateway.history().clone());
+        let read = tokio::task::spawn_blocking(move || scan(&history));
         read.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
     }
 
@@ -58,7 +69,7 @@ impl Service {
     ) -> Result<T, Problem> {
         let _quota = self.quotas.take(key.identity.member, Use::History)?;
         self.reach(height).await?;
-        self.read_history(read).await
+        self.read_history(key.identity.member, read).await
     }
 
     pub(crate) async fn get_request(
@@ -118,6 +129,7 @@ impl Service {
         if height == Height(0) {
             return Err(not_found("request"));
         }
+        let _turn = self.quotas.wait_for(caller.0, Use::Receipt).await;
         let read = move |it: &History| Ok((it.block(height)?.executed, it.finality(height)?));
         let (block, finality) = self.look_up(key, height, read).await?;
         let found = block.body.requests().nth(index as usize);

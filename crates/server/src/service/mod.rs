@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! access    who is calling, and the one way to look at the state on their behalf
+//! keys      checks of keys that are not yet known to be good
 //! quota     how much of the replica one member can tie up
 //! submit    batches in, answers out
 //! state     reads of the final state
@@ -20,6 +21,7 @@ mod access;
 mod backup;
 mod feed;
 mod history;
+mod keys;
 mod lookout;
 mod quota;
 mod state;
@@ -31,21 +33,21 @@ use std::{sync::Arc, time::Instant};
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_gateway::{Pace, retryable, turned_away};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use self::{access::KnownKeys, feed::LiveFeeds, lookout::Lookout, quota::Quotas};
+use self::{
+    access::KnownKeys,
+    feed::LiveFeeds,
+    keys::{Against, KeyChecker},
+    lookout::Lookout,
+    quota::Quotas,
+};
 pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
-use crate::Gateway;
+use crate::{Gateway, budget::Budgets, usage::Usage};
 
 /// The largest body of a call that carries one batch.
 pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
 /// The largest body of any other call. It may be read before the key is checked.
 pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
-
-/// Unknown keys that may be waiting for a linearizable second look.
-const STRANGERS_MAX: usize = 64;
-/// Threads that may be reading the history, so that reads cannot starve the pipeline of cores.
-const HISTORY_THREADS_MAX: usize = 4;
 
 /// The public API of one replica.
 pub(crate) struct Service {
@@ -55,23 +57,33 @@ pub(crate) struct Service {
     pace: Mutex<Pace>,
     lookout: Arc<Lookout>,
     live_feeds: LiveFeeds,
-    strangers: Semaphore,
-    history_threads: Arc<Semaphore>,
+    local_checks: KeyChecker,
+    current_checks: KeyChecker,
+    budgets: Arc<Budgets>,
 }
 
 impl Service {
     /// Must be called on the runtime that is to serve the calls.
-    pub(crate) fn start(gateway: Gateway) -> Arc<Self> {
+    pub(crate) fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
         Arc::new(Self {
             lookout: Lookout::start(&gateway),
             live_feeds: LiveFeeds::start(gateway.history().clone()),
+            local_checks: KeyChecker::start(gateway.clone(), Against::Local),
+            current_checks: KeyChecker::start(gateway.clone(), Against::Current),
+            quotas: Quotas::new(gateway.usage().clone()),
             gateway,
             known_keys: KnownKeys::default(),
-            quotas: Quotas::default(),
             pace: Mutex::new(Pace::new(Instant::now())),
-            strangers: Semaphore::new(STRANGERS_MAX),
-            history_threads: Arc::new(Semaphore::new(HISTORY_THREADS_MAX)),
+            budgets,
         })
+    }
+
+    pub(crate) fn budgets(&self) -> &Arc<Budgets> {
+        &self.budgets
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        self.gateway.usage()
     }
 }
 

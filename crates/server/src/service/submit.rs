@@ -9,16 +9,19 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt};
 use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
 use kestrel_gateway::{Conditions, Session, Taken};
-use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
+use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Batch, ClientId, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, Sleep, sleep, timeout},
 };
 
 use super::{Service, access::bad_key, lookout::Pass, retired, retryable, suspended, turned_away};
+use crate::budget::{Lease, Meter};
 
 /// How long a batch outside a stream waits for a majority.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
+/// What a batch on a stream takes until it is answered, besides its answers.
+const OWED_BATCH_BYTES: usize = 256;
 
 fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
     let client = ClientId { member: identity.member, number };
@@ -84,8 +87,10 @@ impl Service {
         client: u64,
         requests: Vec<pb::Request>,
     ) -> Result<Vec<Answer>, Problem> {
+        // First, because an invalid batch can take thirty times the memory that it was charged.
+        let batch = batch(key.identity, client, requests);
         self.authenticate(key).await?;
-        let submitted = self.gateway.submit(&batch(key.identity, client, requests)?);
+        let submitted = self.gateway.submit(&batch?);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             let detail = "no majority answered in time, so the outcome is unknown: \
                           send the same again, under the same numbers";
@@ -94,11 +99,12 @@ impl Service {
         submitted.map_err(turned_away)
     }
 
-    /// Opens a `Submit` stream.
+    /// Opens a `Submit` stream, which charges the replies that it owes to its connection's `meter`.
     pub(crate) async fn submit<I>(
         self: &Arc<Self>,
         key: &MemberKey,
         inbound: I,
+        meter: Option<Arc<Meter>>,
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
         let (done, finished) = mpsc::unbounded_channel();
@@ -111,6 +117,7 @@ impl Service {
             identity: key.identity,
             session: Session::new(now, key.identity.member, &self.pace.lock()),
             inbound,
+            meter,
             ending: None,
             done,
             finished,
@@ -128,6 +135,7 @@ pub(crate) struct SubmitStream<I> {
     identity: Identity,
     session: Session,
     inbound: I,
+    meter: Option<Arc<Meter>>,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
     /// Never holds more than is owed.
@@ -139,7 +147,7 @@ pub(crate) struct SubmitStream<I> {
 }
 
 /// A batch that has come to its end.
-type Finished = (Taken, Result<Vec<Answer>, Problem>);
+type Finished = (Taken, Result<Vec<Answer>, Problem>, Option<Lease>);
 
 impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
     /// The next response, or `None` once the stream has ended.
@@ -186,7 +194,10 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         for message in batches {
             let taken = self.session.take(now, &message, &mut self.service.pace.lock());
             let done = self.done.clone();
-            let finish = move |end| _ = done.send((taken, end));
+            let bytes = OWED_BATCH_BYTES
+                + message.requests.len().min(BATCH_REQUESTS_MAX) * size_of::<Answer>();
+            let lease = self.meter.as_ref().map(|meter| meter.lease(bytes));
+            let finish = move |end| _ = done.send((taken, end, lease));
             match batch(self.identity, message.client, message.requests) {
                 Ok(batch) => {
                     self.service
@@ -201,7 +212,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Adds `first` to the next response, and whatever else has finished by now and fits.
     fn finish(&mut self, first: Finished) {
         let (now, mut next) = (Instant::now().into_std(), Some(first));
-        while let Some((batch, end)) = next {
+        while let Some((batch, end, _lease)) = next {
             let has_room = self.session.finish(now, batch, end);
             next = if has_room { self.finished.try_recv().ok() } else { None };
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 pub use authority::{Authority, Credentials};
-use kestrel_types::{ClusterId, ReplicaId};
+use kestrel_types::{ClusterId, MemberId, ReplicaId};
 use rustls::{
     CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
@@ -41,10 +41,29 @@ pub(crate) fn peer_name(cluster: ClusterId, replica: ReplicaId) -> ServerName<'s
     name.try_into().expect("letters, digits and hyphens make a DNS name")
 }
 
+/// Likewise for a member.
+fn member_name(cluster: ClusterId, member: MemberId) -> ServerName<'static> {
+    let name = format!("member-{member}.cluster-{:.32}.kestrel", cluster.0);
+    name.try_into().expect("letters, digits and hyphens make a DNS name")
+}
+
 /// Whether a certificate, whose chain has been verified, is that of this replica of this cluster.
 pub(crate) fn names(certificate: &CertificateDer<'_>, cluster: ClusterId, id: ReplicaId) -> bool {
+    has_name(certificate, &peer_name(cluster, id))
+}
+
+/// Likewise for a member.
+pub(crate) fn names_member(
+    certificate: &CertificateDer<'_>,
+    cluster: ClusterId,
+    id: MemberId,
+) -> bool {
+    has_name(certificate, &member_name(cluster, id))
+}
+
+fn has_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
     let parsed = ParsedCertificate::try_from(certificate);
-    parsed.and_then(|parsed| verify_server_name(&parsed, &peer_name(cluster, id))).is_ok()
+    parsed.and_then(|parsed| verify_server_name(&parsed, name)).is_ok()
 }
 
 impl Tls {

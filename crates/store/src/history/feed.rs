@@ -63,10 +63,12 @@ impl FeedEntry {
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// Up to `limit` entries of a member's feed, from this place on.
+    /// A member's feed from this place on. The page ends with the entry that brings it to `limit`
+    /// transfers, where an entry that shows none counts as one.
     pub fn feed(&self, member: MemberId, from: Place, limit: usize) -> Result<Feed, Unavailable> {
         let newest = self.newest();
         let (mut page, mut scanned) = (Feed { entries: Vec::new(), next: from, more: true }, 0);
+        let mut transfers = 0;
         for decoded in self.mentions(Key::Member(member), from.height.max(Height(1)), newest) {
             let decoded = match decoded {
                 Ok(decoded) => decoded,
@@ -74,10 +76,13 @@ impl<D: Disk> HistoryReader<D> {
                 Err(error) => return Err(error),
             };
             for recorded in decoded.involving(member).filter(|one| one.place >= from) {
-                if page.entries.len() >= limit {
+                if transfers >= limit {
                     return Ok(Feed { next: recorded.place, ..page });
                 }
-                page.entries.push(FeedEntry::new(member, &decoded, &recorded));
+                let entry = FeedEntry::new(member, &decoded, &recorded);
+                let sent = entry.sent.as_ref().map(|sent| sent.request.operation.transfers().len());
+                transfers += sent.unwrap_or(entry.received.len()).max(1);
+                page.entries.push(entry);
             }
             page.next = Place { height: decoded.block.executed.header.height.next(), index: 0 };
             scanned += decoded.requests();

@@ -1,0 +1,160 @@
+//! Who pays for what a connection costs.
+//!
+//! Every connection to the client port has one *payer*. Until it shows a good key that is the
+//! *strangers*, who share one small budget. From then on it is the key's member. So whatever a
+//! caller does, it can use up only its own budget, and no defence depends on its address.
+//!
+//! | Resource | Charged by | Over the budget |
+//! |---|---|---|
+//! | CPU time | the poll of each task: [`CpuBudget`] | the payer's tasks wait |
+//! | Memory | a [`Lease`] for each call, message and unread response | new calls are refused; further over, the connection that holds the most is closed |
+//! | Connections | [`Slots`] | the oldest is closed |
+//!
+//! `docs/operating.md` gives the figures, and `journal/budgets.md` the reasons for them.
+
+mod cpu;
+mod meter;
+mod slots;
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kestrel_types::MemberId;
+use parking_lot::Mutex;
+
+pub(crate) use self::{
+    cpu::{CpuBudget, Turn, in_turns},
+    meter::{Lease, Meter, Work},
+    slots::{Occupant, Slot, Slots},
+};
+
+/// A member's share of each settling thread, and of one core for its reads.
+const MEMBER_CORES: f64 = 0.5;
+/// About the longest that one member can keep a settling thread from the others.
+const SETTLING_BURST: Duration = Duration::from_millis(5);
+/// Reads have threads of their own, so a burst of them holds up no transfer.
+const READING_BURST: Duration = Duration::from_millis(50);
+/// For all the strangers that have had the time to show a key, and have shown none.
+const LINGERERS_CORES: f64 = 0.1;
+/// The operator reads the whole log for audits and backups, and is trusted with every account.
+const OPERATOR_CORES: f64 = 64.0;
+
+const STRANGERS_BYTES: Limits = Limits { refuse_above: 32 << 20, close_above: 96 << 20 };
+const MEMBER_BYTES: Limits = Limits { refuse_above: 128 << 20, close_above: 192 << 20 };
+const OPERATOR_BYTES: Limits = Limits { refuse_above: 256 << 20, close_above: 384 << 20 };
+/// For all members together, so that a few of them cannot add up to a replica's memory.
+const MEMBERS_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Clone, Copy)]
+struct Limits {
+    /// What can still be refused is refused beyond this.
+    refuse_above: usize,
+    /// What cannot be, such as the response to a call that was let in, closes a connection beyond this.
+    close_above: usize,
+}
+
+/// How many connections a port's budgets allow, and how many threads settle.
+#[derive(Clone, Copy)]
+pub(crate) struct Capacity {
+    pub(crate) strangers_connections: usize,
+    pub(crate) member_connections: usize,
+    pub(crate) settling_threads: usize,
+}
+
+/// The budgets of the client port.
+pub(crate) struct Budgets {
+    capacity: Capacity,
+    strangers: Memory,
+    /// See [`Meter`] for when a newcomer becomes a lingerer.
+    newcomers: Arc<CpuBudget>,
+    lingerers: CpuBudget,
+    /// Only those that have shown a good key, so it is no larger than the ledger's own table.
+    members: Mutex<HashMap<MemberId, Arc<MemberBudget>, foldhash::fast::RandomState>>,
+    members_bytes: AtomicUsize,
+}
+
+/// One member's budget on one replica.
+pub(crate) struct MemberBudget {
+    pub(crate) id: MemberId,
+    settling: CpuBudget,
+    /// Apart from `settling`, so that not even a member's own reads hold up its transfers.
+    pub(crate) reading: CpuBudget,
+    memory: Memory,
+}
+
+/// A payer's memory, and the connections that hold it.
+struct Memory {
+    limits: Limits,
+    /// It includes what evicted connections have yet to let go of.
+    held_bytes: AtomicUsize,
+    connections: Slots,
+}
+
+impl Budgets {
+    /// `newcomers` pays for handshakes, and for each connection's first calls.
+    pub(crate) fn new(capacity: Capacity, newcomers: Arc<CpuBudget>) -> Arc<Self> {
+        Arc::new(Self {
+            capacity,
+            strangers: Memory::new(STRANGERS_BYTES, capacity.strangers_connections),
+            newcomers,
+            lingerers: CpuBudget::new(LINGERERS_CORES, READING_BURST),
+            members: Mutex::default(),
+            members_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    /// The budget of a member that has shown a good key.
+    pub(crate) fn of(&self, id: MemberId) -> Arc<MemberBudget> {
+        let Capacity { member_connections, settling_threads, .. } = self.capacity;
+        let (cores, bytes) = match id {
+            MemberId::OPERATOR => (OPERATOR_CORES, OPERATOR_BYTES),
+            _ => (MEMBER_CORES, MEMBER_BYTES),
+        };
+        let fresh = || MemberBudget {
+            id,
+            settling: CpuBudget::new(cores * settling_threads as f64, SETTLING_BURST),
+            reading: CpuBudget::new(cores, READING_BURST),
+            memory: Memory::new(bytes, member_connections),
+        };
+        self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()
+    }
+
+    /// Evicts from the member that holds the most, if what is left still adds up to too much.
+    fn relieve_members(&self) {
+        let members = self.members.lock();
+        let holdings =
+            Vec::from_iter(members.values().map(|member| {
+                (member.memory.connections.held_bytes(), &member.memory.connections)
+            }));
+        if holdings.iter().map(|(bytes, _)| bytes).sum::<usize>() > MEMBERS_BYTES_MAX
+            && let Some((_, connections)) = holdings.iter().max_by_key(|(bytes, _)| bytes)
+        {
+            connections.evict_largest();
+        }
+    }
+}
+
+impl Memory {
+    fn new(limits: Limits, connections_max: usize) -> Self {
+        Self { limits, held_bytes: AtomicUsize::new(0), connections: Slots::new(connections_max) }
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        self.held_bytes.load(Relaxed) + bytes <= self.limits.refuse_above
+    }
+
+    fn add(&self, bytes: usize) {
+        let max = self.limits.close_above;
+        if self.held_bytes.fetch_add(bytes, Relaxed) + bytes > max
+            && self.connections.held_bytes() > max
+        {
+            self.connections.evict_largest();
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! HTTP/2, on `h2` itself.
+//!
+//! hyper would do this too, but it starts a task for a call before anyone can refuse it, and it
+//! fixes a connection's flow-control window before anyone knows who is on it.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use axum::{
+    body::HttpBody,
+    http::{Response, request::Parts},
+};
+use futures_util::future::poll_fn;
+use h2::{
+    Ping, PingPong, Reason, RecvStream, SendStream,
+    server::{self, SendResponse},
+};
+use http_body_util::BodyExt;
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    call::{Api, Call, Chunk},
+    connection::Connection,
+    inbound::{self, Inbound},
+    socket::Socket,
+};
+
+const STREAMS_MAX: u32 = 1024;
+/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so the rest are reset.
+const STRANGERS_STREAMS_MAX: usize = 16;
+const HEADERS_BYTES_MAX: u32 = 8 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// A stranger keeps the 64 KiB that every connection begins with.
+const MEMBER_WINDOW_BYTES: u32 = 4 << 20;
+/// A response is not asked for more while this much of it is unsent.
+const UNSENT_BYTES_MAX: usize = 128 << 10;
+/// Streams that were reset, and are remembered so that their late frames are no error.
+const RESET_STREAMS_MAX: usize = 128;
+/// What `h2` keeps for as long as the connection lasts, for each stream that was open at once.
+const TABLES_BYTES: usize = 1 << 10;
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+
+type Session = server::Connection<Socket, Chunk>;
+
+/// Fails with the reason why the replica hung up, if it did.
+pub(super) async fn serve(
+    api: &Arc<Api>,
+    connection: &Arc<Connection>,
+    socket: Socket,
+) -> Result<(), &'static str> {
+    let handshake = server::Builder::new()
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_concurrent_reset_streams(RESET_STREAMS_MAX)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .max_send_buffer_size(UNSENT_BYTES_MAX)
+        .handshake(socket);
+    let session = timeout(PING_TIMEOUT, connection.drive(handshake)).await;
+    let mut session: Session = session.ok().and_then(Result::ok).ok_or("failed_handshake")?;
+    let pings = session.ping_pong().expect("nobody else has taken it");
+    tokio::select! {
+        biased;
+        ended = accept(api, connection, session) => match ended {
+            Err(error) if error.is_library() => Err("protocol_error"),
+            _ => Ok(()),
+        },
+        () = until_silent(pings) => Ok(()),
+    }
+}
+
+async fn until_silent(mut pings: PingPong) {
+    sleep(PING_INTERVAL).await;
+    while let Ok(Ok(_)) = timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await {
+        sleep(PING_INTERVAL).await;
+    }
+}
+
+async fn accept(
+    api: &Arc<Api>,
+    connection: &Arc<Connection>,
+    mut session: Session,
+) -> Result<(), h2::Error> {
+    // Dropping the set ends the calls, and frees what they hold.
+    let mut calls = JoinSet::new();
+    let mut tables = None;
+    while let Some(accepted) = connection.drive(session.accept()).await {
+        let (request, mut responder) = accepted?;
+        while calls.try_join_next().is_some() {}
+        let (head, body) = request.into_parts();
+        let admission = connection.admit(&head).await;
+        if connection.meter.member().is_some() {
+            let tables = tables.get_or_insert_with(|| {
+                session.set_target_window_size(MEMBER_WINDOW_BYTES);
+                connection.meter.lease(0)
+            });
+            tables.grow_to(calls.len() * TABLES_BYTES);
+        } else if calls.len() >= STRANGERS_STREAMS_MAX {
+            connection.meter.refused("too_many_calls");
+            responder.send_reset(Reason::REFUSED_STREAM);
+            connection.call_ended();
+            continue;
+        }
+        let call = Call::new(api, connection, &head, admission);
+        let runtime = call.runtime();
+        // Boxed, because a task that has ended keeps its size until it is joined.
+        calls.spawn_on(Box::pin(run(call, head, body, responder)), &runtime);
+    }
+    Ok(())
+}
+
+async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<Chunk>) {
+    let (body, pump) = inbound::split(body, call.connection.meter.lease(0));
+    let mut work = pin!(call.run(answer(&call, head, body, responder)));
+    // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
+    // connection has been charged for reading.
+    poll_fn(|context| {
+        pump.poll(context);
+        work.as_mut().poll(context)
+    })
+    .await;
+    call.connection.call_ended();
+}
+
+/// `None` if the call was cut short. `h2` then resets the stream.
+async fn answer(
+    call: &Call,
+    head: Parts,
+    body: Inbound,
+    mut responder: SendResponse<Chunk>,
+) -> Option<()> {
+    let response = tokio::select! {
+        biased;
+        response = call.respond(head, body) => response?,
+        _ = poll_fn(|context| responder.poll_reset(context)) => return None,
+    };
+    let (head, mut body) = response.into_parts();
+    let mut is_last = body.is_end_stream();
+    let mut stream = responder.send_response(Response::from_parts(head, ()), is_last).ok()?;
+    // A stream's encoder keeps a buffer for its largest message.
+    let mut encoder = call.connection.meter.lease(0);
+    while !is_last {
+        let frame = tokio::select! {
+            biased;
+            frame = body.frame() => frame,
+            _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+        };
+        is_last = frame.is_none() || body.is_end_stream();
+        let bytes = match frame.transpose().ok()?.map(|frame| frame.into_data()) {
+            Some(Ok(bytes)) => bytes,
+            Some(Err(frame)) => return stream.send_trailers(frame.into_trailers().ok()?).ok(),
+            None => Default::default(),
+        };
+        let (length, chunk) = (bytes.len(), call.chunk(bytes));
+        if !is_last {
+            encoder.grow_to(length);
+            until_room(&mut stream).await?;
+        }
+        stream.send_data(chunk, is_last).ok()?;
+    }
+    Some(())
+}
+
+/// Waits until the caller has read most of what was sent before.
+async fn until_room(stream: &mut SendStream<Chunk>) -> Option<()> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+    }
+    Some(())
+}

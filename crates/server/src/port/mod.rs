@@ -1,0 +1,150 @@
+//! The port that members connect to: TLS, then HTTP/2 or HTTP/1.1, then the API's routes.
+//!
+//! All that happens here is paid for from the [budgets](crate::budget), and runs on one of three
+//! sets of threads, so that nothing else stands in the way of a transfer.
+//!
+//! ```text
+//! handshakes   a connection and its calls, until it shows a good key
+//! settling     from then on the connection, and its calls that submit
+//! reading      its other calls, with the encoding of their responses
+//! ```
+//!
+//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
+//! [`upload`] keep each poll short, and [`inbound`] holds what a call has not read yet.
+
+mod call;
+mod connection;
+mod http1;
+mod http2;
+mod inbound;
+mod socket;
+mod upload;
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use axum::Router;
+use kestrel_types::ClusterId;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, time::timeout};
+use tokio_rustls::TlsAcceptor;
+
+use self::{call::Api, connection::Connection, socket::Socket};
+pub(crate) use self::{call::Runtimes, http1::builder as http1};
+use crate::{
+    budget::{Budgets, Capacity, Meter, Occupant, Work},
+    listener::{Limits, Listener},
+    service::Service,
+    usage::Party,
+};
+
+/// Room for all the batches and streams that a member's quotas allow, over HTTP/1.1.
+const MEMBER_CONNECTIONS_MAX: usize = 1024;
+/// Kept for the disk and the peers: a replica that cannot open a file must stop.
+const FILES_RESERVED: usize = 2048;
+const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
+/// What TLS may hold back for a socket that is full.
+const TLS_BUFFER_BYTES: usize = 32 << 10;
+
+pub(crate) struct ClientPort {
+    pub(crate) tls: TlsAcceptor,
+    pub(crate) cluster: ClusterId,
+    pub(crate) service: Arc<Service>,
+    pub(crate) routes: Router,
+    pub(crate) runtimes: Runtimes,
+    pub(crate) connections: Gauge,
+    /// How many files the process may have open.
+    pub(crate) files_max: usize,
+}
+
+/// How many connections the port can have, beside the strangers of the peer port and its own silent ones.
+fn connections_max(files_max: usize) -> usize {
+    let Limits { silent, strangers } = Limits::public(files_max);
+    files_max - FILES_RESERVED.min(files_max / 4) - 2 * silent - strangers
+}
+
+/// What the port's budgets allow, in a process that may have this many files open.
+pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
+    Capacity {
+        strangers_connections: Limits::public(files_max).strangers,
+        member_connections: MEMBER_CONNECTIONS_MAX.min(connections_max(files_max) / 4),
+        settling_threads,
+    }
+}
+
+impl ClientPort {
+    /// Serves for ever. Must be called on the runtime for handshakes.
+    pub(crate) async fn serve(self, listener: Listener) {
+        crate::tcp::limit_unsent(&listener.socket);
+        let api = Arc::new(Api::new(self.routes.clone(), self.runtimes.clone(), Handle::current()));
+        let port = Arc::new(self);
+        listener.run(move |stream, occupant| port.clone().open(api.clone(), stream, occupant)).await
+    }
+
+    async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
+        let (budgets, usage): (&Arc<Budgets>, _) = (self.service.budgets(), self.service.usage());
+        if self.connections.get() >= connections_max(self.files_max) as i64 {
+            return usage.refuse(Party::Address(occupant.address), "port_full");
+        }
+        let meter = Meter::open(budgets, usage.clone(), occupant);
+        let connection = Arc::new(Connection::new(self.service.clone(), self.cluster, meter));
+        let settling = self.runtimes.settling.clone();
+        let mut life = Box::pin(self.live(api, stream, connection.clone()));
+        tokio::select! {
+            biased;
+            () = &mut life => {}
+            () = connection.identified.notified() => {
+                connection.valve.has_moved.store(true, Relaxed);
+                settling.spawn(life);
+            }
+        }
+    }
+
+    /// A connection's whole life. It begins on one runtime, and may end on another.
+    async fn live(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, connection: Arc<Connection>) {
+        let meter = &connection.meter;
+        self.connections.inc();
+        let conversation = meter.run(Work::Settling, self.converse(&api, stream, &connection));
+        if let Err(reason) = meter.occupant.unless_evicted(conversation).await.flatten() {
+            meter.refused(reason);
+        }
+        connection.record_bytes();
+        self.connections.dec();
+    }
+
+    /// Fails with the reason why the replica hung up, if it did.
+    async fn converse(
+        &self,
+        api: &Arc<Api>,
+        stream: TcpStream,
+        connection: &Arc<Connection>,
+    ) -> Result<(), &'static str> {
+        let limit =
+            |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+        let handshake = timeout(HANDSHAKE_MAX, Box::pin(self.tls.accept_with(stream, limit))).await;
+        let mut tls = handshake.ok().and_then(Result::ok).ok_or("failed_handshake")?;
+        connection.keep_certificate(tls.get_ref().1);
+        let is_http2 = match tls.get_ref().1.alpn_protocol() {
+            Some(protocol) => protocol == b"h2",
+            None => {
+                let first = timeout(HANDSHAKE_MAX, tls.fill_buf()).await;
+                matches!(first, Ok(Ok(bytes)) if bytes.starts_with(b"PRI"))
+            }
+        };
+        let socket = Socket { tls, valve: connection.valve.clone() };
+        let http = async {
+            if is_http2 {
+                return Box::pin(http2::serve(api, connection, socket)).await;
+            }
+            Box::pin(http1::serve(api, connection, socket)).await;
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            ended = http => ended,
+            () = connection.until_revoked() => Err("key_revoked"),
+        }
+    }
+}

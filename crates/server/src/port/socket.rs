@@ -1,0 +1,111 @@
+//! A client's socket, read a little at a time.
+//!
+//! A CPU budget can step in only between two polls. Left alone, the HTTP libraries would read for as
+//! long as there is input, and a megabyte of tiny frames takes them tens of milliseconds.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+};
+
+use tokio::{
+    io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+use tokio_rustls::server::TlsStream;
+
+/// A read counts as at least this many bytes, because each TLS record has a cost of its own.
+const READ_BYTES_MIN: usize = 64;
+
+/// What a connection's task and its socket tell each other, past the library that owns the socket.
+#[derive(Default)]
+pub(super) struct Valve {
+    /// What may still be read before the task must yield.
+    pub(super) quantum_left: AtomicUsize,
+    /// Whether the last write found the socket full.
+    pub(super) is_blocked: AtomicBool,
+    /// The task has moved to another runtime, whose IO driver should now watch the socket.
+    pub(super) has_moved: AtomicBool,
+    /// Read and written since they were last recorded.
+    pub(super) bytes: AtomicUsize,
+}
+
+pub(super) struct Socket {
+    pub(super) tls: TlsStream<TcpStream>,
+    pub(super) valve: Arc<Valve>,
+}
+
+impl Socket {
+    fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.valve.is_blocked.store(written.is_pending(), Relaxed);
+        written.map_ok(|bytes| {
+            self.valve.bytes.fetch_add(bytes, Relaxed);
+            bytes
+        })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.valve.has_moved.load(Relaxed) {
+            self.valve.has_moved.store(false, Relaxed);
+            crate::tcp::register_here(self.tls.get_mut().0)?;
+        }
+        let Self { tls, valve } = &mut *self;
+        let left = valve.quantum_left.load(Relaxed);
+        if left == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let input = ready!(Pin::new(&mut *tls).poll_fill_buf(context))?;
+        let bytes = input.len().min(buffer.remaining()).min(left);
+        buffer.put_slice(&input[..bytes]);
+        Pin::new(tls).consume(bytes);
+        valve.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
+        valve.bytes.fetch_add(bytes, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tls).poll_write(context, bytes);
+        self.note_write(written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tls).poll_write_vectored(context, slices);
+        self.note_write(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.tls.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.tls).poll_flush(context);
+        self.valve.is_blocked.store(flushed.is_pending(), Relaxed);
+        flushed
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tls).poll_shutdown(context)
+    }
+}
