@@ -96,6 +96,7 @@ impl Host {
                 Work::Log(job) => _ = node.log.run(now, vec![job], out)?,
                 Work::Execution(job) => _ = node.execution.run(now, vec![job], out)?,
                 Work::Archive(job) => _ = node.archive.run(now, vec![job], out)?,
+                Work::Resolve(job) => _ = node.resolver.run(now, vec![job], out)?,
                 Work::Snapshot(job) => _ = node.snapshots.run(now, vec![job], out)?,
                 Work::Send(envelope) => sent.push(envelope),
                 Work::Reply(_) | Work::Notice(_) => {}

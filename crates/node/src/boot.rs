@@ -16,7 +16,8 @@ use kestrel_store::{
 use kestrel_types::{Finality, Height, Promise, Provenance, Record};
 
 use crate::{
-    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, SnapshotWorker, quarantine,
+    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
+    quarantine,
     replay::replay,
     snapshots::{Shelf, restore},
 };
@@ -86,6 +87,7 @@ pub fn boot<D: Disk>(
         log: LogWorker::new(disk, log, start.height),
         execution,
         history: history.reader(),
+        resolver: Resolver::new(history.reader()),
         archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
         snapshots: SnapshotWorker::new(shelf, verifier, rules_max, &options, save)?,
     })

@@ -1,11 +1,13 @@
-//! One whole replica, less its threads, sockets and clock: the [`Replica`] and its four workers,
+//! One whole replica, less its threads, sockets and clock: the [`Replica`] and its five workers,
 //! joined by [`Work`]. The server gives each a thread and a queue; the simulator runs them in turn.
 //!
 //! ```text
 //!                ┌──────────────── Replica ────────────────┐
 //!                ▼              ▼             ▼            ▼
 //!            execution ───► snapshots ───► archive ─────► log
-//!                      Save        SnapshotSaved   Compact
+//!                      Save    SnapshotSaved  │    Compact
+//!                                             ▼
+//!                                          resolver
 //! ```
 //!
 //! Along the bottom runs the one chain that does not pass through the replica: the log gives up
@@ -23,11 +25,13 @@ mod snapshots;
 
 use std::time::Duration;
 
-pub use archive::{ArchiveWork, ArchiveWorker};
+pub use archive::{ArchiveWork, ArchiveWorker, Resolver};
 pub use boot::boot;
 pub use execution::{ExecutionWork, ExecutionWorker, Inspection};
 pub use fatal::Fatal;
-use kestrel_replica::{ArchiveJob, Command, Envelope, Event, Notice, Replica, Reply, SnapshotJob};
+use kestrel_replica::{
+    ArchiveJob, Command, Envelope, Event, Notice, Replica, Reply, SnapshotJob, Unresolved,
+};
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
 pub use log::{LogWork, LogWorker};
@@ -45,6 +49,8 @@ pub enum Work {
     Execution(ExecutionWork),
     /// For the [`ArchiveWorker`].
     Archive(ArchiveWork),
+    /// For the [`Resolver`].
+    Resolve(Unresolved),
     /// For the [`SnapshotWorker`].
     Snapshot(SnapshotWork),
     /// For a peer.
@@ -113,6 +119,8 @@ pub struct Node<D: Disk> {
     pub execution: ExecutionWorker,
     /// Keeps the final history.
     pub archive: ArchiveWorker<D>,
+    /// Answers repeats from it.
+    pub resolver: Resolver<D>,
     /// Saves, serves and fetches snapshots.
     pub snapshots: SnapshotWorker<D>,
     /// Reads the final history, from any thread.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, Status};
+use kestrel_replica::{Clock, Event, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -40,6 +40,7 @@ pub(crate) struct Switchboard {
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
     pub(crate) archive: Mailbox<ArchiveWork>,
+    pub(crate) resolver: Mailbox<Unresolved>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
@@ -64,6 +65,7 @@ impl Switchboard {
             log: Mailbox::default(),
             execution: Mailbox::default(),
             archive: Mailbox::default(),
+            resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
             peers,
             calls: Calls::default(),
@@ -90,7 +92,7 @@ impl Switchboard {
     /// reach execution before the blocks that the archive has already reported as final.
     pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
-        let (mut replies, mut envelopes) = (vec![], vec![]);
+        let (mut repeats, mut replies, mut envelopes) = (vec![], vec![], vec![]);
         for work in work {
             let losable = work.losable_bytes();
             match work {
@@ -99,6 +101,7 @@ impl Switchboard {
                 Work::Send(envelope) => envelopes.push(envelope),
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),
+                Work::Resolve(job) => repeats.push(job),
                 Work::Snapshot(job) => snapshots.push(job),
                 Work::Execution(job) => {
                     let refresh = self.members.refresh_after(&job);
@@ -113,6 +116,7 @@ impl Switchboard {
             self.execution.deliver(execution),
             self.log.deliver(log),
             self.archive.deliver(archive),
+            self.resolver.deliver(repeats),
             self.snapshots.deliver(snapshots),
         ));
         for reply in replies {

@@ -1,4 +1,4 @@
-//! The five threads that do a replica's work: one for the protocol and one for each worker.
+//! The six threads that do a replica's work: one for the protocol and one for each worker.
 //!
 //! None of them is a Tokio task. A block is cut every 2 ms, which Tokio's timer would round up by
 //! as much as 1 ms, and the workers block.
@@ -16,10 +16,11 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Starts the threads. They run until the process ends.
 pub(crate) fn start(node: Node<RealDisk>, board: &Arc<Switchboard>) {
-    let Node { replica, log, execution, archive, snapshots, .. } = node;
+    let Node { replica, log, execution, archive, resolver, snapshots, .. } = node;
     spawn("log", board, |board| work("log", log, &board.log, board));
     spawn("execution", board, |board| work("execution", execution, &board.execution, board));
     spawn("archive", board, |board| work("archive", archive, &board.archive, board));
+    spawn("resolver", board, |board| work("resolver", resolver, &board.resolver, board));
     spawn("snapshots", board, |board| work("snapshots", snapshots, &board.snapshots, board));
     spawn("replica", board, |board| drive(replica, board));
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, Fatal, LogWork, Node, SnapshotWork, Work, Worker};
-use kestrel_replica::{CallId, Clock, Event};
+use kestrel_replica::{CallId, Clock, Event, Unresolved};
 use kestrel_store::SimDisk;
 use kestrel_types::{Claim, Height, Provenance, Term};
 
@@ -26,13 +26,14 @@ pub(crate) enum Lane {
     Execution,
     Archive,
     Snapshot,
+    Resolver,
 }
 
 impl Lane {
-    pub(crate) const WORKERS: [Self; 4] =
-        [Self::Log, Self::Execution, Self::Archive, Self::Snapshot];
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Replica, Self::Log, Self::Execution, Self::Archive, Self::Snapshot];
+    pub(crate) const WORKERS: [Self; 5] =
+        [Self::Log, Self::Execution, Self::Archive, Self::Snapshot, Self::Resolver];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Replica, Self::Log, Self::Execution, Self::Archive, Self::Snapshot, Self::Resolver];
 }
 
 /// When a lane runs.
@@ -72,6 +73,7 @@ pub(crate) struct Queues {
     pub(crate) execution: Vec<ExecutionWork>,
     pub(crate) archive: Vec<ArchiveWork>,
     pub(crate) snapshots: Vec<SnapshotWork>,
+    pub(crate) resolver: Vec<Unresolved>,
 }
 
 impl Queues {
@@ -87,6 +89,7 @@ impl Queues {
             Work::Execution(work) => push(&mut self.execution, work, Lane::Execution),
             Work::Archive(work) => push(&mut self.archive, work, Lane::Archive),
             Work::Snapshot(work) => push(&mut self.snapshots, work, Lane::Snapshot),
+            Work::Resolve(work) => push(&mut self.resolver, work, Lane::Resolver),
             Work::Send(_) | Work::Reply(_) | Work::Notice(_) => unreachable!("no lane takes these"),
         }
     }
@@ -196,6 +199,7 @@ impl Process {
             Lane::Execution => feed(&mut node.execution, &mut queues.execution, turn, out)?,
             Lane::Archive => feed(&mut node.archive, &mut queues.archive, turn, out)?,
             Lane::Snapshot => feed(&mut node.snapshots, &mut queues.snapshots, turn, out)?,
+            Lane::Resolver => feed(&mut node.resolver, &mut queues.resolver, turn, out)?,
         };
         Ok(again.map_or(NEVER, |time| self.moment_of(time)))
     }
@@ -212,6 +216,7 @@ impl Process {
             Lane::Execution => self.queues.execution.len(),
             Lane::Archive => self.queues.archive.len(),
             Lane::Snapshot => self.queues.snapshots.len(),
+            Lane::Resolver => self.queues.resolver.len(),
         }
     }
 }

@@ -70,7 +70,7 @@ impl Scenario {
         let replicas = dice.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 7]);
         let replica_latency = dice.pick(&[us(0), us(50), ms(2)]);
         let mut worker_latency = || dice.pick(&[us(200), ms(2), ms(2), ms(20)]);
-        let [log, execution, archive, snapshot] = Lane::WORKERS.map(|_| worker_latency());
+        let [log, execution, archive, snapshot, resolver] = Lane::WORKERS.map(|_| worker_latency());
         Self {
             replicas,
             tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
@@ -81,7 +81,7 @@ impl Scenario {
             through_codec: dice.chance(0.2),
             delay_max: dice.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
             weather: Weather::draw(dice),
-            latencies_max: [replica_latency, log, execution, archive, snapshot],
+            latencies_max: [replica_latency, log, execution, archive, snapshot, resolver],
             clients: dice.within(1..=6) as usize,
             client_pause_max: dice.pick(&[ms(100), ms(200), ms(400)]),
             client_patience_min: dice.pick(&[ms(50), ms(300), ms(700)]),

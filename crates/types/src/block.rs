@@ -95,6 +95,8 @@ pub struct Body {
     pub support: Support,
     /// The batches of all parcels, in order.
     pub batches: Vec<Batch>,
+    /// Where each of them lies in the block's bytes.
+    pub spans: Vec<Range<u32>>,
     /// Each parcel, with the indexes of those of its requests that were read.
     pub tickets: Vec<(Ticket, Range<u32>)>,
     /// How much of the block was not read. Only a bug makes this more than zero.
@@ -152,6 +154,7 @@ impl Block {
             Ok(support) => body.support = support,
             Err(codec::Malformed) => body.unread_bytes = rest.len(),
         }
+        let offset = |part: &[u8]| (part.as_ptr().addr() - self.bytes.as_ptr().addr()) as u32;
         let mut index = 0;
         for (ticket, mut bytes) in parcels {
             let first = index;
@@ -160,6 +163,7 @@ impl Block {
             {
                 index += batch.requests.len() as u32;
                 body.batches.push(batch);
+                body.spans.push(offset(bytes)..offset(rest));
                 bytes = rest;
             }
             body.tickets.push((ticket, first..index));

@@ -1,7 +1,8 @@
 //! The archive worker: the one writer of the final history.
 //!
 //! Reads wait for [`Event::Archived`], so appending comes first, and all else that could take long
-//! (searching, sealing, filling gaps) is done in slices between appends.
+//! (sealing, filling gaps) is done in slices between appends. Repeats are only passed on to the
+//! [`Resolver`], behind the blocks in which it will look for them.
 
 mod backfill;
 mod resolve;
@@ -12,7 +13,8 @@ use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
 use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height};
 
-use self::{backfill::Backfill, resolve::Resolver};
+use self::backfill::Backfill;
+pub use self::resolve::Resolver;
 use crate::{Fatal, LogWork, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
@@ -35,11 +37,10 @@ pub enum ArchiveWork {
     SnapshotFetched,
 }
 
-/// Keeps the final history, answers retries from it, and shares it with peers.
+/// Keeps the final history, and shares it with peers.
 pub struct ArchiveWorker<D: Disk> {
     history: History<D>,
     reader: HistoryReader<D>,
-    resolver: Resolver,
     backfill: Backfill,
     /// The newest snapshot on disk, or else the genesis.
     snapshot: Height,
@@ -51,7 +52,7 @@ impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in a cluster of this many, which booted from this snapshot.
     pub fn new(history: History<D>, replicas: usize, snapshot: Height) -> Self {
         let (reader, backfill) = (history.reader(), Backfill::new(replicas));
-        Self { history, reader, resolver: Resolver::default(), backfill, snapshot, unreached: None }
+        Self { history, reader, backfill, snapshot, unreached: None }
     }
 
     fn handle(&mut self, job: ArchiveJob, out: &mut dyn FnMut(Work)) -> io::Result<()> {
@@ -67,7 +68,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.snapshot = self.snapshot.max(header.height);
                 out(Work::Replica(Event::Archived(header.height)));
             }
-            ArchiveJob::Resolve(unresolved) => self.resolver.push(unresolved, out),
+            ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved)),
             ArchiveJob::Serve(route, after) => {
                 out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
             }
@@ -117,7 +118,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
 
     fn run(
         &mut self,
-        now: Duration,
+        _now: Duration,
         jobs: Vec<ArchiveWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
@@ -134,11 +135,10 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
                 }
             }
         }
-        let is_searching = self.resolver.work(&self.reader, out);
         if let Some(height) = self.unreached.take_if(|height| *height <= self.reader.newest()) {
             self.history.sync()?;
             out(Work::Log(LogWork::Compact(height)));
         }
-        Ok(is_searching.then_some(now))
+        Ok(None)
     }
 }

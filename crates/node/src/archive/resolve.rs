@@ -1,40 +1,36 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict.
 //!
-//! A recent attempt is found in one step, but an old one takes a step for every segment since. So
-//! members take turns, and within each turn one of the member's batches does: a member that replays
-//! last year's traffic delays neither the history nor the retries of the others.
+//! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
+//! the history. Members take turns of equal work (round-robin fair queuing), so one that replays
+//! last year's traffic delays the retries of another by one turn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kestrel_replica::{Event, Reply, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{Search, Unavailable},
+    history::{Finder, Unavailable},
 };
-use kestrel_types::{Answer, Batch, Effect, Height, MemberId, Place, codec};
+use kestrel_types::{Answer, Batch, Effect, MemberId, Place, codec};
 
-use crate::Work;
+use crate::{Fatal, Work, Worker};
 
-/// The steps that one batch may take before the next has its turn. One that ends in the same block
-/// as the last is free: in a storm of retries the block would leave the cache between two turns.
-const TURN_STEPS: usize = 32;
-/// The steps between two looks at the worker's queue. Each may read and decode a block.
-const SLICE_STEPS: usize = 64;
+/// What a member may read in one turn: about a millisecond's work, unless the disk is slow.
+const TURN_BYTES: usize = 256 << 10;
 /// What may wait in all. A member gets no more than it leaves free, and then its repeats are told
 /// to come again.
 const WAITING_BYTES_MAX: usize = 96 << 20;
 /// About what a request takes once it is decoded and answered, besides its text and its links.
 const REQUEST_BYTES: usize = 128;
 
-/// The batches that wait for the history's word.
-#[derive(Default)]
-pub(super) struct Resolver {
-    /// Those that have counted towards the turn of the first member in `turns`.
-    turn_steps: usize,
+/// Answers the batches that hold a repeat.
+pub struct Resolver<D: Disk> {
+    history: HistoryReader<D>,
     /// Only members that have a batch waiting.
     queues: BTreeMap<MemberId, Queue>,
-    /// The same members, in the order of their turns.
-    turns: VecDeque<MemberId>,
     bytes: usize,
 }
 
@@ -48,17 +44,17 @@ struct Pending {
     unresolved: Unresolved,
     batch: Batch,
     answers: Vec<Answer>,
-    /// For the first request that has no answer yet.
-    search: Option<Search>,
-    /// Where the last search ended.
-    last_block: Option<Height>,
 }
 
-impl Resolver {
-    pub(super) fn push(&mut self, unresolved: Unresolved, out: &mut dyn FnMut(Work)) {
+impl<D: Disk> Resolver<D> {
+    /// A worker that looks in this history, which must hold a batch's block before the batch comes.
+    pub fn new(history: HistoryReader<D>) -> Self {
+        Self { history, queues: BTreeMap::new(), bytes: 0 }
+    }
+
+    fn push(&mut self, unresolved: Unresolved, out: &mut dyn FnMut(Work)) {
         let batch: Batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
-        let mut pending =
-            Pending { unresolved, batch, answers: Vec::new(), search: None, last_block: None };
+        let mut pending = Pending { unresolved, batch, answers: Vec::new() };
         let member = pending.batch.client.member;
         let held = self.queues.get(&member).map_or(0, |queue| queue.bytes);
         if self.bytes + held >= WAITING_BYTES_MAX {
@@ -68,41 +64,51 @@ impl Resolver {
             return pending.reply(out);
         }
         let queue = self.queues.entry(member).or_default();
-        self.turns.extend(queue.batches.is_empty().then_some(member));
         queue.bytes += pending.bytes();
         self.bytes += pending.bytes();
         queue.batches.push_back(pending);
     }
+}
 
-    /// Does a slice of searching, and says whether there is more.
-    pub(super) fn work<D: Disk>(
+impl<D: Disk> Worker for Resolver<D> {
+    type Job = Unresolved;
+
+    /// Gives each member one turn.
+    fn run(
         &mut self,
-        history: &HistoryReader<D>,
+        now: Duration,
+        jobs: Vec<Unresolved>,
         out: &mut dyn FnMut(Work),
-    ) -> bool {
-        for _ in 0..SLICE_STEPS {
-            let Some(&member) = self.turns.front() else { break };
-            let queue = self.queues.get_mut(&member).expect("only a queue has a turn");
-            let pending = queue.batches.front_mut().expect("no queue is empty");
-            self.turn_steps += usize::from(!pending.step(history));
-            if let Some(done) = queue.batches.pop_front_if(Pending::answer_up_to_a_repeat) {
-                queue.bytes -= done.bytes();
+    ) -> Result<Option<Duration>, Fatal> {
+        jobs.into_iter().for_each(|job| self.push(job, out));
+        self.queues.retain(|_, queue| {
+            queue.take_turn(&mut self.history.finder(), out);
+            !queue.batches.is_empty()
+        });
+        self.bytes = self.queues.values().map(|queue| queue.bytes).sum();
+        Ok((!self.queues.is_empty()).then_some(now))
+    }
+}
+
+impl Queue {
+    /// A batch that is not finished goes to the back, so that a member's old repeats do not hold up
+    /// its recent ones.
+    fn take_turn<D: Disk>(&mut self, finder: &mut Finder<'_, D>, out: &mut dyn FnMut(Work)) {
+        // The first lookup reads the index that the others reuse, and may alone cost a whole turn.
+        let mut cost_max = None;
+        while let Some(pending) = self.batches.front_mut() {
+            pending.answer_a_repeat(finder);
+            let is_over = finder.cost() >= *cost_max.get_or_insert(finder.cost() + TURN_BYTES);
+            if let Some(done) = self.batches.pop_front_if(Pending::answer_up_to_a_repeat) {
                 self.bytes -= done.bytes();
                 done.reply(out);
-            } else if self.turn_steps < TURN_STEPS {
-                continue;
-            } else {
-                queue.batches.rotate_left(1);
+            } else if is_over {
+                self.batches.rotate_left(1);
             }
-            self.turn_steps = 0;
-            self.turns.pop_front();
-            if queue.batches.is_empty() {
-                self.queues.remove(&member);
-            } else {
-                self.turns.push_back(member);
+            if is_over {
+                break;
             }
         }
-        !self.turns.is_empty()
     }
 }
 
@@ -112,16 +118,12 @@ impl Pending {
         2 * self.unresolved.batch.len() + REQUEST_BYTES * self.batch.requests.len()
     }
 
-    /// Takes one step in the search for the next repeat, and says whether that step was free.
-    fn step<D: Disk>(&mut self, history: &HistoryReader<D>) -> bool {
+    fn answer_a_repeat<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if self.answer_up_to_a_repeat() {
-            return true;
+            return;
         }
         let request = &self.batch.requests[self.answers.len()];
-        let start = || Search::new(self.batch.client, request.seq, self.unresolved.first.height);
-        let Some(found) = self.search.get_or_insert_with(start).step(history) else { return false };
-        let block = found.iter().flatten().map(|first| first.place.height).next();
-        self.search = None;
+        let found = finder.find(self.batch.client, request.seq);
         let effect = self.unresolved.effects[self.answers.len()];
         self.answers.push(match found {
             Ok(Some(first)) if first.operation == request.operation => {
@@ -132,7 +134,6 @@ impl Pending {
             Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
             Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
         });
-        std::mem::replace(&mut self.last_block, block) == block && block.is_some()
     }
 
     /// Answers the requests that need no search, and says whether none is left.

@@ -1,6 +1,6 @@
 use std::{mem, ops::RangeInclusive, time::Duration};
 
-use kestrel_node::{ArchiveWork, ArchiveWorker, LogWork, Work, Worker};
+use kestrel_node::{ArchiveWork, ArchiveWorker, LogWork, Resolver, Work, Worker};
 use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
@@ -206,10 +206,23 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
     (batch, unresolved)
 }
 
-fn replies(archive: &mut Archive, batches: impl IntoIterator<Item = Unresolved>) -> Vec<Reply> {
+/// The replies that up to this many runs of the resolver give.
+fn replies_within(
+    runs: usize,
+    archive: &mut Archive,
+    batches: impl IntoIterator<Item = Unresolved>,
+) -> Vec<Reply> {
     let jobs = batches.into_iter().map(ArchiveJob::Resolve).map(ArchiveWork::Job).collect();
-    let reply = |work| if let Work::Reply(reply) = work { Some(reply) } else { None };
-    archive.work(jobs).into_iter().filter_map(reply).collect()
+    let passed_on = |work| if let Work::Resolve(job) = work { Some(job) } else { None };
+    let mut jobs = archive.work(jobs).into_iter().filter_map(passed_on).collect();
+    let (mut resolver, mut replies) = (Resolver::new(archive.reader.clone()), Vec::new());
+    let out = &mut |work| replies.extend(if let Work::Reply(it) = work { Some(it) } else { None });
+    (0..runs).find(|_| resolver.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_none());
+    replies
+}
+
+fn replies(archive: &mut Archive, batches: impl IntoIterator<Item = Unresolved>) -> Vec<Reply> {
+    replies_within(usize::MAX, archive, batches)
 }
 
 #[test]
@@ -249,19 +262,11 @@ fn hopeless(call: u64, requests: usize) -> Unresolved {
     Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
 }
 
-/// The replies that one run of the worker gives.
-fn first_replies(batches: impl IntoIterator<Item = Unresolved>) -> Vec<Reply> {
-    let jobs = batches.into_iter().map(ArchiveJob::Resolve).map(ArchiveWork::Job).collect();
-    let mut replies = Vec::new();
-    let out = &mut |work| replies.extend(if let Work::Reply(it) = work { Some(it) } else { None });
-    Archive::holding(1..=99).worker.run(Duration::ZERO, jobs, out).unwrap();
-    replies
-}
-
 #[test]
 fn a_member_that_floods_the_search_neither_shuts_out_nor_holds_up_another() {
     let flood = (1..=600).map(|call| hopeless(call, BATCH_REQUESTS_MAX));
-    let replies = first_replies(flood.chain([repeat(0, [98]).1]));
+    let replies =
+        replies_within(1, &mut Archive::holding(1..=99), flood.chain([repeat(0, [98]).1]));
     let settled = Answer::Final(Outcome::Settled, Place { height: Height(98), index: 0 });
     let honest = replies.iter().find(|it| matches!(it, Reply::Answered(CallId(0), _)));
     assert_eq!(honest, Some(&Reply::Answered(CallId(0), vec![settled])));
@@ -269,9 +274,13 @@ fn a_member_that_floods_the_search_neither_shuts_out_nor_holds_up_another() {
 }
 
 #[test]
-fn searching_makes_way_for_appends_after_a_few_dozen_blocks() {
-    let replies = first_replies((0..32).map(|call| repeat(call, [99; 30]).1));
-    assert!((1..=4).contains(&replies.len()), "{}", replies.len());
+fn repeats_cost_the_worker_that_appends_no_reading() {
+    let mut archive = Archive::holding(1..=98);
+    let read = archive.disk.bytes_read();
+    let repeats = (0..32).map(|call| ArchiveJob::Resolve(repeat(call, 1..=98).1));
+    let jobs = repeats.chain([ArchiveJob::Append([chain(99).clone()].into())]);
+    archive.work(jobs.map(ArchiveWork::Job).collect());
+    assert_eq!((archive.disk.bytes_read(), archive.gaps()), (read, vec![]));
 }
 
 #[test]

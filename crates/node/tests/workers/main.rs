@@ -4,4 +4,5 @@ mod archive;
 mod boot;
 mod execution;
 mod fetch;
+mod repeats;
 mod rig;

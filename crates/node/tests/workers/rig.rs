@@ -66,8 +66,13 @@ pub(crate) fn block(term: u64, height: u64) -> Block {
         key: KeyId(0),
         requests: vec![Request { seq: Seq(height), operation }],
     };
+    block_of(term, height, [batch])
+}
+
+pub(crate) fn block_of(term: u64, height: u64, batches: impl IntoIterator<Item = Batch>) -> Block {
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: height };
-    let parcel = Parcel { ticket, bytes: codec::encode(&batch).into() };
+    let bytes = batches.into_iter().flat_map(|batch| codec::encode(&batch)).collect();
+    let parcel = Parcel { ticket, bytes };
     let id = BlockId { term: Term(term), height: Height(height) };
     Block { id, bytes: Block::pack(Timestamp(height * 1_000_000), &[0; 32], &[parcel]) }
 }
@@ -196,6 +201,7 @@ impl Rig {
                 Some(Work::Log(job)) => _ = node.log.run(now, vec![job], out)?,
                 Some(Work::Execution(job)) => _ = node.execution.run(now, vec![job], out)?,
                 Some(Work::Archive(job)) => _ = node.archive.run(now, vec![job], out)?,
+                Some(Work::Resolve(job)) => _ = node.resolver.run(now, vec![job], out)?,
                 Some(Work::Snapshot(job)) => wake = node.snapshots.run(now, vec![job], out)?,
                 Some(Work::Replica(event)) => self.events.push(event),
                 Some(Work::Send(envelope)) => self.sent.push(envelope),

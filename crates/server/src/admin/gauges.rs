@@ -105,6 +105,7 @@ impl Gauges {
             ("log", board.log.len() as f64),
             ("execution", board.execution.len() as f64),
             ("archive", board.archive.len() as f64),
+            ("resolver", board.resolver.len() as f64),
             ("snapshots", board.snapshots.len() as f64),
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;

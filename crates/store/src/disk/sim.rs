@@ -35,6 +35,7 @@ struct State {
     unsynced: Vec<Relink>,
     boot: u64,
     operations: u64,
+    bytes_read: u64,
     /// Every change fails once `operations` has reached this.
     fails_at: Option<u64>,
     syncs_fail: bool,
@@ -259,6 +260,11 @@ impl SimDisk {
         self.0.lock().operations
     }
 
+    /// How much has been read from its files, so that a test can count work and not time.
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
+    }
+
     /// The size of all files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
@@ -323,7 +329,8 @@ impl File for SimFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.state()?;
+        let mut state = self.state()?;
+        state.bytes_read += buffer.len() as u64;
         let contents = self.inode.lock();
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

@@ -2,10 +2,6 @@
 //!
 //! Appending puts nothing here, so a replica that nobody reads pays nothing. The first feed that
 //! wants a block decodes it and builds the table it needs; the next 899 find it done.
-//!
-//! Retries have a cache of their own, of [`Attempts`]. The blocks that follow an outage are large
-//! and nearly all repeats. Only a few fit here whole, and a retry that must decode one is slow enough
-//! to cause more retries.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,16 +9,14 @@ use std::{
 };
 
 use kestrel_types::{
-    AccountId, ClientId, Effect, FinalBlock, Height, MemberId, Outcome, Place, Request, Seq, codec,
+    AccountId, ClientId, Effect, FinalBlock, Height, MemberId, Outcome, Place, Request,
 };
 
-use super::{Attempt, Movement};
+use super::Movement;
 
 /// About what a decoded block takes in memory, and each request in it, with all tables built.
 const BLOCK_BYTES: usize = 1024;
 const REQUEST_BYTES: usize = 320;
-/// Likewise for an attempt, or each of its links, besides its text.
-const ATTEMPT_BYTES: usize = 128;
 
 /// A block, with tables that are built when they are first needed.
 pub(super) struct Decoded {
@@ -68,6 +62,11 @@ impl Decoded {
             owners: OnceLock::new(),
             parties: OnceLock::new(),
         }
+    }
+
+    /// About how much memory it takes.
+    fn bytes(&self) -> usize {
+        BLOCK_BYTES + REQUEST_BYTES * self.requests() + 2 * self.block.executed.block.bytes.len()
     }
 
     pub(super) fn requests(&self) -> usize {
@@ -122,71 +121,26 @@ impl Decoded {
     }
 }
 
-/// The requests of one block that used up their numbers, without its repeats.
-pub(super) struct Attempts {
-    sorted: Vec<((ClientId, Seq), Attempt)>,
-    bytes: usize,
-}
-
-impl Attempts {
-    pub(super) fn of(decoded: &Decoded) -> Self {
-        let (time, mut bytes) = (decoded.block.executed.header.time, BLOCK_BYTES);
-        let mut sorted = Vec::new();
-        for Recorded { place, client, request, outcome } in decoded.recorded() {
-            let operation = request.operation.clone();
-            let parts = operation.payments().len().max(1);
-            bytes += ATTEMPT_BYTES * parts + codec::encode(&operation).len();
-            sorted.push(((client, request.seq), Attempt { place, time, outcome, operation }));
-        }
-        sorted.sort_unstable_by_key(|(number, _)| *number);
-        sorted.shrink_to_fit();
-        Self { sorted, bytes }
-    }
-
-    pub(super) fn get(&self, client: ClientId, seq: Seq) -> Option<&Attempt> {
-        let found = self.sorted.binary_search_by_key(&(client, seq), |(number, _)| *number).ok()?;
-        Some(&self.sorted[found].1)
-    }
-}
-
-/// What a [`Cache`] holds for a block.
-pub(super) trait Cached {
-    /// About how much memory it takes.
-    fn bytes(&self) -> usize;
-}
-
-impl Cached for Decoded {
-    fn bytes(&self) -> usize {
-        BLOCK_BYTES + REQUEST_BYTES * self.requests() + 2 * self.block.executed.block.bytes.len()
-    }
-}
-
-impl Cached for Attempts {
-    fn bytes(&self) -> usize {
-        self.bytes
-    }
-}
-
 /// By height, first in, first out.
-pub(super) struct Cache<T> {
-    blocks: BTreeMap<Height, Arc<T>>,
+#[derive(Default)]
+pub(super) struct Cache {
+    blocks: BTreeMap<Height, Arc<Decoded>>,
     arrivals: VecDeque<Height>,
     bytes: usize,
 }
 
-impl<T> Default for Cache<T> {
-    fn default() -> Self {
-        Self { blocks: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0 }
-    }
-}
-
-impl<T: Cached> Cache<T> {
-    pub(super) fn get(&self, height: Height) -> Option<Arc<T>> {
+impl Cache {
+    pub(super) fn get(&self, height: Height) -> Option<Arc<Decoded>> {
         self.blocks.get(&height).cloned()
     }
 
     /// Adds a block and returns those that had to go, to be freed outside the lock.
-    pub(super) fn insert(&mut self, height: Height, new: &Arc<T>, bytes_max: usize) -> Vec<Arc<T>> {
+    pub(super) fn insert(
+        &mut self,
+        height: Height,
+        new: &Arc<Decoded>,
+        bytes_max: usize,
+    ) -> Vec<Arc<Decoded>> {
         if self.blocks.insert(height, Arc::clone(new)).is_none() {
             self.arrivals.push_back(height);
             self.bytes += new.bytes();

@@ -2,9 +2,14 @@
 
 use std::ops::RangeInclusive;
 
-use kestrel_types::{Header, Height};
+use kestrel_types::{Executed, Header, Height};
 
-use super::{Unavailable, segment::Segment};
+use super::{
+    Unavailable,
+    files::Serial,
+    index::{Index, Tables},
+    segment::{Placement, Summary},
+};
 
 /// How much history a replica holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,6 +22,47 @@ pub struct Extent {
     pub missing_blocks: u64,
     /// The disk space taken.
     pub bytes: u64,
+}
+
+/// A segment as readers see it.
+pub(super) struct Segment {
+    pub(super) summary: Summary,
+    pub(super) stage: Stage,
+}
+
+/// Where a segment's index is.
+pub(super) enum Stage {
+    Unsealed(Box<Index>),
+    Sealed { tables: Tables, index_bytes: u64 },
+}
+
+impl Segment {
+    /// A segment of one block.
+    pub(super) fn new(serial: Serial, index: Index, block: &Executed, at: Placement) -> Self {
+        let summary = Summary::starting_with(serial, &block.header);
+        let mut segment = Self { summary, stage: Stage::Unsealed(Box::new(index)) };
+        segment.extend(block, at);
+        segment
+    }
+
+    /// Takes in an adjoining block, whose frame has been added to the file.
+    pub(super) fn extend(&mut self, block: &Executed, at: Placement) {
+        let Stage::Unsealed(index) = &mut self.stage else { panic!("a sealed segment grew") };
+        let offset = self.summary.bytes;
+        self.summary.extend(&block.header, at);
+        index.add(&self.summary, block, offset, at);
+    }
+
+    /// Its index, unless it is sealed.
+    pub(super) fn index(&self) -> Option<&Index> {
+        if let Stage::Unsealed(index) = &self.stage { Some(index) } else { None }
+    }
+
+    fn bytes(&self) -> u64 {
+        let index =
+            if let Stage::Sealed { index_bytes, .. } = self.stage { index_bytes } else { 0 };
+        u64::from(self.summary.bytes) + index
+    }
 }
 
 #[derive(Default)]

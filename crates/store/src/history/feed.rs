@@ -6,7 +6,7 @@ use kestrel_types::{ClientId, Height, MemberId, Outcome, Place, Request, Timesta
 use super::{
     HistoryReader, Movement, Unavailable,
     cache::{Decoded, Recorded},
-    index::Key,
+    mentions::Key,
 };
 use crate::Disk;
 

@@ -1,86 +1,71 @@
 //! Finding the first attempt of a request, for a retry or a question about its status.
 
-use kestrel_types::{ClientId, Height, Operation, Outcome, Place, Seq, Timestamp};
+use kestrel_types::{ClientId, Height, Seq};
 
-use super::{HistoryReader, Unavailable, index::Key};
+use super::{
+    HistoryReader, Unavailable,
+    piece::{Attempt, Attempts},
+    visit::Visit,
+};
 use crate::Disk;
 
-/// The request that used up a sequence number.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Attempt {
-    /// Where it stands.
-    pub place: Place,
-    /// The time of its block.
-    pub time: Timestamp,
-    /// What became of it.
-    pub outcome: Outcome,
-    /// What it asked for.
-    pub operation: Operation,
+/// What a lookup counts for even if it reads nothing.
+const LOOKUP_BYTES: usize = 64;
+
+/// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
+/// little more than the first of them. It also keeps files open, so it should not live long.
+pub struct Finder<'a, D: Disk> {
+    visit: Visit<'a, D>,
+    /// Those of the piece in which the last number was found.
+    attempts: Attempts,
+    lookups: usize,
 }
 
-/// A search for an [`Attempt`] that can be put aside between segments. It starts with the newest,
-/// which is where nearly every retry ends.
-#[derive(Clone, Debug)]
-pub struct Search {
-    client: ClientId,
-    seq: Seq,
-    /// Everything above this height has been searched or passed over.
-    next: Height,
-    /// Why something was passed over.
-    doubt: Option<Unavailable>,
-}
-
-impl Search {
-    /// A search of the blocks up to `through`.
-    pub fn new(client: ClientId, seq: Seq, through: Height) -> Self {
-        Self { client, seq, next: through, doubt: None }
+impl<D: Disk> Finder<'_, D> {
+    /// The work that it has done, in bytes read. Each read counts for a page of the disk at least.
+    pub fn cost(&self) -> usize {
+        self.visit.cost() + self.lookups * LOOKUP_BYTES
     }
 
-    /// Searches one more segment. Once there is a result, it is that of [`HistoryReader::find`].
-    pub fn step<D: Disk>(
-        &mut self,
-        history: &HistoryReader<D>,
-    ) -> Option<Result<Option<Attempt>, Unavailable>> {
-        if self.next == Height(0) {
-            return Some(self.doubt.take().map_or(Ok(None), Err));
+    /// The request that used up this number. `None` means that the whole history is here and holds
+    /// none. If it was not found and the history is not whole, the error says which way.
+    pub fn find(&mut self, client: ClientId, seq: Seq) -> Result<Option<&Attempt>, Unavailable> {
+        self.lookups += 1;
+        if self.attempts.get(client, seq).is_none() {
+            self.attempts = self.search(client, seq)?.unwrap_or_default();
         }
-        let mut visit = history.visit();
-        match visit.look_up(self.next, Key::Request(self.client, self.seq), Height(0)) {
-            Ok((summary, heights)) => {
-                for height in heights.into_iter().rev().filter(|height| *height <= self.next) {
-                    match visit.attempts(height) {
-                        Ok(attempts) => {
-                            if let Some(found) = attempts.get(self.client, self.seq) {
-                                return Some(Ok(Some(found.clone())));
-                            }
-                        }
-                        Err(error) => self.doubt = Some(error),
-                    }
+        Ok(self.attempts.get(client, seq))
+    }
+
+    /// Starts with the newest segment, which is where nearly every retry ends.
+    fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
+        let catalog = &self.visit.shared.catalog;
+        let (mut next, mut doubt) = (catalog.read().newest(), None);
+        while next > Height(0) {
+            next = match self.visit.piece_of(client, seq, next) {
+                Ok((summary, Some(place))) => {
+                    return self.visit.attempts(&summary, place).map(Some);
                 }
-                self.next = summary.first.previous();
-            }
-            Err(expired @ Unavailable::Expired { .. }) => {
-                return Some(Err(self.doubt.take().unwrap_or(expired)));
-            }
-            Err(error) => {
-                self.doubt = Some(error);
-                let below = history.shared.catalog.read().held_below(self.next);
-                self.next = below.min(self.next.previous());
-            }
+                Ok((summary, None)) => summary.first.previous(),
+                Err(expired @ Unavailable::Expired { .. }) => return Err(doubt.unwrap_or(expired)),
+                Err(error) => {
+                    doubt = Some(error);
+                    catalog.read().held_below(next).min(next.previous())
+                }
+            };
         }
-        None
+        doubt.map_or(Ok(None), Err)
     }
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// The request that used up this number. `None` means that the whole history is here and holds
-    /// none. If it was not found and the history is not whole, the error says which way.
+    /// For looking up many numbers.
+    pub fn finder(&self) -> Finder<'_, D> {
+        Finder { visit: self.visit(), attempts: Attempts::default(), lookups: 0 }
+    }
+
+    /// Looks up one number: see [`Finder::find`].
     pub fn find(&self, client: ClientId, seq: Seq) -> Result<Option<Attempt>, Unavailable> {
-        let mut search = Search::new(client, seq, self.newest());
-        loop {
-            if let Some(result) = search.step(self) {
-                return result;
-            }
-        }
+        Ok(self.finder().find(client, seq)?.cloned())
     }
 }

@@ -21,21 +21,30 @@
 mod cache;
 mod catalog;
 mod feed;
+mod files;
 mod find;
 mod index;
+mod mentions;
+mod piece;
 mod reader;
 mod results;
+mod runs;
 mod segment;
+mod shared;
 mod statement;
 mod stored;
+mod table;
+mod varint;
+mod visit;
 mod writer;
 
 use std::time::Duration;
 
 pub use catalog::Extent;
 pub use feed::{Feed, FeedEntry, Sent};
-pub use find::{Attempt, Search};
+pub use find::Finder;
 use kestrel_types::Height;
+pub use piece::Attempt;
 pub use reader::HistoryReader;
 pub use statement::{Movement, Statement, StatementEntry, StatementQuery};
 pub use stored::StoredBlock;
@@ -58,7 +67,7 @@ pub struct HistoryOptions {
     pub segment_bytes_max: u32,
     /// Nor once it has this many, or 16,384.
     pub segment_blocks_max: u32,
-    /// Roughly how much memory readers may keep decoded blocks in, and as much for retries.
+    /// Roughly how much memory readers may keep decoded blocks in.
     pub cache_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
     pub page_scan_requests_max: usize,
@@ -72,7 +81,7 @@ impl Default for HistoryOptions {
     fn default() -> Self {
         Self {
             segment_bytes_max: 32 << 20,
-            segment_blocks_max: index::BLOCKS_MAX,
+            segment_blocks_max: mentions::BLOCKS_MAX,
             cache_bytes_max: 48 << 20,
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,

@@ -20,12 +20,15 @@ use kestrel_types::{
 };
 use serde::de::DeserializeOwned;
 
+use super::varint;
+
 const USUAL: Effect = Effect::Recorded(Outcome::Settled);
 const STEPS_MAX: usize = 127;
 
 /// Each payment's payer and payee, with the member that sent it.
 fn names(body: &Body) -> Vec<(AccountId, MemberId)> {
-    let mut names = Vec::with_capacity(2 * body.batches.len());
+    let mut names =
+        Vec::with_capacity(2 * body.batches.iter().map(|it| it.requests.len()).sum::<usize>());
     for batch in &body.batches {
         for payment in batch.requests.iter().flat_map(|request| request.operation.payments()) {
             names.extend([payment.from, payment.to].map(|account| (account, batch.client.member)));
@@ -49,9 +52,9 @@ pub(super) fn encode(executed: &Executed) -> Vec<u8> {
         let is_sender = ahead[found].1 == *owner;
         bytes.push((found as u8 + 1) << 1 | u8::from(is_sender));
         if !is_sender {
-            codec::encode_into(owner, &mut bytes);
+            varint::put(owner.0, &mut bytes);
         }
-        codec::encode_into(balance, &mut bytes);
+        varint::put_signed(balance.0, &mut bytes);
         ahead = &ahead[found + 1..];
     }
     bytes

@@ -3,7 +3,7 @@
 
 use kestrel_types::{AccountId, Admin, Amount, Balance, Height, Operation, Place, Timestamp};
 
-use super::{HistoryReader, Unavailable, cache::Decoded, index::Key};
+use super::{HistoryReader, Unavailable, cache::Decoded, mentions::Key};
 use crate::Disk;
 
 /// Money that reached one account.

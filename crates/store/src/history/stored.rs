@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, requests_root,
+    Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, codec, requests_root,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,11 @@ impl StoredBlock {
     /// The block as it was ordered.
     pub fn block(&self) -> Block {
         Block { id: self.header.id(), bytes: self.bytes.clone() }
+    }
+
+    /// How far before the end of its encoding the bytes of [`Self::block`] start.
+    pub(super) fn bytes_from_end(&self) -> usize {
+        self.bytes.len() + codec::encode(&self.results.len()).len() + self.results.len()
     }
 
     /// About how many bytes it takes when encoded.

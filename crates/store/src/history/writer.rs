@@ -10,9 +10,12 @@ use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timestamp};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
-    index::{BLOCKS_MAX, Index, IndexFile},
-    reader::Shared,
-    segment::{self, Appender, Segment, Serial, Summary, Unsealed, is_damage},
+    catalog::{Segment, Stage},
+    files::{Appender, IndexFile, Serial, damaged, is_damage},
+    index::{Index, IndexWriter},
+    mentions::BLOCKS_MAX,
+    segment::{self, Placement, Summary},
+    shared::Shared,
 };
 use crate::{Disk, File, version::Format};
 
@@ -26,6 +29,20 @@ const SEGMENT_BYTES_MAX: u32 = 1 << 30;
 /// A slice of a full segment's index is written each time that this much has been appended. All at
 /// once it would hold up the log's syncs, and at a fixed pace it would fall behind some load.
 const SEAL_EVERY_BYTES: usize = 64 << 10;
+
+/// The writer's hold on a segment that is not sealed.
+struct Unsealed<F> {
+    summary: Summary,
+    blocks: Appender<F>,
+    /// Once the seal has begun.
+    index: Option<IndexWriter<F>>,
+}
+
+impl<F> Unsealed<F> {
+    fn new(summary: Summary, blocks: Appender<F>) -> Self {
+        Self { summary, blocks, index: None }
+    }
+}
 
 /// The writing end of the history. After an error it must not be used again.
 pub struct History<D: Disk> {
@@ -84,12 +101,11 @@ impl<D: Disk> History<D> {
     pub fn append(&mut self, block: &FinalBlock) -> io::Result<()> {
         let header = block.executed.header;
         if self.shared.catalog.read().lacks(header.height, header.height) {
-            self.buffer.clear();
-            segment::encode_block(&StoredBlock::new(block), &mut self.buffer);
+            let at = segment::encode_block(&StoredBlock::new(block), &mut self.buffer);
             let adjoining = self.growing.iter().position(|one| one.summary.adjoins(header.height));
             let unsealed = match adjoining.and_then(|position| self.growing.remove(position)) {
-                Some(unsealed) => self.extend_segment(unsealed, block)?,
-                None => self.start_segment(block)?,
+                Some(unsealed) => self.extend_segment(unsealed, block, at)?,
+                None => self.start_segment(block, at)?,
             };
             self.shelve(unsealed)?;
             self.unmatched_bytes += self.buffer.len();
@@ -119,21 +135,24 @@ impl<D: Disk> History<D> {
     /// Does a slice of the sealing that is due, and says whether there is more.
     pub fn seal_slice(&mut self) -> io::Result<bool> {
         let Some(mut unsealed) = self.full.pop_front() else { return Ok(false) };
-        let (disk, first) = (&self.shared.disk, unsealed.summary.first);
+        let (disk, summary) = (&self.shared.disk, unsealed.summary);
         let catalog = self.shared.catalog.read();
-        let index = catalog.segments[catalog.position(first)].index.as_ref();
-        let written = unsealed.write_index_slice(disk, index.expect("it is not sealed"))?;
+        let index = catalog.segment(summary.first).ok().and_then(Segment::index);
+        let index = index.expect("the catalog lists it as unsealed");
+        let begin = || IndexWriter::new(disk, summary.serial, index);
+        let mut writer = unsealed.index.take().map_or_else(begin, Ok)?;
+        let is_written = writer.write_slice(&summary, index)?;
         drop(catalog);
-        if written {
-            let index_bytes = unsealed.seal(disk)?;
+        if is_written {
+            unsealed.blocks.sync()?;
+            let (tables, index_bytes) = writer.publish(disk, &summary)?;
             let mut catalog = self.shared.catalog.write();
-            let segment = catalog.segment_mut(first);
-            segment.index_bytes = index_bytes;
-            let index = segment.index.take();
+            let stage = &mut catalog.segment_mut(summary.first).stage;
+            let index = std::mem::replace(stage, Stage::Sealed { tables, index_bytes });
             // Readers need not wait while its memory is freed.
             drop((catalog, index));
         } else {
-            self.full.push_front(unsealed);
+            self.full.push_front(Unsealed { index: Some(writer), ..unsealed });
         }
         Ok(!self.full.is_empty())
     }
@@ -202,12 +221,12 @@ impl<D: Disk> History<D> {
     }
 
     fn read_sealed(&self, serial: Serial) -> io::Result<Segment> {
-        let index = IndexFile(self.shared.disk.open(&serial.index_file())?);
-        let summary = index.summary(serial)?;
+        let index = IndexFile::open(&self.shared.disk, serial)?;
+        let (summary, tables): (Summary, _) = index.head()?;
         if self.shared.disk.open(&serial.blocks_file())?.size()? != summary.bytes.into() {
-            return Err(segment::damaged());
+            return Err(damaged());
         }
-        Ok(Segment { summary, index: None, index_bytes: index.0.size()? })
+        Ok(Segment { summary, stage: Stage::Sealed { tables, index_bytes: index.file.size()? } })
     }
 
     /// Reads through a segment that the catalog does not list. The sound blocks at the start of its
@@ -216,23 +235,23 @@ impl<D: Disk> History<D> {
         let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
         // Blocks under newer rules would not decode, and be dropped as if they were damaged.
-        let mut headers = segment::scan(&bytes).filter_map(|(_, block)| Some(block?.header));
+        let mut headers = segment::scan(&bytes).flatten().map(|(block, _)| block.header);
         headers
             .try_for_each(|it| it.require_rules(RulesVersion::KNOWN_MAX))
             .map_err(io::Error::other)?;
         let mut blocks = segment::scan(&bytes)
-            .map(|(length, block)| Some((block?.decode()?, length)))
+            .map(|frame| frame.and_then(|(block, at)| Some((block.decode()?, at))))
             .peekable();
         let mut kept: Option<Segment> = None;
-        while let Some(Some((block, length))) = blocks.peek() {
+        while let Some(Some((block, at))) = blocks.peek() {
             let height = block.executed.header.height;
             let wanted = self.shared.catalog.read().lacks(height, height);
             match &mut kept {
                 None if wanted => {
-                    kept = Some(Segment::new(serial, self.new_index(), &block.executed, *length));
+                    kept = Some(Segment::new(serial, self.new_index(), &block.executed, *at));
                 }
                 Some(segment) if wanted && segment.summary.adjoins(height) => {
-                    segment.extend(&block.executed, *length);
+                    segment.extend(&block.executed, *at);
                 }
                 _ => break,
             }
@@ -259,12 +278,15 @@ impl<D: Disk> History<D> {
         self.sync()
     }
 
-    fn start_segment(&mut self, block: &FinalBlock) -> io::Result<Unsealed<D::File>> {
+    fn start_segment(
+        &mut self,
+        block: &FinalBlock,
+        at: Placement,
+    ) -> io::Result<Unsealed<D::File>> {
         let serial = self.take_serial();
         let mut blocks = Appender::new(self.shared.disk.create(&serial.blocks_file())?, 0);
         blocks.append(&self.buffer)?;
-        let length = self.buffer.len() as u32;
-        let segment = Segment::new(serial, self.new_index(), &block.executed, length);
+        let segment = Segment::new(serial, self.new_index(), &block.executed, at);
         let unsealed = Unsealed::new(segment.summary, blocks);
         self.shared.catalog.write().insert(segment);
         Ok(unsealed)
@@ -274,11 +296,12 @@ impl<D: Disk> History<D> {
         &mut self,
         mut unsealed: Unsealed<D::File>,
         block: &FinalBlock,
+        at: Placement,
     ) -> io::Result<Unsealed<D::File>> {
         unsealed.blocks.append(&self.buffer)?;
         let mut catalog = self.shared.catalog.write();
         let segment = catalog.segment_mut(unsealed.summary.first);
-        segment.extend(&block.executed, self.buffer.len() as u32);
+        segment.extend(&block.executed, at);
         unsealed.summary = segment.summary;
         Ok(unsealed)
     }

@@ -7,7 +7,7 @@ use std::{io, ops::RangeInclusive, time::Duration};
 
 use check::unanswered;
 use kestrel_store::{
-    Disk, File, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
+    Disk, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
 };
 use kestrel_types::{Height, MemberId, Place};
 use model::Chain;
@@ -62,22 +62,16 @@ fn every_answer_is_the_models_before_and_after_a_restart() {
     }
 }
 
-/// A retry that has to decode such a block is slow enough to be sent again, and so on for ever.
+/// The blocks that follow an outage are large and nearly all repeats.
 #[test]
-fn retries_read_a_block_of_repeats_once_even_if_few_such_blocks_fit_the_cache() {
+fn a_retry_reads_neither_the_repeats_in_its_block_nor_later_ones() {
     let (disk, chain) = (SimDisk::new(), Chain::of_repeats(40, 500));
-    let options = HistoryOptions { cache_bytes_max: 1 << 20, ..HistoryOptions::default() };
-    let history = filled(&disk, options, &chain);
-    let retry_all = || {
-        for (&(client, seq), attempt) in &chain.attempts {
-            assert_eq!(history.reader().find(client, seq), Ok(Some(attempt.clone())));
-        }
-    };
-    retry_all();
-    for name in disk.list().unwrap() {
-        disk.open(&name).unwrap().resize(0).unwrap();
+    let history = filled(&disk, HistoryOptions::default(), &chain);
+    for (&(client, seq), attempt) in &chain.attempts {
+        let before = disk.bytes_read();
+        assert_eq!(history.reader().find(client, seq), Ok(Some(attempt.clone())));
+        assert!(disk.bytes_read() - before <= 1024);
     }
-    retry_all();
 }
 
 #[test]

@@ -70,11 +70,14 @@ impl Chain {
     ) {
         let parent = self.blocks.last().map(|last| last.executed.header).unwrap_or_default();
         let (height, time) = (parent.height.next(), parent.time.0 + rng.random_range(0..3) * 1000);
-        let bytes: Vec<_> = batches(rng).iter().flat_map(codec::encode).collect();
         let ticket =
             Ticket { replica: ReplicaId(0), incarnation: Incarnation(1), number: height.0 };
-        let bytes =
-            Block::pack(Timestamp(time), &[7; 32], &[Parcel { ticket, bytes: bytes.into() }]);
+        let parcel = |batches: &[Batch]| Parcel {
+            ticket,
+            bytes: batches.iter().flat_map(codec::encode).collect(),
+        };
+        let parcels: Vec<_> = batches(rng).chunks(2).map(parcel).collect();
+        let bytes = Block::pack(Timestamp(time), &[7; 32], &parcels);
         let block = Block { id: BlockId { term: Term(1), height }, bytes };
         let (body, mut touched) = (block.open(Default::default()), BTreeSet::new());
         let mut effects = Vec::new();

@@ -1,0 +1,99 @@
+//! What it costs to answer repeats, counted in bytes read from the history.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use kestrel_node::{Resolver, Work, Worker};
+use kestrel_replica::{CallId, Reply, Unresolved};
+use kestrel_store::{History, HistoryOptions, SimDisk};
+use kestrel_types::*;
+
+use crate::rig::{block_of, genesis};
+
+const BLOCKS: u64 = 64;
+/// The requests that the retrying client has in each block.
+const OWN: u64 = 16;
+/// What the others have there, in full batches. That makes a block of some 200 KB.
+const OTHERS_BATCHES: u64 = 24;
+const FULL: u64 = BATCH_REQUESTS_MAX as u64;
+
+fn batch(client: u64, seqs: impl IntoIterator<Item = u64>) -> Batch {
+    let request = |seq: u64| {
+        let (from, to) = (AccountId(seq % 8 + 1), AccountId((seq + 3) % 8 + 1));
+        Request {
+            seq: Seq(seq),
+            operation: Operation::Transfer(Transfer::new(from, to, Amount(1))),
+        }
+    };
+    let client = ClientId { member: MemberId(1), number: client };
+    Batch { client, key: KeyId(0), requests: seqs.into_iter().map(request).collect() }
+}
+
+/// Large blocks as an overload leaves them. Client 0 has a small batch first in each.
+fn overloaded(disk: &SimDisk) -> History<SimDisk> {
+    let options = HistoryOptions { segment_bytes_max: 4 << 20, ..HistoryOptions::default() };
+    let (mut history, mut ledger) = (History::open(disk.clone(), options).unwrap(), genesis());
+    for nth in 0..BLOCKS {
+        let others = (1..=OTHERS_BATCHES).map(|client| batch(client, nth * FULL..(nth + 1) * FULL));
+        let batches = [batch(0, nth * OWN..(nth + 1) * OWN)].into_iter().chain(others);
+        let executed: Arc<Executed> = ledger.execute(&[block_of(2, nth + 1, batches)]).remove(0);
+        history.append(&FinalBlock { executed, certificate: None }).unwrap();
+    }
+    history
+}
+
+fn repeat(call: u64, batch: &Batch) -> Unresolved {
+    Unresolved {
+        call: CallId(call),
+        batch: codec::encode(batch).into(),
+        first: Place { height: Height(BLOCKS), index: 0 },
+        effects: vec![Effect::Duplicate; batch.requests.len()],
+    }
+}
+
+/// Each reply, with how much had been read from the disk since the jobs arrived.
+fn resolve(
+    history: &History<SimDisk>,
+    disk: &SimDisk,
+    mut jobs: Vec<Unresolved>,
+) -> Vec<(CallId, Vec<Answer>, u64)> {
+    let (mut resolver, before) = (Resolver::new(history.reader()), disk.bytes_read());
+    let mut replies = Vec::new();
+    let out = &mut |work| {
+        if let Work::Reply(Reply::Answered(call, answers)) = work {
+            replies.push((call, answers, disk.bytes_read() - before));
+        }
+    };
+    while resolver.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some() {}
+    replies
+}
+
+/// A client that changes gateway merges its small batches, so one retry spans many blocks. If each
+/// block has to be read whole, the retry outlasts the client's timeout and is sent again for ever.
+#[test]
+fn a_repeat_reads_little_however_large_its_block() {
+    let disk = SimDisk::new();
+    let history = overloaded(&disk);
+    let merged = batch(0, 0..BLOCKS * OWN);
+    let (_, answers, bytes) = resolve(&history, &disk, vec![repeat(1, &merged)]).remove(0);
+    for (seq, answer) in (0..).zip(&answers) {
+        let first = Place { height: Height(seq / OWN + 1), index: (seq % OWN) as u32 };
+        assert!(matches!(answer, Answer::Final(_, place) if *place == first), "{seq}: {answer:?}");
+    }
+    // 2 KiB for each first batch, index included. A block is a hundred times that.
+    assert!(bytes <= BLOCKS * 2048, "{} bytes for each repeat", bytes / (BLOCKS * OWN));
+}
+
+/// The worst that a member can ask for: one number from each of many full batches, again and again.
+#[test]
+fn scattered_repeats_delay_another_member_by_one_turn() {
+    let disk = SimDisk::new();
+    let history = overloaded(&disk);
+    let scattered = batch(1, (0..FULL).map(|nth| nth * 29 % BLOCKS * FULL + nth));
+    let mut honest = batch(0, [0]);
+    honest.client.member = MemberId(2);
+    let jobs = (1..=4).map(|call| repeat(call, &scattered)).chain([repeat(0, &honest)]);
+    let replies = resolve(&history, &disk, jobs.collect());
+    // A turn is 256 KiB, and the lookup before it and the one that ends it a batch each at most.
+    assert!(matches!(replies[0], (CallId(0), _, ..400_000)), "{:?}", (replies[0].0, replies[0].2));
+    assert_eq!(replies.len(), 5);
+}

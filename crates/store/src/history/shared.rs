@@ -1,0 +1,23 @@
+//! What the writer and the readers have in common.
+
+use std::collections::BTreeSet;
+
+use parking_lot::{Mutex, RwLock};
+
+use super::{HistoryOptions, cache::Cache, catalog::Catalog, files::Serial};
+
+pub(super) struct Shared<D> {
+    pub(super) disk: D,
+    pub(super) options: HistoryOptions,
+    pub(super) catalog: RwLock<Catalog>,
+    /// Files in which a reader met something unsound, for the writer to repair.
+    pub(super) damaged: Mutex<BTreeSet<Serial>>,
+    pub(super) cache: RwLock<Cache>,
+}
+
+impl<D> Shared<D> {
+    pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
+        let (catalog, damaged, cache) = Default::default();
+        Self { disk, options, catalog, damaged, cache }
+    }
+}

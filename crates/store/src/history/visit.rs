@@ -1,0 +1,168 @@
+//! One call's reading of the history's files.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use kestrel_types::{ClientId, Height, Seq};
+
+use super::{
+    StoredBlock, Unavailable,
+    cache::Decoded,
+    catalog::Stage,
+    files::{IndexFile, Page, Serial, is_damage},
+    index,
+    mentions::Key,
+    piece::Attempts,
+    runs::Run,
+    segment::{self, Summary},
+    shared::Shared,
+    table::Cursor,
+};
+use crate::Disk;
+
+/// What one read counts for besides its bytes, since the disk fetches at least this much.
+const READ_BYTES: usize = 4096;
+
+/// It keeps the files that it last read open, and no lock while it reads them.
+pub(super) struct Visit<'a, D: Disk> {
+    pub(super) shared: &'a Shared<D>,
+    files: Files<'a, D>,
+    /// The pages that it last read in each table of runs.
+    runs: BTreeMap<Serial, Cursor<Run>>,
+}
+
+struct Files<'a, D: Disk> {
+    disk: &'a D,
+    blocks: Option<(Serial, D::File)>,
+    index: Option<IndexFile<D::File>>,
+    cost: usize,
+}
+
+impl<D: Disk> Files<'_, D> {
+    /// A file of blocks, for one read.
+    fn blocks(&mut self, serial: Serial) -> io::Result<&D::File> {
+        self.cost += READ_BYTES;
+        let kept = self.blocks.take().filter(|kept| kept.0 == serial).map(|kept| Ok(kept.1));
+        let file = kept.unwrap_or_else(|| self.disk.open(&serial.blocks_file()))?;
+        Ok(&self.blocks.insert((serial, file)).1)
+    }
+
+    /// An index file, for one read.
+    fn index(&mut self, serial: Serial) -> io::Result<&IndexFile<D::File>> {
+        self.cost += READ_BYTES;
+        let kept = self.index.take().filter(|kept| kept.serial == serial);
+        Ok(self.index.insert(kept.map_or_else(|| IndexFile::open(self.disk, serial), Ok)?))
+    }
+
+    fn pages(&mut self, serial: Serial) -> impl FnMut(Page) -> io::Result<Vec<u8>> {
+        move |page| self.index(serial)?.page(page)
+    }
+}
+
+impl<'a, D: Disk> Visit<'a, D> {
+    pub(super) fn new(shared: &'a Shared<D>) -> Self {
+        let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
+        Self { shared, files, runs: BTreeMap::new() }
+    }
+
+    /// The work that it has done, in bytes read.
+    pub(super) fn cost(&self) -> usize {
+        self.files.cost
+    }
+
+    /// The segment that holds `from`, and its blocks from there on that may mention `key`.
+    pub(super) fn mentions(
+        &mut self,
+        key: Key,
+        from: Height,
+    ) -> Result<(Summary, Vec<Height>), Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(from)?;
+        let summary @ Summary { serial, first, .. } = segment.summary;
+        let range = key.postings_from(from.above(first) as u32);
+        let postings = match &segment.stage {
+            Stage::Unsealed(index) => index.postings.range(first, range),
+            &Stage::Sealed { tables, .. } => {
+                drop(catalog);
+                let found =
+                    Cursor::new(tables.postings).range(range, &mut self.files.pages(serial));
+                found.map_err(|error| self.report(serial, from, &error))?
+            }
+        };
+        let heights = postings.iter().map(|one| Height(first.0 + u64::from(one.position())));
+        Ok((summary, heights.collect()))
+    }
+
+    /// The segment that holds this height, and its piece in which the number was used, if any.
+    pub(super) fn piece_of(
+        &mut self,
+        client: ClientId,
+        seq: Seq,
+        height: Height,
+    ) -> Result<(Summary, Option<u32>), Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(height)?;
+        let summary @ Summary { serial, .. } = segment.summary;
+        let root = match &segment.stage {
+            Stage::Unsealed(index) => return Ok((summary, index.runs.place_of(client, seq))),
+            Stage::Sealed { tables, .. } => tables.runs,
+        };
+        drop(catalog);
+        let cursor = self.runs.entry(serial).or_insert_with(|| Cursor::new(root));
+        let run = cursor.floor(Run::ceiling(client, seq), &mut self.files.pages(serial));
+        let run = run.map_err(|error| self.report(serial, height, &error))?;
+        Ok((summary, run.and_then(|run| run.place_of(client, seq))))
+    }
+
+    /// The attempts in a piece that [`Visit::piece_of`] named.
+    pub(super) fn attempts(&mut self, of: &Summary, place: u32) -> Result<Attempts, Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(of.last)?;
+        let summary = segment.summary;
+        if summary.serial != of.serial {
+            return Err(Unavailable::Missing(of.last));
+        }
+        let kept = segment.index().map(|index| index.piece(&summary, place));
+        drop(catalog);
+        let read = || {
+            let from_file = || index::read_piece(self.files.index(of.serial)?, &summary, place);
+            let piece = kept.unwrap_or_else(from_file)?;
+            self.files.cost += piece.bytes();
+            piece.read(self.files.blocks(of.serial)?, summary.bytes)
+        };
+        read().map_err(|error| self.report(of.serial, of.last, &error))
+    }
+
+    pub(super) fn decoded(&mut self, height: Height) -> Result<Arc<Decoded>, Unavailable> {
+        if let Some(decoded) = self.shared.cache.read().get(height) {
+            return Ok(decoded);
+        }
+        let block = self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?;
+        let decoded = Arc::new(Decoded::new(block));
+        let evicted =
+            self.shared.cache.write().insert(height, &decoded, self.shared.options.cache_bytes_max);
+        drop(evicted);
+        Ok(decoded)
+    }
+
+    pub(super) fn stored(&mut self, height: Height) -> Result<StoredBlock, Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(height)?;
+        let summary @ Summary { serial, .. } = segment.summary;
+        let kept = segment.index().map(|index| Ok(index.offset(&summary, height)));
+        drop(catalog);
+        let read = || {
+            let from_file = || index::read_offset(self.files.index(serial)?, &summary, height);
+            let offset = kept.unwrap_or_else(from_file)?;
+            segment::read_block(self.files.blocks(serial)?, offset, height)
+        };
+        read().map_err(|error| self.report(serial, height, &error))
+    }
+
+    fn report(&self, serial: Serial, height: Height, error: &io::Error) -> Unavailable {
+        if !is_damage(error) {
+            return Unavailable::Unreadable(error.to_string());
+        }
+        self.shared.damaged.lock().insert(serial);
+        Unavailable::Missing(height)
+    }
+}
