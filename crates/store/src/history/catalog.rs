@@ -38,9 +38,9 @@ pub(super) enum Stage {
 
 impl Segment {
     /// A segment of one block.
-    pub(super) fn new(serial: Serial, index: Index, block: &Executed, at: Placement) -> Self {
+    pub(super) fn new(serial: Serial, block: &Executed, at: Placement) -> Self {
         let summary = Summary::starting_with(serial, &block.header);
-        let mut segment = Self { summary, stage: Stage::Unsealed(Box::new(index)) };
+        let mut segment = Self { summary, stage: Stage::Unsealed(Box::default()) };
         segment.extend(block, at);
         segment
     }

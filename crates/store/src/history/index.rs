@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     files::{Draft, HEAD_BYTES, IndexFile, Serial, damaged},
-    mentions::{Buckets, Posting},
+    mentions::{Posting, Postings, Sorter},
     piece::Piece,
     runs::{Run, Runs},
     segment::{Placement, Summary},
@@ -39,13 +39,14 @@ pub(super) struct Tables {
 }
 
 /// The index of a segment that is not sealed yet.
+#[derive(Default)]
 pub(super) struct Index {
     /// Where each block's frame starts, by height.
     offsets: VecDeque<u32>,
     /// As they will be in the file.
     pieces: Vec<u8>,
     pub(super) runs: Runs,
-    pub(super) postings: Buckets,
+    pub(super) postings: Postings,
 }
 
 fn piece_salt(serial: Serial, place: u32) -> u64 {
@@ -53,21 +54,14 @@ fn piece_salt(serial: Serial, place: u32) -> u64 {
 }
 
 impl Index {
-    /// An empty index that will suit a segment of this size.
-    pub(super) fn new(segment_bytes: u32) -> Self {
-        let (offsets, pieces, runs) = Default::default();
-        Self { offsets, pieces, runs, postings: Buckets::new(segment_bytes) }
-    }
-
     /// Adds a block whose frame starts at `offset`. The summary has it at one end already.
     pub(super) fn add(&mut self, summary: &Summary, block: &Executed, offset: u32, at: Placement) {
-        let is_last = block.header.height == summary.last;
-        if is_last {
+        if block.header.height == summary.last {
             self.offsets.push_back(offset);
         } else {
             self.offsets.push_front(offset);
         }
-        self.postings.add(block, is_last);
+        self.postings.add(block);
         Piece::cut(block, offset + at.bytes_start, |piece, batches, mut effects| {
             let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
             if !effects.iter().any(is_recorded) {
@@ -122,8 +116,7 @@ pub(super) struct IndexWriter<F> {
     /// Those whose runs are still to be written.
     clients: vec::IntoIter<ClientId>,
     runs: TableWriter<Run>,
-    /// The first bucket that is still to be written.
-    bucket: usize,
+    sorter: Sorter,
     postings: TableWriter<Posting>,
 }
 
@@ -137,25 +130,25 @@ impl<F: File> IndexWriter<F> {
         index.offsets.iter().for_each(|offset| draft.add_bytes(&offset.to_le_bytes()));
         draft.add_bytes(&index.pieces);
         let (clients, (runs, postings)) = (index.runs.clients().into_iter(), Default::default());
-        Ok(Self { draft, clients, runs, bucket: 0, postings })
+        Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings })
     }
 
     /// Writes another slice, and says whether that was the last.
     pub(super) fn write_slice(&mut self, summary: &Summary, index: &Index) -> io::Result<bool> {
         let mut rows = 0;
-        while rows < SLICE_ROWS && self.bucket < index.postings.len() {
+        while rows < SLICE_ROWS {
             if let Some(client) = self.clients.next() {
                 let runs = index.runs.sorted(client);
                 rows += runs.len();
                 runs.for_each(|run| self.runs.push(run, &mut self.draft));
-            } else {
-                let postings = index.postings.sorted(summary.first, self.bucket);
-                (rows, self.bucket) = (rows + postings.len(), self.bucket + 1);
+            } else if let Some(postings) = self.sorter.next(&index.postings, summary.first) {
+                rows += postings.len();
                 postings.into_iter().for_each(|one| self.postings.push(one, &mut self.draft));
+            } else {
+                return Ok(true);
             }
         }
-        self.draft.flush()?;
-        Ok(self.bucket == index.postings.len())
+        self.draft.flush().map(|()| false)
     }
 
     /// Makes the file durable under its own name, after the last slice. Returns its size too.

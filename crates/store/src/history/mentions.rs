@@ -1,11 +1,12 @@
 //! The inverted index: which blocks mention an account or a member.
 //!
-//! A [`Posting`] is a key's hash and a position, in one number. While a segment grows, postings are
-//! only pushed onto the bucket that their hash picks. Each bucket is sorted once, at the seal, when
-//! it fits the processor's cache. A lookup never misses a block. When two hashes collide it names
+//! A [`Posting`] is a key's hash and a position, in one number. There are three for each transfer,
+//! so they are sorted as a radix sort does it, in steps that each fit the processor's cache: a
+//! chunk of new postings is split into buckets by the first digit of the hash, and at the seal one
+//! bucket of all chunks is sorted at a time. A lookup never misses a block. When hashes collide it names
 //! one too many, which the caller notices when it reads that block.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::ops::{Range, RangeInclusive};
 
 use kestrel_types::{AccountId, Executed, Height, MemberId};
 
@@ -16,8 +17,11 @@ const POSITION_BITS: u32 = 14;
 const POSTING_BITS: u32 = 61;
 /// The most blocks in a segment, so that the low bits of a height tell them apart.
 pub(super) const BLOCKS_MAX: u32 = 1 << POSITION_BITS;
+/// The values of a digit of the radix sort.
+const BUCKETS: usize = 256;
+const CHUNK_POSTINGS: usize = 8192;
 
-/// What can be looked up. Another kind needs only a variant here and a line in [`Buckets::add`].
+/// What can be looked up. Another kind needs only a variant here and a line in [`Postings::add`].
 /// If members can choose its values, hash it with a secret, or they could crowd one bucket.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Key {
@@ -65,6 +69,12 @@ impl Posting {
         Self(self.0 >> POSITION_BITS << POSITION_BITS | u64::from(position % BLOCKS_MAX))
     }
 
+    /// A digit of its hash, counted from the most significant.
+    #[inline]
+    fn digit(self, nth: u32) -> usize {
+        (self.0 >> (POSTING_BITS - (nth + 1) * BUCKETS.ilog2())) as usize % BUCKETS
+    }
+
     /// Turns the low bits of a height into a position in the segment that starts at `first`.
     #[inline]
     fn counted_from(self, first: Height) -> Self {
@@ -96,60 +106,120 @@ impl Row for Posting {
     }
 }
 
-/// The postings of a segment that is not sealed. Buckets are in the order of their hashes, and the
-/// postings of each in the order of their heights.
-pub(super) struct Buckets(Vec<VecDeque<Posting>>);
+/// Postings, grouped by one digit of their hashes.
+struct Chunk {
+    postings: Vec<Posting>,
+    /// Where each bucket starts, and where the last ends.
+    starts: [u32; BUCKETS + 1],
+}
 
-impl Buckets {
-    /// As many as suit a segment of this size.
-    pub(super) fn new(segment_bytes: u32) -> Self {
-        Self(vec![VecDeque::new(); (segment_bytes >> 15).clamp(2, 4096) as usize])
+impl Chunk {
+    /// A counting sort, which keeps the order within each bucket.
+    fn new(unsorted: &[Posting], digit: u32) -> Self {
+        let mut starts = [0u32; BUCKETS + 1];
+        unsorted.iter().for_each(|one| starts[one.digit(digit) + 1] += 1);
+        (1..=BUCKETS).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
+        let (mut postings, mut next) = (vec![Posting(0); unsorted.len()], starts);
+        for &one in unsorted {
+            let next = &mut next[one.digit(digit)];
+            postings[*next as usize] = one;
+            *next += 1;
+        }
+        Self { postings, starts }
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.0.len()
+    fn bucket(&self, bucket: usize) -> Range<usize> {
+        self.starts[bucket] as usize..self.starts[bucket + 1] as usize
     }
+}
 
-    #[inline]
-    fn bucket_of(&self, posting: Posting) -> usize {
-        (((posting.0 >> (POSTING_BITS - 32)) * self.0.len() as u64) >> 32) as usize
-    }
+/// The postings of a segment that is not sealed.
+#[derive(Default)]
+pub(super) struct Postings {
+    /// Each with the greatest height that had been added by its end.
+    chunks: Vec<(Height, Chunk)>,
+    /// Those that are in no chunk yet, and the greatest height so far.
+    newest: Vec<Posting>,
+    last: Height,
+}
 
-    /// Adds a block that is the segment's last, or else its first.
-    pub(super) fn add(&mut self, executed: &Executed, is_last: bool) {
-        let height = executed.header.height.0 as u32;
-        let mut post = |key: Key| {
-            let posting = key.posting().at(height);
-            let bucket = self.bucket_of(posting);
-            let bucket = &mut self.0[bucket];
-            if is_last && bucket.back() != Some(&posting) {
-                bucket.push_back(posting);
-            } else if !is_last && bucket.front() != Some(&posting) {
-                bucket.push_front(posting);
-            }
-        };
-        // One kind of key at a time: a repeated key then nearly always finds itself last in its
-        // bucket.
-        executed.openings.iter().for_each(|opening| post(Key::Account(opening.account)));
-        executed.body.batches.iter().for_each(|batch| post(Key::Member(batch.client.member)));
-        executed.openings.iter().for_each(|opening| post(Key::Member(opening.owner)));
+impl Postings {
+    pub(super) fn add(&mut self, executed: &Executed) {
+        let Executed { header, body, openings, .. } = executed;
+        let posting = |key: Key| key.posting().at(header.height.0 as u32);
+        self.newest.extend(openings.iter().map(|opening| posting(Key::Account(opening.account))));
+
+        // Members come many times in a block. Most of those repeats are caught here, with no branch
+        // to mispredict, and the rest at the seal.
+        let (mut seen, mut end) = ([Posting(u64::MAX); 2 * BUCKETS], self.newest.len());
+        self.newest.resize(end + body.batches.len() + openings.len(), Posting(0));
+        let senders = body.batches.iter().map(|batch| batch.client.member);
+        senders.chain(openings.iter().map(|opening| opening.owner)).for_each(|member| {
+            let posting = posting(Key::Member(member));
+            self.newest[end] = posting;
+            let seen = &mut seen[member.0 as usize % (2 * BUCKETS)];
+            end += usize::from(std::mem::replace(seen, posting) != posting);
+        });
+        self.newest.truncate(end);
+
+        self.last = self.last.max(header.height);
+        if self.newest.len() >= CHUNK_POSTINGS {
+            self.chunks.push((self.last, Chunk::new(&self.newest, 0)));
+            self.newest.clear();
+        }
     }
 
     /// The postings in a range of one key, as the table of a segment that starts at `first` has them.
     pub(super) fn range(&self, first: Height, range: RangeInclusive<Posting>) -> Vec<Posting> {
-        let (bucket, from) = (&self.0[self.bucket_of(*range.start())], range.start().position());
-        let start = bucket.partition_point(|one| one.counted_from(first).position() < from);
-        let postings = bucket.range(start..).map(|one| one.counted_from(first));
-        let mut found: Vec<_> = postings.filter(|one| one.at(from) == *range.start()).collect();
+        let (key, from) = (range.start().at(0), first.0 + u64::from(range.start().position()));
+        let chunks = &self.chunks[self.chunks.partition_point(|(last, _)| last.0 < from)..];
+        let buckets = chunks.iter().map(|(_, chunk)| &chunk.postings[chunk.bucket(key.digit(0))]);
+        let mut found = Vec::new();
+        for postings in buckets.chain([&self.newest[..]]) {
+            let own = postings.iter().filter(|one| one.at(0) == key);
+            found.extend(own.map(|one| one.counted_from(first)).filter(|one| range.contains(one)));
+        }
+        found.sort_unstable();
         found.dedup();
         found
     }
 
-    /// One bucket's part of that table.
-    pub(super) fn sorted(&self, first: Height, bucket: usize) -> Vec<Posting> {
-        let mut sorted: Vec<_> = self.0[bucket].iter().map(|one| one.counted_from(first)).collect();
-        sorted.sort_unstable();
-        sorted.dedup();
-        sorted
+    /// That table, a bucket at a time.
+    pub(super) fn sorter(&self) -> Sorter {
+        Sorter { last: Chunk::new(&self.newest, 0), bucket: 0 }
+    }
+}
+
+/// Goes through the [`Postings`] of a segment that grows no more.
+pub(super) struct Sorter {
+    /// Those that were in no chunk.
+    last: Chunk,
+    bucket: usize,
+}
+
+impl Sorter {
+    /// The next rows of the table of a segment that starts at `first`.
+    pub(super) fn next(&mut self, postings: &Postings, first: Height) -> Option<Vec<Posting>> {
+        let bucket = Some(self.bucket).filter(|bucket| *bucket < BUCKETS)?;
+        self.bucket += 1;
+        let chunks = || postings.chunks.iter().map(|(_, chunk)| chunk).chain([&self.last]);
+        let mut all = Vec::with_capacity(chunks().map(|chunk| chunk.bucket(bucket).len()).sum());
+        for chunk in chunks() {
+            all.extend(
+                chunk.postings[chunk.bucket(bucket)].iter().map(|one| one.counted_from(first)),
+            );
+        }
+        if all.len() <= BUCKETS {
+            all.sort_unstable();
+            all.dedup();
+            return Some(all);
+        }
+        let mut chunk = Chunk::new(&all, 1);
+        for bucket in 0..BUCKETS {
+            let bucket = chunk.bucket(bucket);
+            chunk.postings[bucket].sort_unstable();
+        }
+        chunk.postings.dedup();
+        Some(chunk.postings)
     }
 }

@@ -101,23 +101,27 @@ impl Row for Run {
 pub(super) struct Runs(HashMap<ClientId, Numbers>);
 
 /// One client's runs.
-#[derive(Default)]
 struct Numbers {
-    /// Sorted. Nearly every run belongs at one of its ends.
+    /// Nearly every new run continues or follows this one, so it is kept at hand.
+    highest: Span,
+    /// Sorted, and only ever added to at an end.
     ordered: VecDeque<Span>,
     /// The others, by first number, so that no order of arrival makes adding slow.
     strays: BTreeMap<u64, Span>,
 }
 
 impl Numbers {
+    fn new(highest: Span) -> Self {
+        Self { highest, ordered: VecDeque::new(), strays: BTreeMap::new() }
+    }
+
     #[inline]
     fn add(&mut self, span: Span) {
-        if self.ordered.back_mut().is_some_and(|back| back.absorb(span)) {
-            return;
-        }
-        if self.ordered.back().is_none_or(|back| back.last < span.first) {
-            self.ordered.push_back(span);
-        } else if span.last < self.ordered[0].first {
+        if span.first > self.highest.last {
+            if !self.highest.absorb(span) {
+                self.ordered.push_back(std::mem::replace(&mut self.highest, span));
+            }
+        } else if self.ordered.front().is_none_or(|front| span.last < front.first) {
             self.ordered.push_front(span);
         } else {
             self.strays.insert(span.first, span);
@@ -131,20 +135,26 @@ impl Runs {
     pub(super) fn add(&mut self, client: ClientId, seqs: impl Iterator<Item = Seq>, place: u32) {
         let mut spans = seqs.map(|Seq(seq)| Span { first: seq, last: seq, place });
         let Some(mut span) = spans.next() else { return };
-        let numbers = self.0.entry(client).or_default();
+        let mut add = |span| {
+            self.0
+                .entry(client)
+                .and_modify(|it| it.add(span))
+                .or_insert_with(|| Numbers::new(span));
+        };
         for next in spans {
             if !span.absorb(next) {
-                numbers.add(std::mem::replace(&mut span, next));
+                add(std::mem::replace(&mut span, next));
             }
         }
-        numbers.add(span);
+        add(span);
     }
 
     pub(super) fn place_of(&self, client: ClientId, seq: Seq) -> Option<u32> {
-        let Numbers { ordered, strays } = self.0.get(&client)?;
+        let Numbers { highest, ordered, strays } = self.0.get(&client)?;
         let below = ordered.partition_point(|span| span.first <= seq.0).checked_sub(1);
-        let stray = strays.range(..=seq.0).next_back().map(|(_, span)| *span);
-        Run::new(client, below.map(|below| ordered[below]).max(stray)?).place_of(client, seq)
+        let stray = strays.range(..=seq.0).next_back().map(|(_, span)| span);
+        let candidates = [highest].into_iter().chain(below.map(|it| &ordered[it])).chain(stray);
+        candidates.copied().find_map(|span| Run::new(client, span).place_of(client, seq))
     }
 
     /// The clients, in the order of their rows.
@@ -156,8 +166,9 @@ impl Runs {
 
     /// One client's part of the table.
     pub(super) fn sorted(&self, client: ClientId) -> impl ExactSizeIterator<Item = Run> + use<> {
-        let Numbers { ordered, strays } = &self.0[&client];
-        let mut spans: Vec<_> = ordered.iter().chain(strays.values()).copied().collect();
+        let Numbers { highest, ordered, strays } = &self.0[&client];
+        let mut spans: Vec<_> =
+            ordered.iter().chain([highest]).chain(strays.values()).copied().collect();
         spans.sort_by_key(|span| span.first);
         spans.into_iter().map(move |span| Run::new(client, span))
     }

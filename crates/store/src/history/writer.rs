@@ -12,7 +12,7 @@ use super::{
     HistoryOptions, HistoryReader, StoredBlock,
     catalog::{Segment, Stage},
     files::{Appender, IndexFile, Serial, damaged, is_damage},
-    index::{Index, IndexWriter},
+    index::IndexWriter,
     mentions::BLOCKS_MAX,
     segment::{self, Placement, Summary},
     shared::Shared,
@@ -248,7 +248,7 @@ impl<D: Disk> History<D> {
             let wanted = self.shared.catalog.read().lacks(height, height);
             match &mut kept {
                 None if wanted => {
-                    kept = Some(Segment::new(serial, self.new_index(), &block.executed, *at));
+                    kept = Some(Segment::new(serial, &block.executed, *at));
                 }
                 Some(segment) if wanted && segment.summary.adjoins(height) => {
                     segment.extend(&block.executed, *at);
@@ -286,7 +286,7 @@ impl<D: Disk> History<D> {
         let serial = self.take_serial();
         let mut blocks = Appender::new(self.shared.disk.create(&serial.blocks_file())?, 0);
         blocks.append(&self.buffer)?;
-        let segment = Segment::new(serial, self.new_index(), &block.executed, at);
+        let segment = Segment::new(serial, &block.executed, at);
         let unsealed = Unsealed::new(segment.summary, blocks);
         self.shared.catalog.write().insert(segment);
         Ok(unsealed)
@@ -340,10 +340,6 @@ impl<D: Disk> History<D> {
 
     fn lacks(&self, summary: &Summary) -> bool {
         self.shared.catalog.read().lacks(summary.first, summary.last)
-    }
-
-    fn new_index(&self) -> Index {
-        Index::new(self.shared.options.segment_bytes_max)
     }
 
     fn take_serial(&mut self) -> Serial {
