@@ -170,3 +170,4 @@ that failed first.
 | Seed 11781: a healed majority still owed seven batches after 30 s. | One of its two gateways could reach the other but not the leader. It admitted batches and never answered one, and the other gateway's budget was too small for both. We had guessed that the next row was the cause, and it was not. | Such a gateway relays its parcels through a follower (`a_gateway_that_cannot_reach_the_leader_answers_what_it_has_admitted`). On the same schedule it then answers 168 batches, and all is paid in 24 s. |
 | A power cut just after a snapshot was fetched took final blocks out of the history. Found by reading. | The snapshot replaces the log, which stood in for what the history had not synced. | The history is synced before the snapshot goes on the shelf (`a_power_cut_after_a_fetch_loses_no_block_that_was_final_before_it`). |
 | The first half second of a flood delayed bystanders by 100 to 300 ms more when each block grew by a few bytes. | The throttle counted a block's framing as work, so a slow executor looked fast under light load. | It counts only parcels. |
+| After ten seconds of overload, a million transfers of the largest members were never answered, while the archive threads ran at 100%. | A repeat decoded and sorted the whole block of its first attempt, the cache held five such blocks, and a merged retry spans hundreds. That outlasted the client's timeout, so each gateway in turn was given the same work. | [A repeat reads only its own batch](repeats.md), on a thread of its own (`a_repeat_reads_little_however_large_its_block`). |

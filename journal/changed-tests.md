@@ -135,3 +135,6 @@ bounded, a refusal of any other member fails the test too.
 | Change | Why the old test had to change | Why the new one is as strict | Review |
 |---|---|---|---|
 | The outsider's hoarder chases its holds with 200 requests, not 12, and the model counts lifetimes from the block's `holds_from_us` | A hold of 1 ms now expires about 0.4 s later, and not in the next block | The first 12 are as before, and the rest go on until the holds have expired. Expiry is still checked to the microsecond | not yet reviewed |
+| `retries_read_a_block_of_repeats_once_…` became `a_retry_reads_neither_the_repeats_in_its_block_nor_later_ones` | It showed that a cache of decoded blocks held, by emptying the files. That cache is gone | On the same chain it allows each retry 1 KiB of reading, the first time too, where the old one allowed a whole block | not yet reviewed |
+| `searching_makes_way_for_appends_…` became `repeats_cost_the_worker_that_appends_no_reading` | Repeats are no longer looked up by the worker that appends | It allows no reading between appends, where the old one allowed a few dozen blocks | not yet reviewed |
+| The simulator has a sixth thread, the resolver, with a latency of its own, and stalls and slows it like the other workers. So each seed has a new schedule | The server has that thread | No check, limit or seed changed | not yet reviewed |
