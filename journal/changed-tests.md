@@ -138,3 +138,6 @@ bounded, a refusal of any other member fails the test too.
 | `retries_read_a_block_of_repeats_once_…` became `a_retry_reads_neither_the_repeats_in_its_block_nor_later_ones` | It showed that a cache of decoded blocks held, by emptying the files. That cache is gone | On the same chain it allows each retry 1 KiB of reading, the first time too, where the old one allowed a whole block | not yet reviewed |
 | `searching_makes_way_for_appends_…` became `repeats_cost_the_worker_that_appends_no_reading` | Repeats are no longer looked up by the worker that appends | It allows no reading between appends, where the old one allowed a few dozen blocks | not yet reviewed |
 | The simulator has a sixth thread, the resolver, with a latency of its own, and stalls and slows it like the other workers. So each seed has a new schedule | The server has that thread | No check, limit or seed changed | not yet reviewed |
+| `a_replica_that_missed_a_revocation_honours_the_key_for_ten_seconds_at_most` vouches for the restarted replica | It waited for a replica that restarts while cut off to be trusted by its boot marker alone, which is the defect of [the moved disk](recovery.md). | The same read is still refused by a replica that is trusted, freshly started and cut off, and now also before it is trusted. No limit moved. | not yet reviewed |
+| The simulator draws three more kinds of mischief (`MoveBack`, `MoveAndReturn`, `StaleTail`), restores a boot marker with half of the images, and bootstraps first disks | It could not move a replica, and a new cluster no longer starts by itself. Each seed now does something else. | No fault or check was removed. A replica that comes back must now also hold a log whose last term reaches the blocks that it signed. | not yet reviewed |
+| The scenarios' replicas start on bootstrapped disks (`Provenance::Unknown`), and the outsider's check and the lab run `kestrel bootstrap` | Seven empty disks now refuse to serve. | Only the set-up changed. | not yet reviewed |

@@ -54,6 +54,7 @@ class Cluster:
 
     def __enter__(self):
         self.start(*REPLICAS)
+        subprocess.run([self.binary, "bootstrap", "--dir", self.directory], check=True, capture_output=True)
         return self
 
     def __exit__(self, *_):

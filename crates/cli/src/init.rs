@@ -21,6 +21,7 @@ use kestrel_types::{
 use serde_json::json;
 
 use crate::{
+    bootstrap,
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
@@ -101,7 +102,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          {dir}/cluster.toml   give it to every member\n  \
          {dir}/keys/          give each member its own key, and keep no copy\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
-         The cluster serves once every replica has started. `kestrel status` shows how far it is.",
+         Once every replica has started, run `kestrel bootstrap --dir {dir}`.",
         sites.len(),
     );
     show(json, &summary, text)
@@ -191,6 +192,7 @@ pub(crate) fn found(
         write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
         fs::write(layout.config(id), settings(id, &profile, sites))?;
     }
+    bootstrap::write_key(layout, sites.len())?;
     fs::write(layout.profile(), profile.to_toml())?;
     sync_tree(&layout.0)?;
     Ok(profile)

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml         the clients' profile; holds no secret
+//! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! keys/                operator.key and member-<m>.key: hand each to its owner
 //! authority/           ca.pem and ca.key, which certify replicas: keep them off the replicas
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine
@@ -26,6 +27,11 @@ impl Layout {
     /// Written last, so a directory that has it is complete.
     pub(crate) fn profile(&self) -> PathBuf {
         self.0.join("cluster.toml")
+    }
+
+    /// Present until the cluster has been bootstrapped.
+    pub(crate) fn bootstrap_key(&self) -> PathBuf {
+        self.0.join("bootstrap.key")
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

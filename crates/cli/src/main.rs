@@ -2,6 +2,7 @@
 
 mod admin;
 mod backup;
+mod bootstrap;
 mod certificate;
 mod dev;
 mod init;
@@ -45,6 +46,8 @@ enum Command {
     Init(init::Args),
     /// Run one replica.
     Start(start::Args),
+    /// Let a new cluster begin to serve. Run it once, after its replicas have first started.
+    Bootstrap(bootstrap::Args),
     /// Say whether the cluster is well and, if not, why and what to do.
     Status(status::Args),
     /// Tell a suspect replica on this machine that its disk never went back in time.
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         Command::Member(command) => block_on(member::run(command, json)),
         Command::Init(args) => init::run(&args, json),
         Command::Start(args) => start::run(&args, json),
+        Command::Bootstrap(args) => block_on(bootstrap::run(args, json)),
         Command::Status(args) => status::run(&args, json),
         Command::Vouch(args) => vouch::run(&args, json),
         Command::Certificate(args) => certificate::run(&args, json),

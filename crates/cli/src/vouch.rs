@@ -8,8 +8,9 @@ use serde_json::json;
 use crate::{admin, output::show, start::Settings};
 
 #[derive(clap::Args)]
-#[command(after_help = "Vouch only if this is the disk that the replica last ran on, and it has \
-    not been restored from a backup or an image since. Vouching for an old disk can lose \
+#[command(after_help = "Vouch only if this is the disk that the replica last ran on, it has \
+    not been restored from a backup or an image since, and any other machine that the replica has \
+    run on is off or has rebooted. Vouching for an old disk can lose \
     acknowledged transfers.")]
 pub(crate) struct Args {
     #[command(flatten)]

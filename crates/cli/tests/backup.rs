@@ -215,6 +215,7 @@ async fn a_replica_that_was_started_in_its_own_directory_exports_its_genesis() -
         .stderr(Stdio::null())
         .kill_on_drop(true)
         .spawn()?;
+    cluster.bootstrap().await?;
     let backup = back_up(&cluster, &[]).await?;
     assert_eq!(kestrel(&cluster, &["audit"], &backup).await?["executed_after"], 0);
     Ok(())

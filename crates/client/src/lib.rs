@@ -27,6 +27,7 @@
 //! A submission goes from `submit` to the [`protocol`], which batches, routes and retries it. One
 //! `driver` task runs that over a `link` to each replica. Reads share the links, through `call`.
 
+mod bootstrap;
 mod call;
 mod client;
 mod driver;
@@ -47,6 +48,7 @@ mod statement;
 mod submit;
 mod tls;
 
+pub use bootstrap::bootstrap_replica;
 pub use call::Freshness;
 pub use client::{Client, Stats};
 pub use error::{Delay, Error, Obstacle, Trouble, Troubles};

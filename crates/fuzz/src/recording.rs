@@ -106,6 +106,10 @@ impl Cluster {
 fn record() -> Recording {
     let hosts = (0..REPLICAS).map(|id| (Host::empty(id, 1), Duration::ZERO)).collect();
     let mut cluster = Cluster { hosts, flying: vec![], envelopes: vec![], inboxes: vec![] };
+    for (host, now) in &mut cluster.hosts {
+        let sent = host.step(*now, vec![Work::Replica(Event::Bootstrap)]);
+        cluster.flying.extend(sent.expect("nothing fails"));
+    }
     let is_well = |host: &Host, monotonic| {
         let clock = kestrel_replica::Clock { monotonic, wall: Timestamp(0) };
         let status = host.node.replica.status(clock);

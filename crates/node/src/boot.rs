@@ -77,11 +77,14 @@ pub fn boot<D: Disk>(
         log.append(Record::Promise(promise));
     }
     let provenance = log.provenance();
+    // The boot marker must follow every write, also while the peers have yet to confirm it.
     if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
     let verifier = config.verifier.clone();
-    let recovered = Recovered { provenance, promise, final_header, certificate, blocks };
+    let generations = contents.generations;
+    let recovered =
+        Recovered { provenance, promise, generations, final_header, certificate, blocks };
     Ok(Node {
         replica: Replica::new(config, recovered, clock),
         log: LogWorker::new(disk, log, start.height),

@@ -5,15 +5,21 @@ use std::io;
 use kestrel_replica::Divergence;
 use kestrel_types::UpgradeNeeded;
 
-const REBUILD: &str = "To rebuild this replica from its peers, move its data directory aside and \
-                       start it again. The file `diverged` in that directory holds the evidence";
+const REBUILD: &str = "The file `diverged` in its data directory holds the evidence. Delete nothing. \
+                       If `kestrel status` shows that the others still settle transfers, rename \
+                       that directory and start this replica again, and it is rebuilt from them. \
+                       If they have stopped too, leave every disk as it is: the fault is then in \
+                       the program or the genesis, and those disks hold the only ledger";
 
 /// A failure after which the replica must do nothing more. Nothing that it acknowledged is lost.
 #[derive(Debug, thiserror::Error)]
 pub enum Fatal {
     /// The disk is full or failing. A failed sync cannot be tried again: the kernel may have
     /// dropped the pages and will report success.
-    #[error("the disk failed: {0}. Free some space or mend the disk, then start the replica again")]
+    #[error(
+        "the disk failed: {0}. Free some space outside the data directory, or mend the \
+         disk, and start the replica again"
+    )]
     Disk(io::Error),
     /// The files are sound but not for this replica, this cluster or this version.
     #[error("{0}")]

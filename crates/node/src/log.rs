@@ -58,6 +58,10 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.trust()?;
                     awaited = Some(id);
                 }
+                LogWork::Job(LogJob::Superseded) => {
+                    self.log.went_back("the replica has run on another disk since")?;
+                }
+                LogWork::Job(LogJob::Bootstrap) => self.log.bootstrap()?,
                 LogWork::Compact(height) => {
                     let older = mem::replace(&mut self.snapshot, height).min(height);
                     out(Work::Snapshot(SnapshotWork::Discard(self.log.compact(older))));

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, Certificate, Claim, Header, Incarnation, Promise, Provenance, ReplicaId, RulesVersion,
-    Signature, Verifier,
+    Block, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance, ReplicaId,
+    RulesVersion, Signature, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct Recovered {
     pub provenance: Provenance,
     /// The last promise. Its term is at least that of every block and of the certificate.
     pub promise: Promise,
+    /// The newest generation that it knew of each replica.
+    pub generations: Generations,
     /// The ledger and the history stand at this final header, with nothing speculative on top.
     pub final_header: Header,
     /// The newest certificate. `None` at genesis.

@@ -92,6 +92,8 @@ pub enum Event {
     SnapshotFetched(Option<Box<Finality>>),
     /// The operator says that this replica's disk never went back.
     Vouch,
+    /// The operator says that the cluster is new, so that this empty disk has lost nothing.
+    Bootstrap,
     /// The process is about to stop: hand over leadership, take no new work, finish what is held.
     Drain,
 }
@@ -179,6 +181,10 @@ pub enum LogJob {
     WriteLazily(Record),
     /// Mark the disk as current and keep a witness from now on, then report [`Event::Synced`].
     Trust(WriteId),
+    /// Mark the disk as gone back, and delete its boot marker: the replica has run on another.
+    Superseded,
+    /// Mark the empty disk as the first of a new cluster.
+    Bootstrap,
 }
 
 /// Work on the ledger.
@@ -272,6 +278,10 @@ pub enum Notice {
     SnapshotInstalled { at: BlockId },
     /// The replica began a roll call.
     RollCall,
+    /// A peer knows that this replica has run on another disk since it last ran on this one.
+    Superseded,
+    /// A majority of the disks are empty or have gone back, so no recovery round may begin.
+    MajorityLost,
     /// The replica is no longer suspect.
     Trusted(TrustedBy),
     /// The operator vouched for a disk that is known to have gone back.
@@ -287,7 +297,7 @@ pub enum Notice {
 /// The ways in which a suspect replica becomes trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrustedBy {
-    /// Its witness showed that only the process restarted.
+    /// Its boot marker showed that only the process restarted, and its peers confirmed that.
     Witness,
     /// It saw its barrier certified by the others.
     Barrier,

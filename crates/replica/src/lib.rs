@@ -15,8 +15,9 @@
 //!
 //! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `lanes`
 //! and `throttle` (who waits under overload), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
-//! and `placement` (who leads), `catch_up`, `brake` and `rejoin` (coming back), `recency` (how old
-//! the state may be), `ledger_time` (what time it is). `replica` holds the parts and calls them in turn.
+//! and `placement` (who leads), `catch_up`, `brake`, `rejoin` and `generations` (coming back),
+//! `recency` (how old the state may be), `ledger_time` (what time it is).
+//! `replica` holds the parts and calls them in turn.
 
 mod admit;
 mod answer;
@@ -29,6 +30,7 @@ mod config;
 mod cut;
 mod elect;
 mod forward;
+mod generations;
 mod interface;
 mod lanes;
 mod ledger_time;

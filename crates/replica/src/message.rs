@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Height, Incarnation, MemberId, Parcel, ReplicaId, RulesVersion,
-    Term, Vote,
+    Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Parcel, Provenance,
+    ReplicaId, RulesVersion, Term, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +121,10 @@ pub struct Pulse {
     pub standing: Standing,
     /// The newest rules that it can run.
     pub rules_max: RulesVersion,
+    /// What it knows of its disk. This matters only while it is recovering.
+    pub provenance: Provenance,
+    /// The newest generation of each replica that it has on disk.
+    pub generations: Generations,
     /// Its term, if it leads that term.
     pub leads: Option<Term>,
     /// Its term, if it is in touch with another replica that leads that term.

@@ -85,6 +85,8 @@ impl Replica {
             echo: None,
             standing: self.standing(),
             rules_max: self.peers.rules_max,
+            provenance: self.provenance,
+            generations: self.generations.durable(),
             leads: self.is_leader().then_some(self.promise.term),
             follows: self.leader_in_touch().map(|_| self.promise.term),
             ordered: self.chain.end().height,
@@ -119,6 +121,7 @@ impl Replica {
         if let Some(vote) = pulse.vote {
             self.certifier.count(from, vote);
         }
+        self.on_generations(&pulse.generations);
         let now = self.now();
         let peer = &mut self.peers.peers[from.index()];
         if peer.heard.as_ref().is_some_and(|(last, _)| last.sent > pulse.sent) {

@@ -68,6 +68,7 @@ impl Replica {
         }
         let released = writer.held.extract_if(.., |(write, _)| *write <= synced);
         self.out.extend(released.map(|(_, envelope)| Command::Send(envelope)));
+        self.generations.on_synced(synced);
         self.chain.on_synced(synced, self.now());
         if let Some(order) = &mut self.order {
             order.on_synced(synced);
@@ -89,7 +90,7 @@ impl Writer {
                 self.pending_bytes += block.bytes.len();
             }
             Record::Restart(_) => self.order = write,
-            Record::Header(_) | Record::Certificate(_) => {}
+            Record::Header(_) | Record::Certificate(_) | Record::Generations(_) => {}
         }
         self.pending_bytes += RECORD_OVERHEAD_BYTES;
         self.pending.push(record);

@@ -1,8 +1,9 @@
 //! Rejoin: how a suspect replica comes to be trusted.
 //!
 //! An old disk looks just like a current one, and a replica that has forgotten a vote or a block
-//! can break Raft. So unless its witness speaks for it, a replica starts as a suspect, and tries two
-//! ways at once to get past whatever it may have promised and forgotten:
+//! can break Raft. So every replica starts out recovering. If its boot marker shows that only the
+//! process restarted, it waits for its peers to confirm that (see `generations`). Otherwise it tries
+//! two ways at once to get past whatever it may have promised and forgotten:
 //!
 //! - **A barrier.** It sends an empty parcel and pulls blocks until that parcel is final. Its log
 //!   now holds all that it ever acknowledged. And a majority of others hold the barrier, so no
@@ -12,13 +13,19 @@
 //!   its log. No earlier promise counts after that, and the best of the logs holds every committed
 //!   block as long as only a minority of disks went back.
 //!
-//! The third way is an operator's word that the disk is intact.
+//! After either it announces a new generation, so that no disk that it left behind is believed
+//! again. The last way is an operator's word that the disk is intact.
+//!
+//! No recovery round begins while a majority of the disks are known to have lost something. That
+//! holds for a new cluster too, whose disks look like wiped ones until the operator bootstraps it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_types::{Block, BlockId, Height, Promise, Provenance, ReplicaId, Term, quorum};
+use kestrel_types::{
+    Block, BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum,
+};
 
-use crate::{Message, Notice, Replica, RollCall, TrustedBy, WriteId};
+use crate::{Command, LogJob, Message, Notice, Replica, RollCall, Standing, TrustedBy, WriteId};
 
 /// How long a barrier gets, while nothing becomes final, before a roll call disturbs everybody.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,9 +42,14 @@ pub(crate) struct Rejoin {
     moved_at: Duration,
     final_height: Height,
     ask_due: Duration,
+    /// Whether [`Notice::MajorityLost`] has been given.
+    has_warned: bool,
 }
 
 enum Stage {
+    /// The boot marker is valid, and the peers have yet to confirm it. No other way is tried: a new
+    /// generation under that marker would be believed after a crash, before it was announced.
+    Confirming,
     /// Only the barrier is being tried.
     Waiting,
     /// The first round, with the terms so far.
@@ -45,7 +57,9 @@ enum Stage {
     /// The second round, with the reports so far.
     Raising { above: Term, reports: BTreeMap<ReplicaId, (Term, BlockId)> },
     /// Copying until this log ranks as high as the best one did. It matches up to `copied`.
-    Copying { owner: ReplicaId, best: BlockId, term: Term, copied: Height },
+    Copying { owner: ReplicaId, best: BlockId, term: Term, generation: BlockId, copied: Height },
+    /// Its earlier promises are void, up to `term`. The peers have yet to store its new generation.
+    Announcing { by: TrustedBy, term: Term },
     /// Trusted as soon as this write is synced.
     Sealing(WriteId, TrustedBy),
 }
@@ -53,16 +67,28 @@ enum Stage {
 impl Replica {
     /// Takes the next step towards being trusted.
     pub(crate) fn rejoin(&mut self) {
-        let now = self.now();
-        let Some(rejoin) = &mut self.rejoin else { return };
-        if let Stage::Sealing(write, by) = rejoin.stage {
-            if write <= self.writer.synced() {
+        let Some(rejoin) = &self.rejoin else { return };
+        match rejoin.stage {
+            Stage::Confirming if self.generations.is_confirmed(&self.peers) => {
+                self.trust(TrustedBy::Witness, None);
+            }
+            Stage::Announcing { by, term } if self.generations.is_announced(&self.peers) => {
+                self.trust(by, Some(term));
+            }
+            Stage::Sealing(write, by) if write <= self.writer.synced() => {
                 self.rejoin = None;
                 self.notice(Notice::Trusted(by));
                 self.pulse_soon();
             }
-            return;
+            _ if rejoin.is_fencing() => self.fence(),
+            _ => {}
         }
+    }
+
+    /// Tries the barrier and the recovery round.
+    fn fence(&mut self) {
+        let now = self.now();
+        let rejoin = self.rejoin.as_mut().expect("only a recovering replica fences");
         if self.forwarder.is_idle() {
             self.forwarder.barrier();
         }
@@ -81,7 +107,44 @@ impl Replica {
 
     /// A parcel of this incarnation is final. The certified block above it is in the log already.
     pub(crate) fn on_barrier_final(&mut self) {
-        self.trust(TrustedBy::Barrier, Some(self.promise.term));
+        // A stale leader may have cut the parcel's own block, but not the certified one.
+        let generation = self.chain.final_header().id();
+        if self.rejoin.is_none() {
+            // A vouch may have come with a move, of which the peers have not heard.
+            self.generations.renew(generation, &mut self.writer);
+        }
+        self.announce(TrustedBy::Barrier, self.promise.term, generation);
+    }
+
+    /// Takes in the generations that a peer knows.
+    pub(crate) fn on_generations(&mut self, theirs: &Generations) {
+        let now = self.now();
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !rejoin.is_sealing())
+            && self.provenance != Provenance::WentBack
+            && self.generations.is_superseded_by(theirs)
+        {
+            rejoin.enter(Stage::Waiting, now);
+            self.provenance = Provenance::WentBack;
+            // The log hears of this first, since the write below destroys the evidence.
+            self.out.push(Command::Log(LogJob::Superseded));
+            self.notice(Notice::Superseded);
+        }
+        self.generations.learn(theirs, &mut self.writer);
+    }
+
+    pub(crate) fn on_bootstrap(&mut self) {
+        if self.provenance == Provenance::WentBack && !self.generations.is_bootstrapped() {
+            self.provenance = Provenance::Unknown;
+            self.out.push(Command::Log(LogJob::Bootstrap));
+        }
+    }
+
+    /// Whether so many disks are known to have lost something that the best log may lack a block.
+    pub(crate) fn is_majority_lost(&self, now: Duration) -> bool {
+        let peers = self.peers.live(now).map(|(_, pulse)| (pulse.standing, pulse.provenance));
+        let disks = peers.chain([(self.standing(), self.provenance)]);
+        let lost = disks.filter(|disk| *disk == (Standing::Suspect, Provenance::WentBack));
+        lost.count() >= quorum(self.peers.replicas())
     }
 
     pub(crate) fn on_vouch(&mut self) {
@@ -95,7 +158,7 @@ impl Replica {
     /// Forgets the answers so far. Those of a replaced incarnation must not count.
     pub(crate) fn abandon_roll_call(&mut self) {
         let now = self.now();
-        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !rejoin.is_sealing()) {
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.is_fencing()) {
             rejoin.enter(Stage::Waiting, now);
         }
     }
@@ -134,6 +197,13 @@ impl Replica {
 
     fn call_roll_if_needed(&mut self, idle: Duration) {
         let now = self.now();
+        if self.is_majority_lost(now) {
+            let rejoin = self.rejoin.as_mut().expect("only a recovering replica begins a round");
+            if !std::mem::replace(&mut rejoin.has_warned, true) {
+                self.notice(Notice::MajorityLost);
+            }
+            return;
+        }
         let hopeless = self.peers.trusted(now) < quorum(self.peers.replicas());
         // While a peer is ahead, the barrier may be final already, and only not pulled yet.
         let final_height = self.chain.final_height();
@@ -155,14 +225,17 @@ impl Replica {
                     let above = terms.values().copied().max().unwrap_or_default();
                     Stage::Raising { above, reports: [(self.id(), self.raise_term(above))].into() }
                 }
-                Stage::Raising { reports, .. } if reports.len() == replicas => {
+                Stage::Raising { above, reports } if reports.len() == replicas => {
                     let term = reports.values().map(|(term, _)| *term).max().unwrap_or_default();
                     let logs = reports.iter().map(|(id, (_, end))| (*end, *id));
                     let (best, owner) = logs.max().expect("a cluster has a replica");
-                    Stage::Copying { owner, best, term, copied: Height(0) }
+                    // Every replica has reached this term, so all later positions are above it.
+                    let generation =
+                        BlockId { term: Term(above.0.saturating_add(1)), height: Height(0) };
+                    Stage::Copying { owner, best, term, generation, copied: Height(0) }
                 }
-                &Stage::Copying { best, term, .. } if self.chain.end() >= best => {
-                    return self.trust(TrustedBy::RollCall, Some(term));
+                &Stage::Copying { best, term, generation, .. } if self.chain.end() >= best => {
+                    return self.announce(TrustedBy::RollCall, term, generation);
                 }
                 _ => return,
             };
@@ -245,6 +318,14 @@ impl Replica {
         self.rejoin.as_mut().filter(|rejoin| rejoin.call == call).map(|rejoin| &mut rejoin.stage)
     }
 
+    fn announce(&mut self, by: TrustedBy, term: Term, generation: BlockId) {
+        let now = self.now();
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.is_fencing()) {
+            self.generations.renew(generation, &mut self.writer);
+            rejoin.enter(Stage::Announcing { by, term }, now);
+        }
+    }
+
     /// Ends the suspicion once the log is synced. A replica that may have forgotten a vote takes
     /// the later of `voted_in` and its own term as already voted in.
     fn trust(&mut self, by: TrustedBy, voted_in: Option<Term>) {
@@ -262,18 +343,28 @@ impl Replica {
 }
 
 impl Rejoin {
-    pub(crate) fn new(now: Duration) -> Self {
+    pub(crate) fn new(provenance: Provenance, now: Duration) -> Self {
         Self {
-            stage: Stage::Waiting,
+            stage: if provenance == Provenance::Witnessed {
+                Stage::Confirming
+            } else {
+                Stage::Waiting
+            },
             call: 0,
             moved_at: now,
             final_height: Height(0),
             ask_due: now,
+            has_warned: false,
         }
     }
 
     fn enter(&mut self, stage: Stage, now: Duration) {
         (self.stage, self.moved_at, self.ask_due) = (stage, now, now);
+    }
+
+    /// Whether it has yet to make its earlier promises void.
+    fn is_fencing(&self) -> bool {
+        !matches!(self.stage, Stage::Confirming | Stage::Announcing { .. } | Stage::Sealing(..))
     }
 
     fn is_sealing(&self) -> bool {

@@ -6,7 +6,7 @@ use kestrel_types::{Height, Promise, Provenance, ReplicaId};
 
 use crate::{
     ArchiveJob, Clock, Command, Config, Endpoint, Envelope, Event, Message, Notice, Patience,
-    Recovered, SnapshotJob, Standing, Tick, TrustedBy, Tuning,
+    Recovered, SnapshotJob, Standing, Tick, Tuning,
     admit::Admission,
     answer::Reads,
     backlog::{Milestones, Unarchived},
@@ -17,6 +17,7 @@ use crate::{
     cut::Cutter,
     elect::Elector,
     forward::Forwarder,
+    generations::GenerationTracker,
     ledger_time::LedgerClock,
     order::Order,
     peers::Peers,
@@ -65,6 +66,7 @@ pub struct Replica {
     pub(crate) abreast_at: Duration,
     /// Present while the replica is suspect.
     pub(crate) rejoin: Option<Rejoin>,
+    pub(crate) generations: GenerationTracker,
 
     pub(crate) draining: bool,
     pub(crate) halted: bool,
@@ -77,10 +79,10 @@ impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
         let Config { id, incarnation, entropy, signer, verifier, rules_max, tuning } = config;
-        let Recovered { provenance, promise, final_header, certificate, blocks } = recovered;
+        let Recovered { provenance, promise, generations, final_header, certificate, blocks } =
+            recovered;
         let me = Endpoint { replica: id, incarnation };
         let now = clock.monotonic;
-        let witnessed = provenance == Provenance::Witnessed;
         Self {
             provenance,
             clock,
@@ -102,16 +104,15 @@ impl Replica {
             beat: Beat::new(&tuning, now, final_header.requests_total),
             brake: Brake::default(),
             elector: Elector::new(now),
-            catch_up: (!witnessed).then(|| CatchUp::new(final_header.height, Height(0))),
+            catch_up: Some(CatchUp::new(final_header.height, Height(0))),
             abreast_at: now,
-            rejoin: (!witnessed).then(|| Rejoin::new(now)),
+            rejoin: Some(Rejoin::new(provenance, now)),
+            generations: GenerationTracker::new(id, generations),
             draining: false,
             halted: false,
             pulse_due: now,
             tick_due: now,
-            out: Vec::from_iter(
-                witnessed.then_some(Command::Notice(Notice::Trusted(TrustedBy::Witness))),
-            ),
+            out: Vec::new(),
             tuning,
         }
     }
@@ -133,6 +134,7 @@ impl Replica {
             Event::Archived(height) => self.on_archived(height),
             Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
             Event::Vouch => self.on_vouch(),
+            Event::Bootstrap => self.on_bootstrap(),
             Event::Drain => self.on_drain(),
         }
     }

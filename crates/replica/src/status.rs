@@ -32,7 +32,7 @@ pub struct Status {
     pub id: ReplicaId,
     /// What it is able to do.
     pub standing: Standing,
-    /// What it made of its disk when it started.
+    /// What it made of its disk before it was trusted.
     pub provenance: Provenance,
     /// Whether a client should use it: it is active and in touch with a majority.
     pub serving: bool,
@@ -46,6 +46,8 @@ pub struct Status {
     pub leader_placed: bool,
     /// The end of its log.
     pub ordered: Height,
+    /// The term of the block there.
+    pub ordered_term: Term,
     /// How far it has executed.
     pub executed: Height,
     /// How far both blocks and headers are on its disk.
@@ -78,6 +80,11 @@ pub struct Status {
     pub waiting_for: Vec<ReplicaId>,
     /// The newest rules that it and each live peer can run.
     pub support: Support,
+    /// Whether it knows that some replica has joined the cluster. An empty disk learns that from
+    /// the first peer that does.
+    pub bootstrapped: bool,
+    /// Whether a majority of the disks are known to be empty or to have gone back.
+    pub majority_lost: bool,
     /// The other replicas.
     pub peers: Vec<PeerStatus>,
 }
@@ -120,6 +127,7 @@ impl Replica {
             leader: self.leader(),
             leader_placed: self.is_leader() && self.elector.placed,
             ordered: self.chain.end().height,
+            ordered_term: self.chain.end().term,
             executed: self.chain.executed(),
             durable: self.chain.durable(),
             certified: self.certifier.certified_height(),
@@ -135,6 +143,8 @@ impl Replica {
             gateway_window_requests: self.admission.share_requests(),
             waiting_for: if standing == Standing::Suspect { self.absent() } else { Vec::new() },
             support: self.peers.support(now),
+            bootstrapped: self.generations.is_bootstrapped(),
+            majority_lost: self.is_majority_lost(now),
             peers: self.peers.others().map(peer).collect(),
         }
     }

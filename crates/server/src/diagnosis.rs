@@ -57,7 +57,9 @@ impl Diagnosis {
             _ => {
                 let (why, way_out) = cluster.stall();
                 advice.insert(0, way_out);
-                (Health::Stalled, format!("{why} Nothing acknowledged is lost."))
+                let is_safe = cluster.those(has_lost_its_disk).len() < quorum(replicas);
+                let assurance = if is_safe { " Nothing acknowledged is lost." } else { "" };
+                (Health::Stalled, why + assurance)
             }
         };
         Self { health, summary, advice }
@@ -66,6 +68,10 @@ impl Diagnosis {
 
 fn is_voter(report: &Report) -> bool {
     matches!(report.standing, Standing::Active | Standing::Draining)
+}
+
+fn has_lost_its_disk(report: &Report) -> bool {
+    report.standing == Standing::Suspect && report.provenance == Provenance::WentBack
 }
 
 fn is_stuck(report: &Report) -> bool {
@@ -96,6 +102,10 @@ impl Cluster<'_> {
             (quorum(self.0.len()), self.reached().count(), self.missing());
         let suspects = self.those(|report| report.standing == Standing::Suspect);
         let trusted = reached - suspects.len();
+        let lost = self.those(has_lost_its_disk);
+        if lost.len() >= needed {
+            return self.majority_lost(&lost);
+        }
         if reached < needed {
             let why =
                 format!("Only {reached} of the {needed} replicas that it needs can be reached.");
@@ -128,21 +138,44 @@ impl Cluster<'_> {
             return (why, way_out.into());
         }
         let mut way_out = format!(
-            "A roll call would settle that, but it waits for {}. Start what is missing, if need be \
-             on a new machine with an empty disk.",
+            "A roll call would settle that, but it waits for {}. Start what is missing on its own \
+             disk.",
             name(&missing)
         );
+        if lost.len() + missing.len() < needed {
+            way_out += " If that is lost for good, an empty one on a new machine will do.";
+        }
         let intact = self.those(|report| {
             report.standing == Standing::Suspect && report.provenance != Provenance::WentBack
         });
         if trusted + intact.len() >= needed {
             way_out += &format!(
                 " Or run `kestrel vouch --config replica.toml` on {} of {}, but only where you \
-                 know that the disk was not restored or swapped.",
+                 know that the replica has run on no other disk or machine since, and that the \
+                 disk was not restored.",
                 needed - trusted,
                 name(&intact)
             );
         }
+        (why, way_out)
+    }
+
+    /// Nothing tells the disks of a new cluster from wiped ones, so the advice must suit both.
+    fn majority_lost(&self, lost: &[ReplicaId]) -> (String, String) {
+        let why = format!(
+            "It refuses to serve, because a majority of its disks are empty or have lost records: \
+             those of {}.",
+            name(lost)
+        );
+        let mut way_out = String::new();
+        if lost.len() == self.reached().count() {
+            way_out += "If the cluster is new, run `kestrel bootstrap --dir DIR` once, with the \
+                        directory that `init` or `restore` wrote. If it has served before, that is \
+                        refused. ";
+        }
+        way_out += "Acknowledged transfers may exist only on the disks that were taken away, so \
+                    delete nothing. Put those data directories back, or restore a backup as a new \
+                    cluster: see docs/backup.md.";
         (why, way_out)
     }
 
@@ -179,8 +212,12 @@ impl Cluster<'_> {
         let Report { execute_wait_ms, durable_wait_ms, history_missing_blocks, .. } = *report;
         Some(match report.standing {
             Standing::Suspect if report.provenance == Provenance::WentBack => {
-                "has an empty disk, or one that lost records. It votes once it has copied what it \
-                 lacks from the others."
+                "has an empty disk, or one that is out of date. It votes once it has copied what \
+                 it lacks from the others."
+                    .into()
+            }
+            Standing::Suspect if report.provenance == Provenance::Witnessed => {
+                "has restarted. It votes once it is in touch with a majority that has not rebooted."
                     .into()
             }
             Standing::Suspect => {
@@ -283,12 +320,22 @@ mod tests {
             ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),
             ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
             ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
-            ("WWWWWW-", Health::Stalled, "it waits for replica 6"),
+            ("RRRRWW-", Health::Stalled, "an empty one on a new machine will do"),
+            ("WWWWWW-", Health::Stalled, "run `kestrel bootstrap --dir DIR` once"),
+            ("FFFWWWW", Health::Stalled, "those of replicas 3, 4, 5 and 6"),
         ] {
             let diagnosis = Diagnosis::of(&cluster(sketch));
             assert_eq!(diagnosis.health, health, "{sketch}");
             assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
         }
+    }
+
+    #[test]
+    fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
+        let says = |sketch| format!("{:?}", Diagnosis::of(&cluster(sketch)));
+        assert!(!says("RRRWW--").contains("empty one"));
+        assert!(!says("FFFWWWW").contains("bootstrap"));
+        assert!(!says("FFFWWWW").contains("Nothing acknowledged is lost"));
     }
 
     #[test]

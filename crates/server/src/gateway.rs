@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_api::{Problem, pb};
 use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Status, Submission};
@@ -18,7 +19,11 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::{
-    mailbox::Budget, metrics::Metrics, service::SnapshotFiles, switchboard::Switchboard,
+    bootstrap::{self, Bootstrap},
+    mailbox::Budget,
+    metrics::Metrics,
+    service::SnapshotFiles,
+    switchboard::Switchboard,
     usage::Usage,
 };
 
@@ -37,6 +42,7 @@ pub struct Gateway {
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
     keys: Arc<ClusterKeys>,
+    bootstrap: Option<Arc<Bootstrap>>,
 }
 
 impl Gateway {
@@ -45,8 +51,9 @@ impl Gateway {
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
         keys: Arc<ClusterKeys>,
+        bootstrap: Option<Arc<Bootstrap>>,
     ) -> Self {
-        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys }
+        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys, bootstrap }
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
@@ -96,6 +103,13 @@ impl Gateway {
     /// The final history. Its calls may touch the disk, so make them with `spawn_blocking`.
     pub fn history(&self) -> &HistoryReader<RealDisk> {
         &self.history
+    }
+
+    pub(crate) fn bootstrap(
+        &self,
+        request: &pb::BootstrapRequest,
+    ) -> Result<pb::BootstrapResponse, Problem> {
+        bootstrap::answer(self.bootstrap.as_deref(), &self.board, request)
     }
 
     pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {

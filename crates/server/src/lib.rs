@@ -12,6 +12,7 @@
 
 mod admin;
 mod api;
+mod bootstrap;
 mod budget;
 mod config;
 mod diagnosis;
@@ -37,6 +38,7 @@ mod tls;
 pub mod usage;
 
 pub use admin::token_path;
+pub use bootstrap::BOOTSTRAP_HASH_FILE;
 pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};
 pub use diagnosis::{Diagnosis, Health};
 pub use failure::Failure;

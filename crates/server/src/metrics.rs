@@ -201,9 +201,20 @@ fn describe(notice: Notice) -> (&'static str, String) {
             ("snapshot_installed", format!("installed a snapshot at height {}", at.height))
         }
         Notice::RollCall => ("roll_call", "calling the roll: every replica must answer".into()),
+        Notice::Superseded => {
+            ("superseded", "its disk is out of date: this replica has run on another since".into())
+        }
+        Notice::MajorityLost => (
+            "majority_lost",
+            "refusing to serve: a majority of the disks are empty or have lost records. A new \
+             cluster needs `kestrel bootstrap`, once. For any other, see `kestrel status`"
+                .into(),
+        ),
         Notice::Trusted(by) => {
             let why = match by {
-                TrustedBy::Witness => "its witness shows that only the process restarted",
+                TrustedBy::Witness => {
+                    "its witness shows that only the process restarted, and its peers agree"
+                }
                 TrustedBy::Barrier => "the others certified its barrier",
                 TrustedBy::RollCall => "every replica answered its roll call",
                 TrustedBy::Operator => "the operator vouched for its disk",

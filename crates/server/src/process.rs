@@ -23,6 +23,7 @@ use crate::{
     Config, DirectoryLock, Failure, Gateway,
     admin::Admin,
     api,
+    bootstrap::Bootstrap,
     budget::{Budgets, CpuBudget},
     failure, host,
     inbox::Inbox,
@@ -61,6 +62,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
     let snapshot_files = SnapshotFiles { data: disk, genesis: config.genesis_file()? };
     let node = boot(config, signing_key, &snapshot_files, witness, epoch)?;
+    let bootstrap = Bootstrap::open(config, &snapshot_files.data)?.map(Arc::new);
 
     // Only now, so that members are refused at once while it boots, and go elsewhere.
     let for_peers = host::listen("listen.peers", config.listen.peers)?;
@@ -77,7 +79,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         admin = %config.listen.admin,
         "started"
     );
-    let (board, gateway) = connect(config, &node, snapshot_files, tls.clone(), epoch);
+    let (board, gateway) =
+        connect(config, &node, snapshot_files, bootstrap.clone(), tls.clone(), epoch);
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
 
     threads::start(node, &board);
@@ -94,6 +97,9 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         .map(|it| listener(it, Limits::public(files_max), PUBLIC_PORT_SHARE));
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_SHARE);
 
+    if let Some(bootstrap) = bootstrap {
+        chores.spawn(bootstrap.retire(board.clone()));
+    }
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     let stopped = settling.block_on(async {
@@ -121,15 +127,16 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     Ok(stopped?)
 }
 
-/// Starts the only replica of a cluster with no ports, and returns its API once it serves. That is
+/// Bootstraps the only replica of a new cluster with no ports, and returns its API once it serves. That is
 /// how the API is fuzzed.
 pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let (epoch, data) = (Epoch(Instant::now()), RealDisk::new(&config.data_dir)?);
     let files = SnapshotFiles { data, genesis: config.genesis_file()? };
     let witness = host::open_witness_dir(&config.witness_dir())?;
     let node = boot(config, config.read_signing_key()?, &files, witness, epoch)?;
-    let (board, gateway) = connect(config, &node, files, Arc::new(config.read_tls()?), epoch);
+    let (board, gateway) = connect(config, &node, files, None, Arc::new(config.read_tls()?), epoch);
     threads::start(node, &board);
+    board.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
     let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
     Ok(api::routes(&Service::start(gateway, Budgets::new(port::capacity(0, 1), no_handshakes))))
@@ -139,6 +146,7 @@ fn connect(
     config: &Config,
     node: &Node<RealDisk>,
     files: SnapshotFiles,
+    bootstrap: Option<Arc<Bootstrap>>,
     tls: Arc<Tls>,
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
@@ -153,7 +161,8 @@ fn connect(
     );
     let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
     board.members.load(&node.execution.final_state());
-    (board.clone(), Gateway::new(board, node.history.clone(), files, Arc::new(config.keys())))
+    let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
+    (board.clone(), Gateway::new(board, history, files, keys, bootstrap))
 }
 
 fn cores() -> usize {

@@ -46,7 +46,7 @@ impl World {
             rules_max: self.upgrade.start(replica),
             tuning: self.scenario.tuning.clone(),
         };
-        let options = self.scenario.options(machine.boots);
+        let options = self.scenario.options(machine.boot);
         let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
         let genesis = || Ok(self.scenario.genesis_ledger());
         let node = match kestrel_node::boot(config, options, disk, witness, genesis, clock) {
@@ -55,11 +55,15 @@ impl World {
         };
         self.check_rules(replica, node.execution.final_state().header())?;
         let latencies = self.scenario.latencies_max.map(|limit| self.dice.up_to(limit));
+        let provenance = node.replica.status(clock).provenance;
         let process = Process::new(node, signed, latencies, (self.now(), clock));
-        let found = (process.provenance, process.final_height, process.node.history.gaps());
+        let found = (provenance, process.final_height, process.node.history.gaps());
         self.trace.note(self.now(), format_args!("r{replica} START {found:?}"));
         self.machines[replica.index()].process = Some(process);
         self.check_start(replica)?;
+        if self.machines[replica.index()].has_its_first_disk() {
+            self.tell(replica, Event::Bootstrap);
+        }
         self.wake_all(replica);
         for (from, to) in self.links().filter(|(from, to)| [*from, *to].contains(&replica)) {
             self.agenda.after(self.dice.up_to(ms(100)), Happening::Reconnect { from, to });
@@ -80,7 +84,7 @@ impl World {
         machine.mend_disks();
         machine.lives += 1;
         if death == Death::Machine {
-            machine.boots += 1;
+            machine.reboot();
             machine.disk.lose_power(self.dice.any());
             // A witness that was put on a real disk by mistake survives, in part.
             machine.witness.lose_power(self.dice.any());

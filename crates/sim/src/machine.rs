@@ -1,7 +1,8 @@
 //! A replica's machine: what outlasts its processes, and the truth about its disk.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
+use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
 
 use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process};
@@ -19,6 +20,10 @@ pub(crate) enum Loss {
     Emptied,
     Restored,
     Damaged,
+    /// The replica ran on another host meanwhile, and was perhaps trusted there.
+    LeftBehind {
+        superseded: bool,
+    },
 }
 
 /// Damage that may show itself at any later start, and travels with copies of the disk.
@@ -28,16 +33,28 @@ pub(crate) struct Taint {
     pub(crate) wrong_headers: bool,
 }
 
+/// A host that the replica has left, and that has not rebooted since.
+pub(crate) struct FormerHost {
+    disk: SimDisk,
+    marker: SimDisk,
+    boot: u32,
+    taint: Taint,
+    /// Whether the replica has been trusted on another host since.
+    superseded: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Machine {
     pub(crate) process: Option<Process>,
     pub(crate) disk: SimDisk,
     pub(crate) witness: SimDisk,
-    pub(crate) backup: Option<(SimDisk, Taint)>,
+    /// Copies of the disk and of the boot marker.
+    pub(crate) backup: Option<(SimDisk, SimDisk, Taint)>,
+    pub(crate) former_host: Option<FormerHost>,
     /// Counts its processes.
     pub(crate) lives: u32,
-    /// Counts its power losses.
-    pub(crate) boots: u32,
+    /// Names the present boot of its present host.
+    pub(crate) boot: u32,
     /// What the monotonic clock of its present process said at the start. A run is too short for a
     /// life to last long, so this is what lets an old life's times lie hours beyond a new one's.
     pub(crate) monotonic_start: Duration,
@@ -63,6 +80,11 @@ impl Machine {
         self.ever_trusted && self.loss.is_none() && !self.is_tainted()
     }
 
+    /// Whether `kestrel bootstrap` would still name this disk.
+    pub(crate) fn has_its_first_disk(&self) -> bool {
+        !self.ever_trusted && self.loss.is_none()
+    }
+
     /// Whether it uses up one of the disks that the guarantees allow to go back.
     pub(crate) fn counts_as_lost(&self) -> bool {
         self.lost_lately || self.is_tainted()
@@ -73,9 +95,55 @@ impl Machine {
     }
 
     /// Its replica is trusted again. Returns what it has come back from.
-    pub(crate) fn regain_trust(&mut self) -> Option<Loss> {
+    pub(crate) fn regain_trust(&mut self, by: TrustedBy) -> Option<Loss> {
         self.ever_trusted = true;
-        self.loss.take()
+        self.former_host.iter_mut().for_each(|host| host.superseded = true);
+        match self.loss {
+            // The disk still lacks what was synced on the other host, and a peer may yet say so.
+            Some(Loss::LeftBehind { .. }) if by == TrustedBy::Witness => self.loss,
+            _ => self.loss.take(),
+        }
+    }
+
+    /// Whether the replica has been trusted on another host since it left this disk behind. The
+    /// disk counts as recovered from here on.
+    pub(crate) fn take_superseded(&mut self) -> bool {
+        match &mut self.loss {
+            Some(Loss::LeftBehind { superseded }) => mem::take(superseded),
+            _ => false,
+        }
+    }
+
+    /// Its next process runs under a boot id that no earlier one had.
+    pub(crate) fn reboot(&mut self) {
+        self.boot = self.lives;
+    }
+
+    /// Moves the stopped replica to a new host, with a copy of its disk.
+    pub(crate) fn move_away(&mut self) {
+        let copy = self.disk.copy();
+        self.leave_for(copy, SimDisk::new());
+        self.reboot();
+    }
+
+    /// Returns the stopped replica to the host that it last left.
+    pub(crate) fn move_back(&mut self) {
+        if let Some(FormerHost { disk, marker, boot, taint, superseded }) = self.former_host.take()
+        {
+            self.leave_for(disk, marker);
+            (self.boot, self.taint) = (boot, taint);
+            self.go_back(Loss::LeftBehind { superseded });
+        }
+    }
+
+    fn leave_for(&mut self, disk: SimDisk, marker: SimDisk) {
+        self.former_host = Some(FormerHost {
+            disk: mem::replace(&mut self.disk, disk),
+            marker: mem::replace(&mut self.witness, marker),
+            boot: self.boot,
+            taint: self.taint,
+            superseded: false,
+        });
     }
 
     pub(crate) fn was_ever_trusted(&self) -> bool {
@@ -94,11 +162,15 @@ impl Machine {
     }
 
     pub(crate) fn back_up(&mut self) {
-        self.backup = Some((self.disk.copy(), self.taint));
+        self.backup = Some((self.disk.copy(), self.witness.copy(), self.taint));
     }
 
-    pub(crate) fn restore(&mut self) {
-        if let Some((disk, taint)) = self.backup.take() {
+    /// An image of the whole machine brings back a boot marker that was kept on a real disk.
+    pub(crate) fn restore(&mut self, whole_image: bool) {
+        if let Some((disk, marker, taint)) = self.backup.take() {
+            if whole_image {
+                self.witness = marker;
+            }
             self.replace_disk(disk, Loss::Restored);
             self.taint = taint;
         }

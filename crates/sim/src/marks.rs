@@ -65,6 +65,12 @@ marks! {
     BackFromOldDisk,
     /// A replica came back from a disk with a flipped bit or a missing file.
     BackFromDamagedDisk,
+    /// A replica came back from a disk that it had left behind on a host that did not reboot.
+    BackFromFormerHost,
+    /// A peer told a replica that it had run on another disk since.
+    Superseded,
+    /// A lost disk was recovered after a blackout that left the longest log a stale one.
+    RecoveredBesideStaleTail,
     /// A replica that was asked to stop finished what it held.
     Drained,
     /// A gateway sent parcels again.

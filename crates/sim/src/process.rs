@@ -9,7 +9,7 @@ use std::{
 use kestrel_node::{ArchiveWork, ExecutionWork, Fatal, LogWork, Node, SnapshotWork, Work, Worker};
 use kestrel_replica::{CallId, Clock, Event, Unresolved};
 use kestrel_store::SimDisk;
-use kestrel_types::{Claim, Height, Provenance, Term};
+use kestrel_types::{Claim, Height, Term};
 
 use crate::{
     agenda::{Moment, NEVER},
@@ -114,7 +114,6 @@ pub(crate) struct Process {
     /// What its reads have seen.
     pub(crate) sightings: (Sender<Sighting>, Receiver<Sighting>),
     pub(crate) calls: BTreeMap<CallId, Call>,
-    pub(crate) provenance: Provenance,
     pub(crate) trusted: bool,
     pub(crate) miscomputes: bool,
     /// The highest term that it has given to its log.
@@ -144,7 +143,6 @@ impl Process {
             signed,
             sightings: mpsc::channel(),
             calls: BTreeMap::new(),
-            provenance: status.provenance,
             trusted: false,
             miscomputes: false,
             term: status.term,

@@ -102,8 +102,8 @@ impl Scenario {
     }
 
     /// The options of a node on a machine that has lost power so many times.
-    pub(crate) fn options(&self, boots: u32) -> Options {
-        Options { boot_id: boots.to_string(), ..self.options.clone() }
+    pub(crate) fn options(&self, boot: u32) -> Options {
+        Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
     pub(crate) fn history_expires(&self) -> bool {

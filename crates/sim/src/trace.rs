@@ -4,7 +4,7 @@ use std::{fmt, io::Write};
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob, LogJob, Message, RaftKind, SnapshotJob};
-use kestrel_types::{Block, BlockId, Record};
+use kestrel_types::{Block, BlockId, REPLICAS_MAX, Record, ReplicaId};
 
 use crate::agenda::Moment;
 
@@ -55,6 +55,10 @@ fn record(record: &Record) -> String {
         Record::Header(header) => format!("header {}", name(header.id())),
         Record::Certificate(certificate) => {
             format!("certificate {}", name(certificate.claim.block))
+        }
+        Record::Generations(known) => {
+            let ids = (0..REPLICAS_MAX as u8).map(|id| name(known[ReplicaId(id)]));
+            format!("generations {}", Vec::from_iter(ids).join(" "))
         }
         other => format!("{other:?}"),
     }

@@ -1,9 +1,11 @@
 //! What a replica writes to its log. Term, vote, blocks and headers share that one log, so any
 //! prefix of it is a state that the replica was once in.
 
+use std::ops::{Index, IndexMut};
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockId, Certificate, Header, ReplicaId, Term};
+use crate::{Block, BlockId, Certificate, Header, REPLICAS_MAX, ReplicaId, Term};
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +14,33 @@ pub struct Promise {
     pub term: Term,
     /// Whom it voted for in that term. Naming itself spends the vote.
     pub voted_for: Option<ReplicaId>,
+}
+
+/// The newest known *generation* of each replica: the position that the log had reached when the
+/// replica last joined. A disk that holds an earlier generation of its own replica is out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generations([BlockId; REPLICAS_MAX]);
+
+impl Generations {
+    /// The later of the two for each replica.
+    #[must_use]
+    pub fn merged(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index].max(other.0[index])))
+    }
+}
+
+impl Index<ReplicaId> for Generations {
+    type Output = BlockId;
+
+    fn index(&self, replica: ReplicaId) -> &BlockId {
+        &self.0[replica.index()]
+    }
+}
+
+impl IndexMut<ReplicaId> for Generations {
+    fn index_mut(&mut self, replica: ReplicaId) -> &mut BlockId {
+        &mut self.0[replica.index()]
+    }
 }
 
 /// One entry of a replica's log.
@@ -27,15 +56,18 @@ pub enum Record {
     Certificate(Certificate),
     /// Drops every block: the log now follows the snapshot at this block.
     Restart(BlockId),
+    /// Replaces the last generations.
+    Generations(Generations),
 }
 
 /// What a starting replica can tell about the disk that it finds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Provenance {
-    /// The witness confirms that it holds everything that was ever synced.
+    /// The boot marker shows that it holds everything that was synced on this host.
     Witnessed,
-    /// There is no witness, as after a reboot. The disk may be current or old.
+    /// There is no boot marker, as after a reboot. The disk may be current or old.
     Unknown,
-    /// It is empty, or has lost records that were synced. Nobody can vouch for it.
+    /// It is empty, has lost records that were synced, or was left behind when the replica ran on
+    /// another. Nobody can vouch for it.
     WentBack,
 }

@@ -73,7 +73,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member; their keys and the operator's still hold\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
-         Make sure that the old cluster is stopped before anyone pays through this one."
+         Make sure that the old cluster is stopped. Then, once every new replica has started, run \
+         `kestrel bootstrap --dir {dir}`."
     );
     show(json, &summary, text)
 }

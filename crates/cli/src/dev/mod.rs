@@ -22,6 +22,7 @@ use tokio::{
 use self::{network::Network, supervisor::Supervisor};
 use crate::{
     admin::Port,
+    bootstrap::bootstrap,
     init,
     layout::{DEV_DIR, Layout},
     output::show,
@@ -30,6 +31,7 @@ use crate::{
 
 /// After this long, it says why the cluster is not up yet.
 const PATIENCE: Duration = Duration::from_secs(15);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -69,6 +71,10 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     let pids = supervisor.pids();
     let serve = async {
+        eprintln!("Starting {} replicas...", configs.len());
+        if layout.bootstrap_key().exists() {
+            bootstrap(&layout, &Profile::load(layout.profile())?, BOOTSTRAP_TIMEOUT).await?;
+        }
         let leader = wait_until_serving(&configs).await?;
         let console = network::front_console(&configs, args.console_port).await?;
         if let Some(rate) = args.traffic {
@@ -95,7 +101,6 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
 /// Returns the leader.
 async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
-    eprintln!("Starting {} replicas...", configs.len());
     let ports = Vec::from_iter(configs.iter().map(Port::of));
     let mut explain_at = Instant::now() + PATIENCE;
     loop {

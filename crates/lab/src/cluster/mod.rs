@@ -270,7 +270,31 @@ impl Cluster {
     /// Kills a replica and loses its witness, as a reboot of its machine does.
     pub fn reboot(&self, id: ReplicaId) -> Result<()> {
         self.kill(id);
-        remove_dir(&self.sandbox.volatile_dir().join(format!("witness-{id}")))
+        remove_dir(&self.marker_dir(id))
+    }
+
+    /// Kills a replica and moves it, with a copy of its disk, to a host that it has never run on.
+    /// The host that it leaves keeps the disk and the boot marker.
+    pub fn move_away(&self, id: ReplicaId) -> Result<()> {
+        self.kill(id);
+        let left = self.replica_dir(id).join("former-host");
+        fs::create_dir_all(&left)?;
+        copy_dir(&self.data_dir(id), &left.join("data"))?;
+        copy_dir(&self.marker_dir(id), &left.join("marker"))?;
+        self.reboot(id)
+    }
+
+    /// Kills a replica and returns it to the host that it last [left](Self::move_away), which has
+    /// not rebooted since.
+    pub fn move_back(&self, id: ReplicaId) -> Result<()> {
+        self.kill(id);
+        let left = self.replica_dir(id).join("former-host");
+        copy_dir(&left.join("data"), &self.data_dir(id))?;
+        copy_dir(&left.join("marker"), &self.marker_dir(id))
+    }
+
+    fn marker_dir(&self, id: ReplicaId) -> PathBuf {
+        self.sandbox.volatile_dir().join(format!("witness-{id}"))
     }
 
     /// Kills a replica and empties its disk. Its witness stays.

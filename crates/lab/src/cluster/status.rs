@@ -12,9 +12,12 @@ use hyper_util::{
 };
 use kestrel_types::{Height, ReplicaId, Term};
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 
-use super::{Cluster, PATIENCE};
+use super::{Cluster, PATIENCE, kestrel_binary};
 
 /// A replica that is paused meanwhile never answers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -169,8 +172,25 @@ impl Cluster {
         self.wait_for("a leader", leader).await
     }
 
-    /// Waits until every running replica serves under one leader, which is where it should be.
+    /// Runs `kestrel bootstrap` until it has succeeded, unless it has before.
+    pub async fn bootstrap(&self) -> Result<()> {
+        let (binary, dir) = (kestrel_binary()?, self.dir());
+        let attempt = || async {
+            if dir.join("bootstrap.key").exists() {
+                // Short attempts, so that a replica that crashes meanwhile is noticed.
+                let mut command = Command::new(&binary);
+                command.args(["bootstrap", "--timeout=2", "--dir"]).arg(&dir).kill_on_drop(true);
+                command.output().await.ok().filter(|output| output.status.success())?;
+            }
+            Some(())
+        };
+        self.wait_for("`kestrel bootstrap` to succeed", attempt).await
+    }
+
+    /// Waits until every running replica serves under one leader, which is where it should be. A
+    /// new cluster is bootstrapped first.
     pub async fn ready(&self) -> Result<ReplicaId> {
+        self.bootstrap().await?;
         let placed = || async {
             let statuses = self.statuses().await;
             let views = || statuses.iter().map(|status| &status.replica);

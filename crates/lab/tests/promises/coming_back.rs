@@ -7,13 +7,23 @@ use super::*;
 async fn forgetting_makes_no_majority(forget: impl Fn(&Cluster, ReplicaId)) {
     let (cluster, alice) = launch(spec()).await;
     let ids = leader_first(&cluster).await;
+    cluster.copy_disk(ids[3]).unwrap();
+    settle_and_forget(&cluster, &alice, &ids, forget).await;
+}
+
+/// The first four of `ids` acknowledge the transfer, and the fourth forgets it.
+async fn settle_and_forget(
+    cluster: &Cluster,
+    alice: &Client,
+    ids: &[ReplicaId],
+    forget: impl Fn(&Cluster, ReplicaId),
+) {
     let (knowing, forgetful, ignorant) = (&ids[..3], ids[3], &ids[4..]);
-    cluster.copy_disk(forgetful).unwrap();
     ignorant.iter().for_each(|&id| cluster.kill(id));
-    let decision = settle(&alice, 1, OPENING).await;
+    let decision = settle(alice, 1, OPENING).await;
 
     knowing.iter().for_each(|&id| cluster.kill(id));
-    forget(&cluster, forgetful);
+    forget(cluster, forgetful);
     for &id in &ids[3..] {
         cluster.start(id).unwrap();
         cluster.status_until(id, |_| true).await.unwrap();
@@ -21,7 +31,7 @@ async fn forgetting_makes_no_majority(forget: impl Fn(&Cluster, ReplicaId)) {
     let double_spend = [Request { seq: Seq(2), operation: pay(ALICES, CAROLS, OPENING) }];
     for _ in 0..3 {
         let ask = async |&id: &ReplicaId| {
-            let line = line(&cluster, id);
+            let line = line(cluster, id);
             let spend = assert_no_answer(line.submit(1, &double_spend));
             tokio::join!(
                 spend,
@@ -38,7 +48,7 @@ async fn forgetting_makes_no_majority(forget: impl Fn(&Cluster, ReplicaId)) {
 
     cluster.start_all().unwrap();
     assert_eq!(settle(&alice.pinned(forgetful), 1, OPENING).await, decision);
-    assert_paid(&cluster, &alice, OPENING).await;
+    assert_paid(cluster, alice, OPENING).await;
 }
 
 #[tokio::test]
@@ -58,6 +68,28 @@ async fn an_old_disk_on_a_rebooted_machine_makes_no_majority() {
         cluster.reboot(id).unwrap();
     })
     .await;
+}
+
+/// Two replicas miss the move, so that of the three whom the old disk meets, only one can know.
+#[tokio::test]
+async fn a_disk_left_behind_on_a_host_that_never_rebooted_makes_no_majority() {
+    let (cluster, alice) = launch(spec()).await;
+    let ids = leader_first(&cluster).await;
+    ids[5..].iter().for_each(|&id| cluster.kill(id));
+    cluster.move_away(ids[3]).unwrap();
+    cluster.start(ids[3]).unwrap();
+    cluster.serving(ids[3]).await.unwrap();
+    settle_and_forget(&cluster, &alice, &ids, |cluster, id| cluster.move_back(id).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_bare_majority_of_processes_restarts_without_the_others() {
+    let (cluster, alice) = launch(spec()).await;
+    let decision = settle(&alice, 1, 5).await;
+    cluster.ids().for_each(|id| cluster.kill(id));
+    cluster.ids().skip(3).for_each(|id| cluster.start(id).unwrap());
+    assert_eq!(settle(&alice, 1, 5).await, decision);
+    assert_paid(&cluster, &alice, 5).await;
 }
 
 #[tokio::test]

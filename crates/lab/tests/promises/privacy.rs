@@ -125,6 +125,10 @@ async fn a_replica_that_missed_a_revocation_honours_the_key_for_ten_seconds_at_m
 
     cluster.kill(cut_off);
     cluster.start(cut_off).unwrap();
+    cluster.status_until(cut_off, |_| true).await.unwrap();
+    assert_retryable(&stale.balance(ALICES, Some(Height(0))).await.unwrap_err());
+    // With no peer to confirm its boot marker, it takes a vouch to make the replica trusted.
+    assert!(cluster.command("vouch", cut_off).unwrap().output().unwrap().status.success());
     cluster.status_until(cut_off, |status| status.replica.standing == "active").await.unwrap();
     assert_retryable(&stale.balance(ALICES, Some(Height(0))).await.unwrap_err());
 

@@ -136,7 +136,7 @@ fn a_replica_that_diverged_stays_down() {
         host.lose_power(0);
         host.files("log-").iter().for_each(|name| host.disk.remove(name).unwrap());
         let message = host.try_boot().err().unwrap().to_string();
-        assert!(message.contains("height 5") && message.contains("To rebuild"), "{message}");
+        assert!(message.contains("height 5") && message.contains("it is rebuilt"), "{message}");
     }
 }
 

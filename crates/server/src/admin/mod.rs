@@ -174,6 +174,9 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
     let status = admin.status();
     let why_not = match status.standing {
         _ if status.serving => return (StatusCode::OK, "serving\n"),
+        Standing::Suspect if status.majority_lost => {
+            "a majority of the disks are empty or have lost records: not bootstrapped, or wiped\n"
+        }
         Standing::Suspect => "not yet trusted\n",
         Standing::CatchingUp => "catching up\n",
         Standing::Draining => "shutting down\n",
@@ -210,7 +213,7 @@ async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCo
     let mut watch = admin.gateway.status();
     let trusted = watch.wait_for(|status| status.standing != Standing::Suspect);
     if status.provenance == Provenance::WentBack {
-        (StatusCode::CONFLICT, "its disk is empty or has lost records, so nobody can vouch for it")
+        (StatusCode::CONFLICT, "its disk is empty or out of date, so nobody can vouch for it")
     } else if timeout(PATIENCE, trusted).await.is_ok() {
         (StatusCode::OK, "it is trusted now")
     } else {

@@ -65,6 +65,9 @@ pub struct Config {
     /// The log, the snapshots and the history.
     pub data_dir: PathBuf,
     witness_dir: Option<PathBuf>,
+    /// The directory of the file itself.
+    #[serde(skip)]
+    pub(crate) home: PathBuf,
     /// Where it listens.
     pub listen: Listen,
     /// What it proves itself with.
@@ -202,6 +205,7 @@ impl Config {
         let TlsFiles { authorities, certificate, key } = tls;
         let paths = [signing_key, genesis, data_dir, authorities, certificate, key];
         paths.into_iter().chain(witness_dir).for_each(|path| *path = home.join(&path));
+        config.home = home;
         config.check()?;
         Ok(config)
     }

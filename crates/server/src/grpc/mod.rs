@@ -132,6 +132,13 @@ serve! {
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
         export_history(ExportHistoryRequest) -> ExportHistoryResponse;
     }
+
+    async fn bootstrap(
+        &self,
+        request: Request<pb::BootstrapRequest>,
+    ) -> Reply<pb::BootstrapResponse> {
+        Ok(Response::new(self.0.bootstrap(request.get_ref())?))
+    }
 }
 
 serve! {

@@ -26,6 +26,13 @@ impl Service {
         }
     }
 
+    pub(crate) fn bootstrap(
+        &self,
+        request: &pb::BootstrapRequest,
+    ) -> Result<pb::BootstrapResponse, Problem> {
+        self.gateway.bootstrap(request)
+    }
+
     pub(crate) async fn get_status(
         &self,
         key: &MemberKey,

@@ -1,6 +1,6 @@
 //! What can happen to one machine.
 
-use kestrel_replica::Event;
+use kestrel_replica::{Event, Standing};
 use kestrel_store::SimDisk;
 use kestrel_types::{Provenance, ReplicaId};
 
@@ -25,6 +25,11 @@ pub(crate) enum Fault {
     /// Someone copies the directory. Harmless, until [`Fault::Restore`].
     BackUp,
     Restore,
+    /// The replica moves to another host with a copy of its disk. Harmless, until
+    /// [`Fault::MoveBack`].
+    MoveAway,
+    /// It returns to the disk and the boot marker that it left.
+    MoveBack,
     FlipBit,
     /// One file of the directory vanishes.
     LoseFile,
@@ -52,6 +57,7 @@ impl Fault {
         Self::FailedSync,
         Self::Wipe,
         Self::Restore,
+        Self::MoveBack,
         Self::FlipBit,
         Self::LoseFile,
         Self::Pause,
@@ -74,6 +80,7 @@ impl Fault {
         Self::Clog,
         Self::Wipe,
         Self::Restore,
+        Self::MoveBack,
     ];
     pub(super) const FORGETTING: &[Self] = &[Self::Wipe, Self::Restore, Self::Restore];
 }
@@ -103,7 +110,16 @@ impl World {
                 machine.back_up();
                 self.agenda.at(until, Happening::Strike(victim, fault));
             }
-            Fault::Wipe | Fault::Restore | Fault::FlipBit | Fault::LoseFile => {
+            Fault::MoveAway => {
+                self.kill(victim, Death::Process);
+                self.machines[victim.index()].move_away();
+            }
+            Fault::MoveBack if machine.former_host.is_none() => {
+                self.strike(victim, Fault::MoveAway);
+                let stay = self.outage();
+                self.agenda.at(until + stay, Happening::Strike(victim, fault));
+            }
+            Fault::Wipe | Fault::Restore | Fault::MoveBack | Fault::FlipBit | Fault::LoseFile => {
                 self.set_back(victim, fault, death)
             }
             Fault::Isolate => self.partition(&[victim], until),
@@ -140,9 +156,13 @@ impl World {
 
     /// Vouches as an honest operator would, and also where the replica knows better.
     pub(crate) fn vouch_for(&mut self, replica: ReplicaId) {
-        let machine = &self.machines[replica.index()];
-        let Some(process) = &machine.process else { return };
-        if machine.is_intact() || process.provenance == Provenance::WentBack {
+        let Some(status) = self.status(replica) else { return };
+        let machine = &mut self.machines[replica.index()];
+        if machine.is_intact() && status.standing == Standing::Suspect {
+            // That includes making sure that any host which the replica has left is off.
+            machine.former_host = None;
+        }
+        if machine.is_intact() || status.provenance == Provenance::WentBack {
             self.tell(replica, Event::Vouch);
         }
     }
@@ -164,7 +184,8 @@ impl World {
         let machine = &mut self.machines[victim.index()];
         match fault {
             Fault::Wipe => machine.replace_disk(SimDisk::new(), Loss::Emptied),
-            Fault::Restore => machine.restore(),
+            Fault::Restore => machine.restore(death == Death::Machine && self.dice.chance(0.5)),
+            Fault::MoveBack => machine.move_back(),
             _ => {
                 let file = machine.damage(fault, &mut self.dice);
                 self.trace.note(self.agenda.now(), format_args!("r{victim} damage in {file:?}"));

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub(crate) use faults::Fault;
 use kestrel_replica::{Envelope, Message, RaftKind};
 use kestrel_types::ReplicaId;
-use plots::FigureEight;
+use plots::{FigureEight, Forgetting};
 
 use crate::{
     agenda::Moment,
@@ -33,13 +33,21 @@ pub(crate) enum Mischief {
     DeepRollback,
     FigureEight,
     Amnesia,
+    MoveAndReturn,
+    StaleTail,
 }
 
 impl Mischief {
     /// A random part of all kinds. With every kind in every run, each would mask the others: a
     /// cluster that is always being wiped never builds up a long speculative tail.
     pub(crate) fn draw_swarm(dice: &mut Dice) -> Vec<Self> {
-        let plots = [Self::DeepRollback, Self::FigureEight, Self::Amnesia];
+        let plots = [
+            Self::DeepRollback,
+            Self::FigureEight,
+            Self::Amnesia,
+            Self::MoveAndReturn,
+            Self::StaleTail,
+        ];
         let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
         let all = Fault::ALL.iter().copied().map(Self::Strike).chain(broad).chain(plots);
         let mut swarm = dice.shuffled(all);
@@ -56,6 +64,7 @@ impl Mischief {
 pub(crate) struct Nemesis {
     leader: Option<ReplicaId>,
     figure_eight: Option<FigureEight>,
+    forgetting: Option<Forgetting>,
     /// It leaves the cluster to a plot until then.
     plotting_until: Moment,
     retired: bool,
@@ -71,7 +80,7 @@ impl Nemesis {
 
     /// Ends all mischief, including what is already planned.
     pub(crate) fn retire(&mut self) {
-        (self.retired, self.figure_eight) = (true, None);
+        (self.retired, self.figure_eight, self.forgetting) = (true, None, None);
     }
 
     pub(crate) fn is_retired(&self) -> bool {
@@ -109,6 +118,8 @@ impl World {
             Mischief::DeepRollback => self.plot_deep_rollback(),
             Mischief::FigureEight => self.plot_figure_eight(),
             Mischief::Amnesia => self.plot_amnesia(),
+            Mischief::MoveAndReturn => self.plot_move_and_return(victim),
+            Mischief::StaleTail => self.plot_stale_tail(),
         }
     }
 
@@ -162,7 +173,14 @@ impl World {
     pub(crate) fn on_elected(&mut self, leader: ReplicaId) {
         self.nemesis.leader = Some(leader);
         self.advance_figure_eight(leader);
+        self.advance_stale_tail(leader);
         self.ambush(leader);
+    }
+
+    /// A replica has become trusted.
+    pub(crate) fn on_trusted(&mut self, replica: ReplicaId) {
+        self.advance_forgetting(replica);
+        self.ambush(replica);
     }
 
     fn victim(&mut self) -> ReplicaId {

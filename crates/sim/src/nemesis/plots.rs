@@ -19,6 +19,16 @@ pub(super) enum FigureEight {
     AwaitingHeir { camp: Vec<ReplicaId>, rival: ReplicaId },
 }
 
+/// What a plot that ends in a forgotten transfer is waiting for.
+pub(super) enum Forgetting {
+    /// This replica is to be trusted on its new host.
+    Moving(ReplicaId),
+    /// The others are to elect a leader, while this minority builds a long tail.
+    Electing { camp: Vec<ReplicaId> },
+    /// This replica is to recover from a blackout that took its disk.
+    Recovering { camp: Vec<ReplicaId>, forgetful: ReplicaId },
+}
+
 impl World {
     pub(super) fn blackout(&mut self) {
         self.marks.hit(Mark::Blackout);
@@ -41,6 +51,10 @@ impl World {
                 .into_iter()
                 .for_each(|it| it.stall(Lane::Execution, self.nemesis.plotting_until));
         }
+        self.keep_busy(leader);
+    }
+
+    fn keep_busy(&mut self, leader: ReplicaId) {
         for step in 0..self.dice.within(40..=80) {
             self.agenda.after(us(2100 * step), Happening::Press(leader));
         }
@@ -82,16 +96,83 @@ impl World {
         let Some(leader) = self.nemesis.leader else { return };
         let majority = self.band_around(leader, quorum(self.scenario.replicas));
         let (forgetful, fault) = (self.dice.pick(&majority), self.dice.pick(Fault::FORGETTING));
+        self.strike(forgetful, Fault::BackUp);
+        self.settle_and_forget(&majority, forgetful, fault);
+    }
+
+    /// The majority's leader comes first.
+    fn settle_and_forget(&mut self, majority: &[ReplicaId], forgetful: ReplicaId, fault: Fault) {
         let mut ignorant: Vec<_> = self.replicas().filter(|id| !majority.contains(id)).collect();
         ignorant.push(forgetful);
 
         let turn = self.now() + self.dice.spread(ms(100), ms(600));
         self.nemesis.plotting_until = turn + ms(1200);
-        self.strike(forgetful, Fault::BackUp);
-        self.partition(&majority, turn);
-        self.press(leader);
+        self.partition(majority, turn);
+        self.press(majority[0]);
         self.agenda.at(turn, Happening::Strike(forgetful, fault));
         self.agenda.at(turn, Happening::Partition(ignorant));
+    }
+
+    /// As [amnesia](Self::plot_amnesia), by a return to a host whose boot marker is still valid.
+    /// As many replicas as can be spared miss the move.
+    pub(super) fn plot_move_and_return(&mut self, mover: ReplicaId) {
+        let informed = self.band_around(mover, quorum(self.scenario.replicas) + 1);
+        self.nemesis.plotting_until = self.now() + ms(3000);
+        self.partition(&informed, self.nemesis.plotting_until);
+        self.strike(mover, Fault::MoveAway);
+        self.nemesis.forgetting = Some(Forgetting::Moving(mover));
+    }
+
+    /// A minority's log grows long and stale, while the others settle a little in a later term.
+    /// A blackout takes one of their disks, whose replica must then copy the newest log, and not the
+    /// longest. It is at once left alone with the minority.
+    pub(super) fn plot_stale_tail(&mut self) {
+        let Some(leader) = self.nemesis.leader else { return };
+        let camp = self.band_around(leader, quorum(self.scenario.replicas) - 1);
+        self.nemesis.plotting_until = self.now() + ms(2000);
+        self.partition(&camp, self.nemesis.plotting_until);
+        self.keep_busy(leader);
+        self.nemesis.forgetting = Some(Forgetting::Electing { camp });
+    }
+
+    pub(super) fn advance_stale_tail(&mut self, elected: ReplicaId) {
+        let Some(Forgetting::Electing { camp }) = &self.nemesis.forgetting else { return };
+        if camp.contains(&elected) || self.now() >= self.nemesis.plotting_until {
+            return;
+        }
+        let camp = camp.clone();
+        let voters: Vec<_> = self.replicas().filter(|id| !camp.contains(id)).collect();
+        let forgetful = self.dice.pick(&voters);
+        // Soon after the first certificate, which is then on no disk yet.
+        let blackout = self.now() + self.dice.up_to(3 * self.scenario.delay_max + ms(20));
+        for replica in self.replicas() {
+            self.agenda.at(blackout, Happening::Strike(replica, Fault::PowerLoss));
+        }
+        self.agenda.at(blackout, Happening::Strike(forgetful, Fault::Wipe));
+        self.nemesis.plotting_until = blackout + ms(4000);
+        self.nemesis.forgetting = Some(Forgetting::Recovering { camp, forgetful });
+    }
+
+    pub(super) fn advance_forgetting(&mut self, trusted: ReplicaId) {
+        match self.nemesis.forgetting.take() {
+            _ if self.now() >= self.nemesis.plotting_until => {}
+            Some(Forgetting::Moving(mover)) if mover == trusted => {
+                let leader = self.nemesis.leader.unwrap_or(mover);
+                let mut majority = self.band_around(leader, quorum(self.scenario.replicas));
+                if !majority.contains(&mover) {
+                    *majority.last_mut().expect("a majority is not empty") = mover;
+                }
+                self.mend_links();
+                self.settle_and_forget(&majority, mover, Fault::MoveBack);
+            }
+            Some(Forgetting::Recovering { mut camp, forgetful }) if forgetful == trusted => {
+                self.marks.hit(Mark::RecoveredBesideStaleTail);
+                camp.push(forgetful);
+                self.nemesis.plotting_until = self.now() + ms(1200);
+                self.set_apart(&camp);
+            }
+            other => self.nemesis.forgetting = other,
+        }
     }
 
     /// Sets a side apart for as long as the present plot lasts.

@@ -1,7 +1,7 @@
 //! What a replica must remember, or have made harmless, before it is believed again.
 
 use kestrel_replica::TrustedBy;
-use kestrel_types::{BlockId, Promise, Record, ReplicaId, Term, codec};
+use kestrel_types::{BlockId, Promise, Provenance, Record, ReplicaId, Term, codec};
 
 use crate::{
     Mark,
@@ -35,17 +35,31 @@ impl World {
                 "replica {replica} is back with a ballot for term {term}"
             );
         }
-        match machine.regain_trust() {
+        match machine.regain_trust(by) {
             Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
             Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
             Some(Loss::Damaged) => self.marks.hit(Mark::BackFromDamagedDisk),
+            Some(Loss::LeftBehind { .. }) => self.marks.hit(Mark::BackFromFormerHost),
             None => {}
         }
         if by == TrustedBy::RollCall {
             self.check_fence(replica)?;
         }
-        self.ambush(replica);
+        self.on_trusted(replica);
         self.check_memory_of_votes(replica)
+    }
+
+    /// A replica is about to mark its disk as current. It must not be going by a boot marker that
+    /// it left behind before it was trusted on another host.
+    pub(super) fn check_seal(&mut self, replica: ReplicaId) -> Checked {
+        let provenance = self.status(replica).expect("it is running").provenance;
+        let was_superseded = self.machines[replica.index()].take_superseded();
+        ensure!(
+            !was_superseded || provenance != Provenance::Witnessed,
+            ComingBack,
+            "replica {replica} believes a boot marker that it left behind"
+        );
+        Ok(())
     }
 
     /// After a roll call, no vote that the caller gave before may gain company: every replica whose
@@ -99,11 +113,12 @@ impl World {
         };
         let BlockId { term, height } = signed.filter(was_safe).max().unwrap_or_default();
         ensure!(
-            status.ordered >= height && status.term >= term,
+            status.ordered >= height && status.ordered_term >= term && status.term >= term,
             ComingBack,
             "replica {replica} signed for final block {height} in term {term}, and is believed \
-             with a log that ends at {} in term {}",
+             with a log that ends at {} of term {}, in term {}",
             status.ordered,
+            status.ordered_term,
             status.term
         );
         Ok(())

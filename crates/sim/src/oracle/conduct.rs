@@ -113,6 +113,7 @@ impl World {
             Work::Log(LogWork::Job(LogJob::Trust(_))) => {
                 let process = self.process(replica);
                 process.sealed_in = process.term;
+                self.check_seal(replica)?;
             }
             Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(_))) => {
                 self.process(replica).transfer = Some(Transfer::Fetching);
@@ -247,6 +248,7 @@ impl World {
                 }
                 Mark::SnapshotInstalled
             }
+            Notice::Superseded => Mark::Superseded,
             Notice::VouchRefused => Mark::VouchRefused,
             Notice::Resent { .. } => Mark::Resent,
             _ => return Ok(()),

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning};
 use kestrel_types::{
-    Claim, FinalBlock, Header, Incarnation, Promise, Provenance, ReplicaId, Signature, Verifier,
+    Claim, FinalBlock, Generations, Header, Incarnation, Promise, Provenance, ReplicaId, Signature,
+    Verifier,
 };
 
 use crate::{agenda::Moment, dice::us};
@@ -66,7 +67,8 @@ impl Site {
             tuning: tuning.clone(),
         };
         let recovered = Recovered {
-            provenance: Provenance::WentBack,
+            provenance: Provenance::Unknown,
+            generations: Generations::default(),
             promise: Promise::default(),
             final_header: Header::default(),
             certificate: None,

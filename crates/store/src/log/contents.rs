@@ -1,12 +1,14 @@
 //! What a log's records add up to.
 
-use kestrel_types::{Block, BlockId, Certificate, Header, Height, Promise, Record};
+use kestrel_types::{Block, BlockId, Certificate, Generations, Header, Height, Promise, Record};
 
 /// The state that a log holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogContents {
     /// The last promise.
     pub promise: Promise,
+    /// The last generations.
+    pub generations: Generations,
     /// The block before the first, if a [`Record::Restart`] names it.
     pub base: Option<BlockId>,
     /// Blocks of consecutive heights.
@@ -29,6 +31,7 @@ impl LogContents {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Promise(promise) => self.promise = promise,
+            Record::Generations(generations) => self.generations = generations,
             Record::Block(block) => {
                 let parent = block.id.height.0.checked_sub(1).map(Height);
                 match parent.and_then(|parent| self.count_through(parent)) {

@@ -142,6 +142,11 @@ impl<D: Disk> Log<D> {
         self.witness.delete()
     }
 
+    /// Takes an empty disk for the first disk of a new cluster, which has lost nothing.
+    pub fn bootstrap(&mut self) -> io::Result<()> {
+        self.clear_went_back()
+    }
+
     /// Adds a record to the next write.
     pub fn append(&mut self, record: Record) {
         self.push(&Entry::Record(record));
@@ -179,10 +184,7 @@ impl<D: Disk> Log<D> {
         }
         self.push(&Entry::Stamp(Stamp { nonce: self.life.nonce, inherited: self.inherited }));
         self.sync()?;
-        if self.provenance == Provenance::WentBack {
-            self.disk.remove(WENT_BACK)?;
-            self.disk.sync()?;
-        }
+        self.clear_went_back()?;
         self.provenance = Provenance::Witnessed;
         self.witness.begin(self.mark())
     }
@@ -196,6 +198,15 @@ impl<D: Disk> Log<D> {
         let closed = self.segments.iter().take(self.segments.len() - 1);
         let obsolete = closed.take_while(|segment| segment.reach < height).count();
         self.segments.drain(..obsolete).map(|segment| segment.name).collect()
+    }
+
+    fn clear_went_back(&mut self) -> io::Result<()> {
+        if self.provenance == Provenance::WentBack {
+            self.disk.remove(WENT_BACK)?;
+            self.disk.sync()?;
+            self.provenance = Provenance::Unknown;
+        }
+        Ok(())
     }
 
     fn push(&mut self, entry: &Entry) {

@@ -50,6 +50,7 @@ pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
         scan.loss.get_or_insert("the beginning of its log is missing");
     }
     scan.contents.promise = scan.carried.promise;
+    scan.contents.generations = scan.carried.generations;
     Ok(scan)
 }
 

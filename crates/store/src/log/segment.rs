@@ -14,7 +14,7 @@
 
 use std::io;
 
-use kestrel_types::{Height, Promise, Record, codec};
+use kestrel_types::{Generations, Height, Promise, Record, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 1 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 2 };
 
 const PREFIX: &str = "log-";
 
@@ -40,6 +40,7 @@ pub(super) struct Carried {
     /// The number of the last write.
     pub(super) writes: u64,
     pub(super) promise: Promise,
+    pub(super) generations: Generations,
     /// That of the last life that was trusted.
     stamp: Option<Stamp>,
 }
@@ -65,6 +66,7 @@ impl Carried {
     pub(super) fn note(&mut self, entry: &Entry) {
         match entry {
             Entry::Record(Record::Promise(promise)) => self.promise = *promise,
+            Entry::Record(Record::Generations(generations)) => self.generations = *generations,
             Entry::Stamp(stamp) => self.stamp = Some(*stamp),
             Entry::Record(_) => {}
         }

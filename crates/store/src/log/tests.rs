@@ -327,10 +327,10 @@ fn another_replicas_log_and_an_unknown_version_are_refused_untouched() {
     assert!(error.err().unwrap().to_string().contains("belongs to replica 0"));
 
     let mut head = Vec::new();
-    frame::append(&mut head, 0, b"KSTL-LOG\x02\0\0\0");
+    frame::append(&mut head, 0, b"KSTL-LOG\x03\0\0\0");
     machine.disk.replace(&machine.segments()[0], &head).unwrap();
     let operations = machine.disk.operations();
-    assert!(machine.try_open().err().unwrap().to_string().contains("format version 2"));
+    assert!(machine.try_open().err().unwrap().to_string().contains("format version 3"));
     assert_eq!(machine.disk.operations(), operations);
 }
 
@@ -351,5 +351,5 @@ fn the_format_is_pinned() {
     let digest = |disk: &RealDisk, name| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, "witness")];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["681928b23ec755ac", "2c2dfc48d94be0be"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["67e02d3fa0b8a268", "2c2dfc48d94be0be"]);
 }

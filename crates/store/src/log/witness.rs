@@ -6,7 +6,8 @@
 //!
 //! It lives off the data disk and is never synced, since it must not outlive the machine's boot. It
 //! names the last synced write *before* anything that rests on that write is sent, so a log that
-//! bears it out has forgotten no promise.
+//! bears it out has forgotten no promise that was made on this host. Whether the replica has run on
+//! another since is for its peers to say.
 //!
 //! Each trusted life stamps the log with a nonce of its own. Otherwise a copy of the disk that
 //! holds a write which the original later lost could pass for the original, once that had reused

@@ -1,0 +1,80 @@
+//! A replica's part in `kestrel bootstrap`, by which a cluster comes into being once.
+//!
+//! The empty disks of a new cluster look just like wiped ones, so only the operator can say which
+//! they are, with the key that `init` made. Two things keep that from being said a second time. The
+//! command names the very disk that it means, so it is void on a later one. And a replica deletes
+//! the key's hash, which it keeps outside its data directory, once the cluster exists.
+
+use std::{fs, io, path::PathBuf, sync::Arc};
+
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_replica::Event;
+use kestrel_store::{Disk, RealDisk};
+
+use crate::{Config, switchboard::Switchboard};
+
+/// The file in a replica's own directory that holds the hash of the bootstrap key, in hex.
+pub const BOOTSTRAP_HASH_FILE: &str = "bootstrap.hash";
+/// The file in the data directory that tells it from any other.
+const DISK_ID_FILE: &str = "disk-id";
+
+/// What a replica needs in order to be bootstrapped.
+pub(crate) struct Bootstrap {
+    hash_path: PathBuf,
+    key_hash: blake3::Hash,
+    disk_id: Vec<u8>,
+}
+
+impl Bootstrap {
+    /// `None` if the replica has no hash, as after it has been part of the cluster.
+    pub(crate) fn open(config: &Config, data: &RealDisk) -> io::Result<Option<Self>> {
+        let hash_path = config.home.join(BOOTSTRAP_HASH_FILE);
+        let key_hash = match fs::read_to_string(&hash_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text?.trim().parse().map_err(io::Error::other)?,
+        };
+        let disk_id = match data.read(DISK_ID_FILE)? {
+            Some(id) => id,
+            None => {
+                let id = hex::encode(rand::random::<[u8; 16]>()).into_bytes();
+                data.replace(DISK_ID_FILE, &id)?;
+                id
+            }
+        };
+        Ok(Some(Self { hash_path, key_hash, disk_id }))
+    }
+
+    /// Deletes the hash once the replica knows that the cluster exists.
+    pub(crate) async fn retire(self: Arc<Self>, board: Arc<Switchboard>) {
+        let exists = board.status.subscribe().wait_for(|status| status.bootstrapped).await.is_ok();
+        if exists
+            && let Err(error) = fs::remove_file(&self.hash_path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            let path = self.hash_path.display();
+            tracing::warn!(%error, "the cluster is bootstrapped, so delete {path} by hand");
+        }
+    }
+}
+
+/// Says how far the replica is, and bootstraps it if the request names its disk.
+pub(crate) fn answer(
+    bootstrap: Option<&Bootstrap>,
+    board: &Switchboard,
+    request: &pb::BootstrapRequest,
+) -> Result<pb::BootstrapResponse, Problem> {
+    let status = board.status.borrow().clone();
+    let mut response = pb::BootstrapResponse { serving: status.serving, ..Default::default() };
+    if let Some(bootstrap) = bootstrap.filter(|_| !status.bootstrapped) {
+        if blake3::hash(request.key.as_bytes()) != bootstrap.key_hash {
+            let detail = "that is not this cluster's bootstrap key";
+            return Err(Problem::new(ProblemCode::Unauthenticated, detail));
+        }
+        response.disk = String::from_utf8_lossy(&bootstrap.disk_id).into();
+        if request.disk == response.disk {
+            board.tell_replica(Event::Bootstrap);
+        }
+    }
+    response.bootstrapped = status.bootstrapped;
+    Ok(response)
+}
