@@ -7,7 +7,9 @@
 //!
 //! A balance proof shows nodes of the accounts' tree, and `rest`. Each account's leaf is blinded
 //! by a hash of the row under the cluster's secret, and `rest` by the secret itself, so neither
-//! lets anyone test a guess. The other trees are never shown and need no blinds.
+//! lets anyone test a guess. The row includes its revision. Without that, a member could pay into
+//! a sibling account until an earlier hash came back, and so count out what had left it. The other
+//! trees are never shown and need no blinds.
 
 use kestrel_types::{
     Account, Digest, codec,
@@ -19,8 +21,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Limits,
     lanes::Lanes,
+    rows::AccountRow,
     state::{ACCOUNTS, TABLES},
-    storage::{Changes, Leaf, Tree},
+    storage::{Changes, Leaf, Row, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
@@ -35,8 +38,8 @@ pub(crate) struct Charter {
 
 impl Charter {
     /// The blind of an account's leaf as it stands.
-    pub(crate) fn blind(&self, account: &Account) -> Blind {
-        let hash = Domain(self.secret).hash(&account.leaf(&Blind::default()));
+    pub(crate) fn blind(&self, account: &AccountRow) -> Blind {
+        let hash = Domain(self.secret).hash(&account.leaf());
         std::array::from_fn(|byte| hash[byte])
     }
 

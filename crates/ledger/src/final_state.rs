@@ -197,12 +197,12 @@ impl<'a> FinalState<'a> {
     /// Proves an account. `None` if there is none, or if `finality` is not about this very state.
     pub fn prove_balance(&self, id: AccountId, finality: &Finality) -> Option<BalanceProof> {
         let slot = self.state.account(id).filter(|_| finality.header == *self.header)?;
-        let account = self.state.accounts.final_row(slot)?.view();
+        let account = self.state.accounts.final_row(slot)?;
         let Forest { charter, trees } = self.forest;
         let lens = self.state.tables().map(AnyTable::final_len);
         Some(BalanceProof {
-            account,
-            blind: charter.blind(&account),
+            account: account.view(),
+            blind: charter.blind(account),
             path: trees[ACCOUNTS].final_path(slot),
             rest: charter.rest(lens, self.forest.final_roots()),
             finality: finality.clone(),

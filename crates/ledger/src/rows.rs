@@ -8,13 +8,13 @@ use std::{
 use hashbrown::HashMap;
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, ClientId, Currency, Digest, HoldId, KeyId,
-    MemberId, MemberLimits, Timestamp, codec, merkle::Blind,
+    MemberId, MemberLimits, Timestamp, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{AccountIndex, Hashed, Index, Leaf, Row, Slot};
 
-/// An account, in 48 bytes. Always `balance - held >= -overdraft`.
+/// An account, in 56 bytes. Always `balance - held >= -overdraft`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct AccountRow {
     pub(crate) id: AccountId,
@@ -26,6 +26,9 @@ pub(crate) struct AccountRow {
     pub(crate) held: i64,
     /// Never negative.
     pub(crate) overdraft: i64,
+    /// Rises whenever the account changes, so that its blind never repeats. Nothing that its owner
+    /// cannot see may raise it, or a stranger could find the account in the tree unnoticed.
+    pub(crate) revision: u64,
     /// The slot of the owner's position in this currency. Derived, like an index.
     #[serde(skip)]
     pub(crate) position: Slot,
@@ -39,7 +42,17 @@ impl AccountRow {
         position: Slot,
     ) -> Self {
         let status = AccountStatus::Open;
-        Self { id, owner, currency, status, balance: 0, held: 0, overdraft: 0, position }
+        Self {
+            id,
+            owner,
+            currency,
+            status,
+            balance: 0,
+            held: 0,
+            overdraft: 0,
+            revision: 0,
+            position,
+        }
     }
 
     /// Never negative, and never more than the currency's supply and credit together.
@@ -66,9 +79,9 @@ impl Row for AccountRow {
         self.id
     }
 
-    /// The blind is left for `digest` to fill in.
+    /// The revision stands in place of the blind, which `digest` derives from all of this.
     fn leaf(&self) -> Leaf {
-        self.view().leaf(&Blind::default())
+        self.view().leaf(&u128::from(self.revision).to_le_bytes())
     }
 }
 

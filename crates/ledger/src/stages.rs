@@ -120,8 +120,7 @@ impl Stages<'_> {
                 let effects = executor(&mut rules, prepared, lanes);
                 let next_rules = rules.next_version;
                 let ends_run = next_rules != version;
-                let applied =
-                    Applied { time, next_rules, effects, openings: rules.openings.take() };
+                let applied = Applied { time, next_rules, effects, openings: rules.finish() };
                 let (effects, planter) =
                     (&progress.applied.get_or_init(|| applied).effects, &planter);
                 if ends_run {

@@ -18,7 +18,9 @@ impl Model {
     fn tables(&self) -> [Vec<Hash>; 8] {
         let accounts = self.accounts.iter().map(|one| {
             let balance = one.balance.0 as u64;
-            let numbers = [0, 0, one.id.0, one.owner.0, balance, one.held.0, one.overdraft.0];
+            let revision = self.revisions.get(&one.id).copied().unwrap_or(0);
+            let numbers =
+                [revision, 0, one.id.0, one.owner.0, balance, one.held.0, one.overdraft.0];
             let mut leaf =
                 padded(&numbers, &[&one.currency.letters()[..], &[one.status as u8]].concat());
             let blind = blake3::keyed_hash(&self.secret, &leaf);

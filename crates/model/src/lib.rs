@@ -37,6 +37,8 @@ pub struct Model {
     pub retirements: Vec<(MemberId, u64, u64)>,
     /// Every member, with its name and its limits.
     pub members: Vec<(MemberId, Box<str>, MemberLimits)>,
+    /// Each account's revision, unless it is zero.
+    revisions: BTreeMap<AccountId, u64>,
     /// Where the lifetimes of the present block's holds begin.
     holds_from: Timestamp,
     /// What genesis and the operator have created. Balances must always add up to it.
@@ -85,6 +87,7 @@ impl Model {
             positions: Vec::new(),
             keys: keys.collect(),
             retirements: Vec::new(),
+            revisions: BTreeMap::new(),
             members: Vec::new(),
             money: Vec::new(),
             support: Vec::new(),
@@ -121,6 +124,9 @@ impl Model {
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
                 }
+                if let Operation::Admin(admin) = &request.operation {
+                    admin.account().into_iter().for_each(|account| self.revise(account));
+                }
                 for account in credited_or_debited(&request.operation) {
                     let owner = self.account(account).expect("it settled").owner;
                     let balance = before.get(&account).copied().unwrap_or_default();
@@ -128,6 +134,7 @@ impl Model {
                 }
             }
         }
+        openings.keys().for_each(|account| self.revise(*account));
         for (currency, money) in &self.money {
             assert_eq!(self.total(*currency, |one| one.balance.0.into()), *money, "conservation");
         }
@@ -234,6 +241,10 @@ impl Model {
         let (balance, status) = (Balance(money.0 as i64), AccountStatus::Open);
         let (held, overdraft) = (Amount(0), Amount(0));
         self.accounts.push(Account { id, owner, currency, balance, held, overdraft, status });
+    }
+
+    fn revise(&mut self, account: AccountId) {
+        *self.revisions.entry(account).or_default() += 1;
     }
 
     fn total(&self, currency: Currency, of: impl Fn(&Account) -> i128) -> i128 {

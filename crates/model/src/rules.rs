@@ -124,6 +124,7 @@ impl Model {
         let is_external = self.own(member, to).is_none();
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
         self.edit(from).held.0 += amount.0;
+        self.revise(from);
         Ok(())
     }
 
@@ -293,6 +294,7 @@ impl Model {
     fn end_hold(&mut self, nth: usize) {
         let hold = self.holds.swap_remove(nth);
         self.edit(hold.from).held.0 -= hold.amount.0;
+        self.revise(hold.from);
     }
 
     fn edit(&mut self, id: AccountId) -> &mut Account {

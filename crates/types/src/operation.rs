@@ -140,6 +140,18 @@ impl Transfer {
 }
 
 impl Admin {
+    /// The account that the command is about, if there is one.
+    pub fn account(&self) -> Option<AccountId> {
+        match *self {
+            Self::OpenAccount { account, .. }
+            | Self::SetFrozen { account, .. }
+            | Self::CloseAccount { account }
+            | Self::Issue { account, .. }
+            | Self::SetOverdraft { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
     /// The rules that introduced this command.
     #[inline]
     pub fn since(&self) -> RulesVersion {

@@ -15,7 +15,9 @@ mod dedup;
 mod holds;
 mod payments;
 
-use kestrel_types::{MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp};
+use kestrel_types::{
+    Admin, MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp,
+};
 
 use crate::{
     Limits,
@@ -65,8 +67,22 @@ impl Rules<'_> {
             Operation::Hold(hold) => self.hold(sender, hold, guesses[0]),
             Operation::Confirm(confirm) => self.confirm(sender, confirm, guesses[0]),
             Operation::Release(hold) => self.release(sender, *hold),
-            Operation::Admin(admin) => self.administer(sender, admin),
+            Operation::Admin(admin) => self.administer(sender, admin).map(|()| self.revise(admin)),
         }
+    }
+
+    /// Raises the revision of the account that a command has changed, if any.
+    fn revise(&mut self, admin: &Admin) {
+        if let Some(slot) = admin.account().and_then(|id| self.state.account(id)) {
+            self.state.accounts.edit(slot).revision += 1;
+        }
+    }
+
+    /// Ends the block, and returns its openings. Only now do payments raise their accounts'
+    /// revisions, once each, so that a link that was reversed leaves no trace.
+    pub(crate) fn finish(self) -> Vec<Opening> {
+        self.openings.slots.iter().for_each(|slot| self.state.accounts.edit(*slot).revision += 1);
+        self.openings.take()
     }
 }
 
@@ -80,8 +96,7 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    /// Ends a block.
-    pub(crate) fn take(&mut self) -> Vec<Opening> {
+    fn take(&mut self) -> Vec<Opening> {
         let next = Vec::with_capacity(self.list.len() * 9 / 8);
         let mut list = std::mem::replace(&mut self.list, next);
         list.shrink_to(2 * list.len());

@@ -4,6 +4,7 @@ mod against_model;
 mod checkpoints;
 mod genesis;
 mod limits;
+mod privacy;
 mod proofs;
 mod redo;
 mod rollback;

@@ -8,8 +8,8 @@ use kestrel_store::{
     history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
 };
 use kestrel_types::{
-    AccountId, Admin, Answer, ClientId, Executed, Height, MemberId, MemberKey, Operation, Place,
-    Receipt, Request, Seq, Timestamp, Transfer,
+    AccountId, Answer, ClientId, Executed, Height, MemberId, MemberKey, Operation, Place, Receipt,
+    Request, Seq, Timestamp, Transfer,
 };
 
 use super::{Service, Use, access::View, not_found, retired, retryable, turned_away};
@@ -195,14 +195,8 @@ impl Service {
 
 /// The accounts whose owners are parties to an operation.
 fn accounts_named(operation: &Operation) -> Vec<AccountId> {
-    if let Operation::Admin(admin) = operation
-        && let Admin::OpenAccount { account, .. }
-        | Admin::SetFrozen { account, .. }
-        | Admin::CloseAccount { account }
-        | Admin::Issue { account, .. }
-        | Admin::SetOverdraft { account, .. } = **admin
-    {
-        return vec![account];
+    if let Operation::Admin(admin) = operation {
+        return Vec::from_iter(admin.account());
     }
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
 }

@@ -1,0 +1,110 @@
+//! What a member can learn of others from the proofs of its own balance.
+
+use std::collections::BTreeSet;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
+use kestrel_model::block;
+use kestrel_types::*;
+
+/// Members 1 and 2 own the accounts of those ids, which are siblings in the tree.
+const SPY: u64 = 1;
+const VICTIM: u64 = 2;
+
+struct Neighbourhood(Ledger);
+
+impl Neighbourhood {
+    fn new() -> Self {
+        let keys = vec![(KeyId(0), Digest::default())];
+        let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+        let accounts = "account,member,balance\n1,1,1000\n2,2,1000\n3,3,0";
+        let genesis = Genesis {
+            members: (0..4).map(member).collect(),
+            accounts: GenesisAccount::from_csv(accounts.as_bytes()).unwrap(),
+            ..Genesis::default()
+        };
+        Self(Ledger::genesis(genesis, Default::default()).unwrap())
+    }
+
+    /// Executes one request, a second after the last.
+    fn send(&mut self, member: u64, operation: Operation) -> Effect {
+        let height = self.0.tip().height.next();
+        let client = ClientId { member: MemberId(member), number: height.0 };
+        let requests = vec![Request { seq: Seq(1), operation }];
+        let batch = Batch { client, key: KeyId(0), requests };
+        let executed = self.0.execute(&[block(height, Timestamp(height.0 * 1_000_000), &[batch])]);
+        self.0.finalize(height);
+        executed[0].effects[0]
+    }
+
+    fn settle(&mut self, member: u64, operation: Operation) {
+        assert_eq!(self.send(member, operation), Effect::Recorded(Outcome::Settled));
+    }
+
+    /// The hash of the victim's account, from a proof of the spy's own.
+    fn spy(&self) -> Digest {
+        let header = *self.0.final_header();
+        let certificate = Certificate { claim: Claim::of(&header), signatures: Vec::new() };
+        let finality = Finality { header, descendants: Vec::new(), certificate };
+        self.0.final_state().prove_balance(AccountId(SPY), &finality).unwrap().path.siblings[0][0]
+    }
+}
+
+fn transfer(from: u64, to: u64, amount: u64) -> Transfer {
+    Transfer::new(AccountId(from), AccountId(to), Amount(amount))
+}
+
+/// The spy pays the victim a cent at a time, and waits for the hash from before the payment.
+#[test]
+fn a_neighbour_cannot_count_out_the_amount_of_a_payment() {
+    let mut ledger = Neighbourhood::new();
+    let before = ledger.spy();
+    ledger.settle(VICTIM, Operation::Transfer(transfer(VICTIM, 3, 37)));
+    let amount = (1..=100).find(|_| {
+        ledger.settle(SPY, Operation::Transfer(transfer(SPY, VICTIM, 1)));
+        ledger.spy() == before
+    });
+    assert_eq!(amount, None);
+}
+
+#[test]
+fn an_account_that_returns_to_an_earlier_state_has_a_new_hash() {
+    let account = AccountId(VICTIM);
+    let hold = |id, lifetime_ms| {
+        let transfer = transfer(VICTIM, 3, 5);
+        (VICTIM, Operation::Hold(Box::new(Hold { id: HoldId(id), transfer, lifetime_ms })))
+    };
+    let admin = |admin| (0, Operation::Admin(Box::new(admin)));
+    let there_and_back = [
+        (VICTIM, Operation::Transfer(transfer(VICTIM, 3, 5))),
+        (3, Operation::Transfer(transfer(3, VICTIM, 5))),
+        hold(1, 60_000),
+        (VICTIM, Operation::Release(HoldId(1))),
+        admin(Admin::SetFrozen { account, frozen: true }),
+        admin(Admin::SetFrozen { account, frozen: false }),
+        admin(Admin::SetOverdraft { account, limit: Amount(9) }),
+        admin(Admin::SetOverdraft { account, limit: Amount(0) }),
+        hold(2, 1),
+        // The hold expires meanwhile.
+        admin(Admin::Issue { account: AccountId(3), amount: Amount(1) }),
+    ];
+    let mut ledger = Neighbourhood::new();
+    let mut seen = BTreeSet::from([ledger.spy()]);
+    for (member, operation) in there_and_back {
+        ledger.settle(member, operation.clone());
+        assert!(seen.insert(ledger.spy()), "after {operation:?}");
+    }
+}
+
+/// Or the spy could find out who its neighbours are for free, and without their knowing.
+#[test]
+fn a_request_that_its_payee_does_not_see_leaves_the_hash_of_the_account_alone() {
+    let mut ledger = Neighbourhood::new();
+    let (before, probe) = (ledger.spy(), transfer(SPY, VICTIM, 1));
+    let link = Operation::Linked([probe.clone(), transfer(SPY, 3, u64::MAX)].into());
+    let refused = Effect::Recorded(Outcome::Refused(Refusal::InsufficientFunds));
+    assert_eq!(ledger.send(SPY, link), refused);
+    let hold = Hold { id: HoldId(1), transfer: probe, lifetime_ms: 60_000 };
+    ledger.settle(SPY, Operation::Hold(Box::new(hold)));
+    ledger.settle(SPY, Operation::Release(HoldId(1)));
+    assert_eq!(ledger.spy(), before);
+}
