@@ -62,7 +62,10 @@ def _transfer(t) -> bytes:
 
 def _link(link, legs) -> bytes:
     shown = iter(link.transfers)
-    hashes = [leg.hash or keyed("leg", leg.blind + _transfer(next(shown, pb.Transfer()))) for leg in legs]
+    hashes = [
+        leg.hash or keyed("leg", leg.blind + _transfer(next(shown, pb.Transfer())) + leg.currency.encode())
+        for leg in legs
+    ]
     return u64(len(legs)) + b"".join(hashes)
 
 
@@ -102,9 +105,8 @@ def proves_request(receipt) -> bool:
     kind, body = operation(receipt.request)
     tag, encode = (1, lambda link: _link(link, receipt.legs)) if kind == "linked" else _OPERATIONS[kind]
     outcome = bytes([1, receipt.refusal - 1] if receipt.refusal else [0, 0])
-    leaf = (
-        receipt.blind + outcome + u64(receipt.member, receipt.client, receipt.request.seq) + bytes([tag]) + encode(body)
-    )
+    seal = receipt.seal or keyed("seal", receipt.blind + u64(receipt.client, receipt.request.seq) + bytes(32))
+    leaf = seal + outcome + u64(receipt.member) + bytes([tag]) + encode(body) + receipt.currency.encode()
     return (
         _root(keyed("request", leaf + bytes(-len(leaf) % 128)), receipt.path) == receipt.finality.header.requests_root
     )

@@ -142,6 +142,7 @@ class Reads:
         ceiling, views = min(self.history.ceiling(call.end), self.heights[-1]), []
         for height in {asked.height, *(h for h in party_from if asked.height < h <= ceiling)}:
             view = pb.LogEntry.FromString(entry.SerializeToString())
+            view.client = view.request.seq = 0
             shown = [part for part, since in zip(parts, party_from, strict=True) if since <= height]
             if kind == "linked":
                 view.request.linked.CopyFrom(pb.Linked(transfers=shown))
@@ -153,6 +154,16 @@ class Reads:
         named = [getattr(part, field, None) for field in ("from", "to", "account")]
         return min((self.ledger.since("account", a) for a in named if self.history.owner(a) == member), default=inf)
 
+    def currencies(self, receipt) -> list:
+        """The currency of each amount that a receipt shows, if its request settled."""
+        kind, body = proofs.operation(receipt.request)
+        if receipt.verdict != pb.VERDICT_SETTLED:
+            return []
+        if kind in ("issue", "set_overdraft"):
+            return [self.ledger["account", body.account].currency]
+        parts = body.transfers if kind == "linked" else [getattr(body, "transfer", body)]
+        return [self.ledger["account", getattr(part, "from")].currency for part in parts if hasattr(part, "from")]
+
     def GetReceipt(self, call):
         told, views = call.response, [view for view in self.receipts(call) if view]
         if self.hold("A a receipt goes only to its parties", views, call):
@@ -161,6 +172,10 @@ class Reads:
                 **fields
             ) in views
             self.hold("P a receipt shows its request and no more", kept, call, "was told", told, "and not", views)
+            stated = [told.currency, *(leg.currency for leg in told.legs)]
+            self.same(
+                "P a receipt shows its request and no more", call, list(filter(None, stated)), self.currencies(told)
+            )
         self.finality(call, told.finality)
         self.hold("P a receipt verifies", proofs.proves_request(told), call, told)
 

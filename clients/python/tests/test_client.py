@@ -203,12 +203,25 @@ def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: 
     ]
     with cluster.client(1) as bank, cluster.client(2) as payee:
         proofs, places = [bank.balance_proof(101).to_json()], list[Place]()
+        facts = list[kestrel.Fact]()
         for seq, operation in enumerate(operations, 1):
             decision = bank.submit(7, seq, operation)
             receipt = bank.receipt(decision.place)
-            assert receipt.recorded == kestrel.Recorded(7, seq, operation, decision)
+            assert (receipt.numbers, receipt.place) == ((7, seq), decision.place)
+            facts.append(receipt.fact)
             proofs.append(receipt.to_json())
             places.append(decision.place)
-        assert payee.receipt(places[0]).recorded.operation == Linked((pay,))
+        paid, fee = kestrel.Payment(pay, "EUR"), kestrel.Payment(Transfer(101, 1, 1), "EUR")
+        assert facts[:6] == [
+            kestrel.Settled((paid, fee)),
+            kestrel.Settled((paid,)),
+            kestrel.Held(1, paid, 60_000),
+            kestrel.Settled((paid,)),
+            kestrel.Refused("unknown_hold"),
+            kestrel.Refused("not_operator"),
+        ]
+        theirs = payee.receipt(places[0])
+        assert (theirs.fact, theirs.numbers) == (kestrel.PartlyHidden((paid,), 1), None)
+        proofs.append(theirs.to_json())
     for proof in proofs:
         subprocess.run([KESTREL, "verify"], input=proof.encode(), cwd=cluster.home, check=True)

@@ -18,7 +18,9 @@ PROFILE = Profile(bytes.fromhex(FILE["cluster"]), "", REPLICAS)
 def test_a_vector_verifies_or_fails_as_it_says(vector: dict[str, Any]) -> None:
     kind = BalanceProof if "account" in vector["proof"] else Receipt
     if vector["valid"]:
-        kind.from_json(json.dumps(vector["proof"]), PROFILE)
+        proof = kind.from_json(json.dumps(vector["proof"]), PROFILE)
+        name = type(proof.fact).__name__ if isinstance(proof, Receipt) else "balance"
+        assert name.lower() == vector["proves"].replace("_", "")
     else:
         with pytest.raises(InvalidProof):
             kind.from_json(json.dumps(vector["proof"]), PROFILE)

@@ -4,15 +4,15 @@
 //! in a message that verifies is true.
 
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, ClientId, Leg, MemberId,
-    Operation, Outcome, Receipt, Request,
+    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency, Leg,
+    MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
     merkle::{Blind, Path},
 };
 
 use crate::{
     Invalid, answer,
     operation::currency,
-    pb::{self, AccountState, leg::Kind},
+    pb::{self, AccountState, leg::Kind, receipt},
     proof::digest,
 };
 
@@ -112,20 +112,29 @@ impl TryFrom<pb::BalanceProof> for BalanceProof {
 
 impl From<&Receipt> for pb::Receipt {
     fn from(receipt: &Receipt) -> Self {
-        let legs = receipt.legs.iter().map(|leg| match leg {
-            Leg::Shown(_, blind) => Kind::Blind(blind.into()),
-            Leg::Hidden(hash) => Kind::Hash(hash.0.into()),
-        });
-        let request = Request { seq: receipt.seq, operation: receipt.operation.clone() };
+        let (client, seq, numbers) = match receipt.numbers {
+            Numbers::Shown(client, seq, blind) => {
+                (Some(client), seq, receipt::Numbers::Blind(blind.into()))
+            }
+            Numbers::Sealed(seal) => (None, Seq(0), receipt::Numbers::Seal(seal.0.into())),
+        };
+        let (operation, currency, legs) = match &receipt.content {
+            Content::Whole(operation, currency) => (operation.clone(), *currency, &[][..]),
+            Content::Link(legs) => {
+                let shown = legs.iter().filter_map(Leg::shown).cloned();
+                (Operation::Linked(shown.collect()), None, &legs[..])
+            }
+        };
         let (verdict, refusal) = answer::encode(receipt.outcome);
         Self {
-            member: receipt.client.member.0,
-            client: receipt.client.number,
-            request: Some((&request).into()),
-            legs: legs.map(|kind| pb::Leg { kind: Some(kind) }).collect(),
+            member: receipt.member.0,
+            client,
+            request: Some((&Request { seq, operation }).into()),
+            legs: legs.iter().map(Into::into).collect(),
+            currency: currency.map(|currency| currency.to_string()),
             verdict: verdict.into(),
             refusal,
-            blind: receipt.blind.into(),
+            numbers: Some(numbers),
             path: Some((&receipt.path).into()),
             finality: Some((&receipt.finality).into()),
         }
@@ -135,33 +144,55 @@ impl From<&Receipt> for pb::Receipt {
 impl TryFrom<pb::Receipt> for Receipt {
     type Error = Invalid;
 
-    fn try_from(receipt: pb::Receipt) -> Result<Self, Invalid> {
-        let outcome = answer::decode(receipt.verdict(), receipt.refusal)?;
-        if outcome == Outcome::Settled && receipt.refusal != 0 {
-            return Err(Invalid("a settled request has no refusal"));
-        }
-        let Request { seq, operation } = part(receipt.request)?;
-        Ok(Self {
-            client: ClientId { member: MemberId(receipt.member), number: receipt.client },
-            seq,
-            legs: legs(receipt.legs, &operation)?,
-            operation,
-            outcome,
-            blind: blind(&receipt.blind)?,
-            path: part(receipt.path)?,
-            finality: part(receipt.finality)?,
-        })
+    fn try_from(stated: pb::Receipt) -> Result<Self, Invalid> {
+        let Request { seq, operation } = part(stated.request.clone())?;
+        let numbers = match (&stated.numbers, stated.client) {
+            (Some(receipt::Numbers::Blind(bytes)), Some(client)) => {
+                Numbers::Shown(client, seq, blind(bytes)?)
+            }
+            (Some(receipt::Numbers::Seal(seal)), _) => Numbers::Sealed(digest(seal)?),
+            _ => return Err(Invalid("a receipt needs a client number and a blind, or a seal")),
+        };
+        let content = match operation {
+            Operation::Linked(shown) => Content::Link(legs(&stated.legs, shown)?),
+            operation => Content::Whole(operation, optional_currency(&stated.currency)?),
+        };
+        let receipt = Self {
+            member: MemberId(stated.member),
+            numbers,
+            content,
+            outcome: answer::decode(stated.verdict(), stated.refusal)?,
+            path: part(stated.path.clone())?,
+            finality: part(stated.finality.clone())?,
+        };
+        let is_exact = pb::Receipt::from(&receipt) == stated;
+        is_exact.then_some(receipt).ok_or(Invalid("it states more than its signatures cover"))
     }
 }
 
-fn legs(legs: Vec<pb::Leg>, operation: &Operation) -> Result<Vec<Leg>, Invalid> {
-    let mut shown = operation.payments().iter().cloned();
-    let leg = |leg: pb::Leg| match leg.kind.ok_or(Invalid("a leg needs a blind or a hash"))? {
-        Kind::Hash(hash) => Ok(Leg::Hidden(digest(&hash)?)),
-        Kind::Blind(bytes) => {
+impl From<&Leg> for pb::Leg {
+    fn from(leg: &Leg) -> Self {
+        let (kind, currency) = match leg {
+            Leg::Shown(_, currency, blind) => (Kind::Blind(blind.into()), *currency),
+            Leg::Hidden(hash) => (Kind::Hash(hash.0.into()), None),
+        };
+        Self { kind: Some(kind), currency: currency.map(|currency| currency.to_string()) }
+    }
+}
+
+fn legs(legs: &[pb::Leg], shown: Box<[Transfer]>) -> Result<Vec<Leg>, Invalid> {
+    let mut shown = shown.into_iter();
+    let leg = |leg: &pb::Leg| match &leg.kind {
+        Some(Kind::Hash(hash)) => Ok(Leg::Hidden(digest(hash)?)),
+        Some(Kind::Blind(bytes)) => {
             let transfer = shown.next().ok_or(Invalid("a leg that is shown needs a transfer"))?;
-            Ok(Leg::Shown(transfer, blind(&bytes)?))
+            Ok(Leg::Shown(transfer, optional_currency(&leg.currency)?, blind(bytes)?))
         }
+        None => Err(Invalid("a leg needs a blind or a hash")),
     };
-    legs.into_iter().map(leg).collect()
+    legs.iter().map(leg).collect()
+}
+
+fn optional_currency(code: &Option<String>) -> Result<Option<Currency>, Invalid> {
+    code.as_deref().map(currency).transpose()
 }

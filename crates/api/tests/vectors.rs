@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/receipts.vectors.json");
 const CLUSTER: ClusterId = ClusterId(Digest([0xc1; 32]));
-const ACCOUNTS: &str = "account,member,balance\n1,0,0\n2,1,1000\n3,2,0\n4,2,7\n5,1,0";
+const ACCOUNTS: &str = "account,member,balance,currency\n1,0,0,\n2,1,1000,\n3,2,0,\n4,2,7,\n5,1,0,\n6,1,9,CHF\n7,2,0,CHF";
 
 #[test]
 fn the_committed_vectors_are_current() {
@@ -29,12 +29,14 @@ fn each_vector_verifies_or_fails_as_it_says() {
     }
 }
 
-fn verify(proof: &Value) -> Result<(), Box<dyn Error>> {
+/// The name of what `proof` proves.
+fn verify(proof: &Value) -> Result<&'static str, Box<dyn Error>> {
     let keys = ClusterKeys { cluster: CLUSTER, keys: public_keys().collect() };
     if proof.get("account").is_some() {
-        Ok(BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?)
+        BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?;
+        Ok("balance")
     } else {
-        Ok(Receipt::try_from(json::decode::<pb::Receipt>(proof)?)?.verify(&keys)?)
+        Ok(Receipt::try_from(json::decode::<pb::Receipt>(proof)?)?.verify(&keys)?.code())
     }
 }
 
@@ -52,10 +54,10 @@ fn vectors() -> Value {
     let executed = ledger.execute(&blocks);
     ledger.finalize(Height(1));
 
-    let Executed { body, effects, header, .. } = &*executed[0];
+    let header = &executed[0].header;
     let receipt = |index, finality, payee: Option<AccountId>| {
-        let is_shown = |leg: &Transfer| payee.is_none_or(|payee| payee == leg.to);
-        let receipt = Receipt::build(body, effects, index, finality, is_shown).unwrap();
+        let whole = Receipt::build(&executed[0], index, finality).unwrap();
+        let receipt = payee.into_iter().fold(whole, |it, payee| it.redacted(|leg| leg.to == payee));
         json::encode(&pb::Receipt::from(&receipt))
     };
     let own = || certify(*header, None, CLUSTER);
@@ -67,6 +69,7 @@ fn vectors() -> Value {
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
+        ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
         ("a balance", balance.clone()),
     ]);
@@ -79,8 +82,7 @@ fn vectors() -> Value {
         ("signed in another membership epoch", receipt(0, later, None)),
     ]);
 
-    let vector =
-        |valid| move |(name, proof)| json!({ "name": name, "valid": valid, "proof": proof });
+    let vector = |valid| move |(name, proof): (_, Value)| json!({ "name": name, "valid": valid, "proves": verify(&proof).ok(), "proof": proof });
     json!({
         "cluster": CLUSTER.0.to_string(),
         "public_keys": public_keys().map(hex::encode).collect::<Vec<_>>(),
@@ -98,6 +100,13 @@ fn forgeries(
     let forgeries = [
         ("another amount", plain, "/request/transfer/amount", json!("101")),
         ("another sequence number", plain, "/request/seq", json!("2")),
+        ("another currency", plain, "/currency", json!("GBP")),
+        ("no currency", plain, "/currency", Value::Null),
+        ("another currency of a leg", link, "/legs/0/currency", json!("GBP")),
+        ("a currency for a hidden leg", link, "/legs/1/currency", json!("EUR")),
+        ("a currency for a whole link", link, "/currency", json!("EUR")),
+        ("a client number beside a seal", link, "/client", json!("77")),
+        ("a sequence number beside a seal", link, "/request/seq", json!("4")),
         ("an index beyond the tree", plain, "/path/index", json!(1 << 20)),
         ("another time", plain, "/finality/header/time_us", json!("1")),
         ("other rules", plain, "/finality/header/rules", json!(2)),
@@ -110,7 +119,12 @@ fn forgeries(
     ];
     let forged = forgeries.map(|(name, proof, field, value)| {
         let mut proof = proof.clone();
-        *proof.pointer_mut(field).expect(name) = value;
+        let (parent, field) = field.rsplit_once('/').expect(name);
+        match (proof.pointer_mut(parent).expect(name), value) {
+            (Value::Object(fields), Value::Null) => drop(fields.remove(field)),
+            (Value::Array(items), value) => items[field.parse::<usize>().expect(name)] = value,
+            (parent, value) => parent[field] = value,
+        }
         (name, proof)
     });
     forged.into_iter()
@@ -120,6 +134,7 @@ fn forgeries(
 fn requests() -> Vec<(&'static str, u64, Operation)> {
     let pay = |to, amount| Transfer::new(AccountId(2), AccountId(to), Amount(amount));
     let long = Transfer { reference: Some("é".repeat(32).into()), ..pay(3, 1) };
+    let francs = Transfer { from: AccountId(6), ..pay(7, 9) };
     let hold = |id| Box::new(Hold { id: HoldId(id), transfer: pay(4, 50), lifetime_ms: 60_000 });
     let confirm = Box::new(Confirm { id: HoldId(8), transfer: pay(4, 20) });
     let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
@@ -138,9 +153,13 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         ("a refused transfer", 1, Operation::Transfer(pay(3, u64::MAX))),
         ("a transfer whose leaf takes 256 bytes", 1, Operation::Transfer(long)),
         ("a link", 1, Operation::Linked([pay(3, 200), pay(1, 2)].into())),
+        ("a link in two currencies", 1, Operation::Linked([pay(3, 1), francs].into())),
+        ("a refused link", 1, Operation::Linked([pay(3, 1), pay(3, 0)].into())),
         ("a hold", 1, Operation::Hold(hold(8))),
         ("a confirmation", 1, Operation::Confirm(confirm)),
+        ("a hold that is released", 1, Operation::Hold(hold(7))),
         ("a hold that stays open", 1, Operation::Hold(hold(9))),
+        ("a release", 1, Operation::Release(HoldId(7))),
         ("a refused release", 1, Operation::Release(HoldId(8))),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),

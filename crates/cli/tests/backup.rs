@@ -179,7 +179,7 @@ async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result
     for id in new.ids() {
         let bank = new.client(BANK)?.pinned(id);
         for kept in &decisions {
-            assert_eq!(bank.receipt(kept.place).await?.outcome, Outcome::Settled);
+            assert_eq!(bank.receipt(kept.place).await?.0.code(), "settled");
         }
     }
     let verify = Command::new(kestrel_binary()?)

@@ -22,7 +22,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let account = client.balance(AccountId(103), Freshness::Session).await?;
     println!("{}, {} left", decision.outcome, account.balance);
 
-    let receipt = client.receipt(decision.place).await?;
-    println!("signed by {} replicas", receipt.finality.certificate.signatures.len());
+    let (fact, receipt) = client.receipt(decision.place).await?;
+    let signers = receipt.finality.certificate.signatures.len();
+    if let Fact::Settled(payments) = fact {
+        println!("paid in {}, signed by {signers} replicas", payments[0].currency);
+    }
     Ok(())
 }

@@ -2,23 +2,24 @@
 //! returned, so it needs no trust in the replica that gave it.
 
 use kestrel_api::{Invalid, pb};
-use kestrel_types::{AccountId, BalanceProof, Place, Receipt};
+use kestrel_types::{AccountId, BalanceProof, Fact, Place, Receipt};
 
 use crate::{Client, Error, Freshness, call::ledger};
 
 impl Client {
-    /// The receipt of the request at `place`, for its payer, a payee or the operator.
-    pub async fn receipt(&self, place: Place) -> Result<Receipt, Error> {
+    /// What the receipt of the request at `place` proves, and the receipt. It is for the request's
+    /// payer, a payee or the operator.
+    pub async fn receipt(&self, place: Place) -> Result<(Fact, Receipt), Error> {
         let request = pb::GetReceiptRequest { height: place.height.0, index: place.index };
         let receipt =
             self.call(request, |to, it| async { ledger(to).get_receipt(it).await }).await?;
         let receipt = Receipt::try_from(receipt)?;
-        receipt.verify(&self.0.keys)?;
+        let fact = receipt.verify(&self.0.keys)?;
         if receipt.place() != place {
             return Err(Invalid("the receipt is of another request").into());
         }
         self.observe(place.height.0);
-        Ok(receipt)
+        Ok((fact, receipt))
     }
 
     /// A proof of the balance of `account`. It shows that the balance was so at the height and

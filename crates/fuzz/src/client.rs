@@ -61,19 +61,14 @@ pub(crate) fn response(bytes: &[u8]) {
     {
         let Place { height, index } = receipt.place();
         let block = &RECORDING.blocks[height.0 as usize - 1].executed;
-        let (client, request) = block.body.requests().nth(index as usize).expect("it is there");
-        assert_eq!((receipt.client, receipt.seq), (client, request.seq));
-        assert_eq!(Effect::Recorded(receipt.outcome), block.effects[index as usize]);
+        let whole = Receipt::build(block, index, receipt.finality.clone()).expect("it is there");
         assert_eq!(receipt.finality.header, block.header);
-        // Anyone can hide a leg of a link, and nothing else.
-        if let Operation::Linked(transfers) = &request.operation {
-            assert_eq!(receipt.legs.len(), transfers.len());
-            let legs = receipt.legs.iter().zip(transfers);
-            let shown = legs.filter(|(leg, _)| leg.shown().is_some()).map(|(_, it)| it.clone());
-            assert_eq!(receipt.operation, Operation::Linked(shown.collect()));
-        } else {
-            assert_eq!(receipt.operation, request.operation);
+        // Anyone can seal the numbers or hide a leg of a link, and nothing else.
+        assert!(matches!(receipt.numbers, Numbers::Sealed(_)) || receipt.numbers == whole.numbers);
+        if let (Content::Link(legs), Content::Link(all)) = (&receipt.content, &whole.content) {
+            assert!(legs.iter().zip(all).all(|(leg, truth)| leg.shown().is_none() || leg == truth));
         }
+        assert_eq!(receipt.redacted(|_| false), whole.redacted(|_| false));
     }
     if let Ok(Ok(proof)) = pb::BalanceProof::decode(bytes).map(BalanceProof::try_from)
         && proof.verify(&Genuine).is_ok()
@@ -85,8 +80,10 @@ pub(crate) fn response(bytes: &[u8]) {
 pub(crate) fn responses() -> Vec<Vec<u8>> {
     let mut seeds = vec![pb::BalanceProof::from(&RECORDING.balance).encode_to_vec()];
     for receipt in &RECORDING.receipts {
-        let request = Request { seq: receipt.seq, operation: receipt.operation.clone() };
-        let entry = (receipt.client, &request, Effect::Recorded(receipt.outcome));
+        let Place { height, index } = receipt.place();
+        let body = &RECORDING.blocks[height.0 as usize - 1].executed.body;
+        let (client, request) = body.requests().nth(index as usize).expect("it is there");
+        let entry = (client, request, Effect::Recorded(receipt.outcome));
         seeds.push(pb::LogEntry::from(entry).encode_to_vec());
         seeds.push(pb::Receipt::from(receipt).encode_to_vec());
     }

@@ -132,12 +132,11 @@ fn record() -> Recording {
     let heights = (1..=node.history.newest().0).map(Height);
     let blocks: Vec<_> = heights.map(|it| node.history.block(it).expect("it is held")).collect();
     let receipt = |block: &FinalBlock| {
-        let Executed { body, effects, header, .. } = &*block.executed;
-        Receipt::build(body, effects, 0, node.history.finality(header.height).ok()?, |it| {
-            it.to.0 == 3
-        })
+        let finality = node.history.finality(block.executed.header.height).ok()?;
+        let whole = Receipt::build(&block.executed, 0, finality)?;
+        Some([whole.clone().redacted(|it| it.to.0 == 3), whole])
     };
-    let receipts = blocks.iter().filter_map(receipt).collect();
+    let receipts = blocks.iter().filter_map(receipt).flatten().collect();
     let finality = node.execution.finality().expect("blocks are final");
     let balance = node.execution.final_state().prove_balance(AccountId(1), finality);
     let balance = balance.expect("the account exists");

@@ -16,15 +16,15 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use kestrel_types::{
-    Block, Body, Digest, Effect, Executed, Header, Opening, RulesVersion, Timestamp,
+    Block, Currencies, Digest, Effect, Executed, Header, Opening, RequestTree, RulesVersion,
+    Timestamp,
     merkle::{self, Node},
-    request_leaves,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::{
     digest::Forest,
-    execute::Prepared,
+    execute::{Prepared, currencies},
     lanes::Lanes,
     rules::{Openings, Rules},
     state::{State, TABLES},
@@ -61,6 +61,7 @@ struct Applied {
     time: Timestamp,
     next_rules: RulesVersion,
     effects: Vec<Effect>,
+    currencies: Currencies,
     openings: Vec<Opening>,
 }
 
@@ -120,9 +121,12 @@ impl Stages<'_> {
                 let effects = executor(&mut rules, prepared, lanes);
                 let next_rules = rules.next_version;
                 let ends_run = next_rules != version;
-                let applied = Applied { time, next_rules, effects, openings: rules.finish() };
-                let (effects, planter) =
-                    (&progress.applied.get_or_init(|| applied).effects, &planter);
+                let currencies = currencies(&rules, prepared, &effects);
+                let openings = rules.finish();
+                let applied = Applied { time, next_rules, effects, currencies, openings };
+                let Applied { effects, currencies, .. } = progress.applied.get_or_init(|| applied);
+                let tree = RequestTree { body: &prepared.body, effects, currencies };
+                let planter = &planter;
                 if ends_run {
                     trusted = &trusted[..nth.min(trusted.len())];
                 }
@@ -133,9 +137,7 @@ impl Stages<'_> {
                     });
                 }
                 tasks.spawn(move || {
-                    progress
-                        .requests_root
-                        .get_or_init(|| requests_root(&prepared.body, effects, lanes));
+                    progress.requests_root.get_or_init(|| requests_root(tree, lanes));
                 });
                 if ends_run {
                     break;
@@ -185,12 +187,12 @@ impl<'a> Planter<'a> {
     }
 }
 
-/// [`kestrel_types::requests_root`], on several threads.
-fn requests_root(body: &Body, effects: &[Effect], lanes: Lanes) -> Digest {
-    let mut leaves = vec![Node::default(); effects.len()];
+/// [`RequestTree::root`], on several threads.
+fn requests_root(tree: RequestTree<'_>, lanes: Lanes) -> Digest {
+    let mut leaves = vec![Node::default(); tree.effects.len()];
     let piece = lanes.piece(leaves.len(), GRAIN);
     lanes.each(leaves.chunks_mut(piece).enumerate(), |(nth, leaves)| {
-        request_leaves(body, effects, nth * piece, leaves);
+        tree.fill_leaves(nth * piece, leaves);
     });
     merkle::root(leaves)
 }
@@ -204,7 +206,7 @@ fn seal(
 ) -> Vec<Executed> {
     const DONE: &str = "every task has ended";
     let sealed = blocks.iter().zip(progress).zip(digests).map(|((block, progress), state)| {
-        let Applied { time, next_rules, effects, openings } =
+        let Applied { time, next_rules, effects, currencies, openings } =
             progress.applied.into_inner().expect(DONE);
         parent = Header {
             cluster: parent.cluster,
@@ -220,7 +222,7 @@ fn seal(
             state,
         };
         let body = progress.prepared.into_inner().expect(DONE).body;
-        Executed { block: block.clone(), body, header: parent, effects, openings }
+        Executed { block: block.clone(), body, header: parent, effects, currencies, openings }
     });
     sealed.collect()
 }

@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 
 use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currency, Digest, Effect,
-    Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation, Outcome, Request,
-    RulesVersion, Timestamp, requests_root,
+    Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currencies, Currency,
+    Digest, Effect, Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation,
+    Outcome, Request, RequestTree, RulesVersion, Timestamp,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -117,12 +117,17 @@ impl Model {
         self.expire_holds();
 
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
+        let mut currencies = Currencies::default();
         for batch in &body.batches {
             for request in &batch.requests {
                 let effect = self.admit(batch.client, batch.key, request);
                 effects.push(effect);
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
+                }
+                for (leg, account) in request.operation.denominating_accounts().enumerate() {
+                    let currency = self.account(account).expect("it settled").currency;
+                    currencies.push(effects.len() - 1, leg, currency);
                 }
                 if let Operation::Admin(admin) = &request.operation {
                     admin.account().into_iter().for_each(|account| self.revise(account));
@@ -144,12 +149,13 @@ impl Model {
             height: block.id.height,
             requests_total: parent.requests_total + effects.len() as u64,
             parent: parent.hash(),
-            requests_root: requests_root(&body, &effects),
+            requests_root: RequestTree { body: &body, effects: &effects, currencies: &currencies }
+                .root(),
             state: self.digest(),
             ..self.header
         };
         let openings = openings.into_values().collect();
-        Executed { block: block.clone(), body, header: self.header, effects, openings }
+        Executed { block: block.clone(), body, header: self.header, effects, currencies, openings }
     }
 
     /// Executes the block of `executed`.

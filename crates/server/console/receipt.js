@@ -39,16 +39,14 @@ async function latest(newest) {
 
 function show(receipt, height, index) {
   const { request, finality } = receipt;
-  const outcome =
-    receipt.verdict === "settled"
-      ? element("b", "good", "settled")
-      : element("b", "bad", `refused: ${receipt.refusal}`);
+  const [tone, outcome] = proven(receipt);
   const signers = finality.votes.map((vote) => vote.replica).sort();
+  const place = ` at ${clock(Number(finality.header.time_us))}, place ${height}/${index}`;
   const rows = {
-    Outcome: [outcome, ` at ${clock(Number(finality.header.time_us))}, place ${height}/${index}`],
-    Request: [describe(request)],
+    Outcome: [element("b", tone, outcome), place],
+    Request: describe(receipt).map((line) => element("div", "", line)),
     "Sent by": [`member ${receipt.member}, client ${receipt.client}, number ${request.seq}`],
-    "Signed by": [`replicas ${signers.join(", ")}, in term ${finality.header.term}`],
+    "Signed by": [`replicas ${signers.join(", ")}, in term ${finality.header.term} (not checked here)`],
     "Merkle root": [element("span", "mono", finality.header.requests_root.slice(0, 48), "…")],
   };
   const cells = Object.entries(rows).flatMap(([name, parts]) => [
@@ -64,9 +62,27 @@ function show(receipt, height, index) {
   return element("div", "", element("dl", "", ...cells), whole);
 }
 
-function describe(request) {
-  const payment = ({ amount, from, to, reference }) =>
-    `${count(amount)} from account ${from} to account ${to}${reference ? ` (${reference})` : ""}`;
-  const transfers = request.linked?.transfers ?? (request.transfer && [request.transfer]);
-  return transfers?.map(payment).join("; ") ?? Object.keys(request).find((key) => key !== "seq");
+/** Only a payment is called "settled". The operator's receipts hide no transfer of a link. */
+function proven({ request, verdict, refusal }) {
+  if (verdict !== "settled") return ["bad", `refused: ${refusal}; nothing paid`];
+  if (request.hold) return ["warn", "held; nothing paid, and it may have ended since"];
+  if (request.release) return ["warn", "released; nothing paid"];
+  return request.admin ? ["dim", "administered"] : ["good", "settled"];
 }
+
+/** A line for each transfer. A reference is its sender's own text, so it is quoted. */
+function describe({ request, legs, currency }) {
+  const units = (code) => (code ? ` minor units of ${code}` : "");
+  const payment = ({ amount, from, to, reference }, code) =>
+    `${count(amount)}${units(code)} from account ${from} to account ${to}${reference ? ` ${quote(reference)}` : ""}`;
+  const { transfer, linked, hold, confirm, release, admin } = request;
+  if (transfer) return [payment(transfer, currency)];
+  if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));
+  if (hold) return [`hold ${hold.id}, for ${count(hold.lifetime_ms)} ms: ${payment(hold.transfer, currency)}`];
+  if (confirm) return [`confirm hold ${confirm.id}: ${payment(confirm.transfer, currency)}`];
+  return [release ? `release hold ${release.id}` : `${quote(admin)}${currency ? `, in${units(currency)}` : ""}`];
+}
+
+/** JSON, with invisible characters spelt out: some of them turn the text around them backwards. */
+const quote = (value) =>
+  JSON.stringify(value).replace(/\p{C}/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);

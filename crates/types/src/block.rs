@@ -14,8 +14,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Balance, Batch, Certificate, ClientId, Effect, Header, Height, Incarnation,
-    MemberId, ReplicaId, Request, RulesVersion, Support, Term, Timestamp, codec,
+    AccountId, Balance, Batch, Certificate, ClientId, Currencies, Effect, Header, Height,
+    Incarnation, MemberId, ReplicaId, Request, RulesVersion, Support, Term, Timestamp, codec,
 };
 
 /// Names one parcel among all that any gateway ever sends.
@@ -202,6 +202,8 @@ pub struct Executed {
     pub header: Header,
     /// One for each request, by index.
     pub effects: Vec<Effect>,
+    /// The currency of each amount that settled.
+    pub currencies: Currencies,
     /// Each account that a settled payment or issue names, once, in no particular order.
     pub openings: Vec<Opening>,
 }

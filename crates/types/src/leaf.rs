@@ -1,58 +1,131 @@
 //! The tree of a block's requests: what each leaf is the hash of.
 //!
 //! ```text
-//! leaf     = blind, effect, member, client number, seq, operation, zeros to a multiple of 128
+//! leaf     = seal, effect, member, operation, currency, zeros to a multiple of 128
+//! seal     = the hash of blind, client number, seq
 //! transfer = from, to, amount, text
 //! ```
 //!
 //! A linked operation holds the blinded hash of each transfer rather than the transfer itself, so
-//! that one payee's receipt need not show what the others got. `docs/receipts.md` has every byte.
+//! that one payee's receipt need not show what the others got. The seal does the same for the
+//! sender's numbers, by which a payee could count its requests. `docs/receipts.md` has every byte.
 
 use crate::{
-    Admin, Body, ClientId, Digest, Effect, Operation, Outcome, Salt, Seq, Transfer,
+    Admin, Body, Currencies, Currency, Digest, Effect, Executed, MemberId, Operation, Outcome,
+    Salt, Seq, Transfer,
     merkle::{self, Blind, Domain, HASHES_AT_ONCE, Node},
 };
 
 const REQUEST: Domain = Domain::named("kestrel request v1");
+const SEAL: Domain = Domain::named("kestrel seal v1");
 const LEG: Domain = Domain::named("kestrel leg v1");
 
 /// Leaves are padded to a multiple of this. All but a few fit in one, and are hashed together.
 const LEAF_BYTES: usize = 128;
 
-/// The `requests_root` of a block whose requests had these effects.
-pub fn requests_root(body: &Body, effects: &[Effect]) -> Digest {
-    let mut leaves = vec![Node::default(); effects.len()];
-    request_leaves(body, effects, 0, &mut leaves);
-    merkle::root(leaves)
+/// A block's requests with what execution made of them: all that its `requests_root` commits to.
+#[derive(Clone, Copy)]
+pub struct RequestTree<'a> {
+    /// The requests, and the salt that blinds them.
+    pub body: &'a Body,
+    /// One for each request.
+    pub effects: &'a [Effect],
+    /// Those of the amounts that settled.
+    pub currencies: &'a Currencies,
 }
 
-/// Fills `leaves` with those of the requests from index `first` on. Threads can share a block so.
-pub fn request_leaves(body: &Body, effects: &[Effect], first: usize, leaves: &mut [Node]) {
-    let mut requests = body.requests().zip(effects).enumerate().skip(first);
-    let mut blind_stream = blinds_from(&body.salt, first);
-    let mut blinds = [Blind::default(); HASHES_AT_ONCE];
-    let mut message = Message(Vec::with_capacity(HASHES_AT_ONCE.min(leaves.len()) * LEAF_BYTES));
-    let mut long = Vec::new();
-    for leaves in leaves.chunks_mut(HASHES_AT_ONCE) {
-        let blinds = &mut blinds[..leaves.len()];
-        blind_stream.fill(blinds.as_flattened_mut());
-        message.0.clear();
-        for (nth, blind) in blinds.iter().enumerate() {
-            let Some((index, ((client, request), effect))) = requests.next() else { break };
-            let leg = |leg, transfer: &_| leg_hash(&leg_blind(&body.salt, index, leg), transfer);
-            message.head(blind, *effect, client, request.seq).operation(&request.operation, leg);
-            message.pad();
-            if message.0.len() > (nth + 1) * LEAF_BYTES {
-                long.push((nth, REQUEST.hash(&message.0[nth * LEAF_BYTES..])));
-                message.0.truncate((nth + 1) * LEAF_BYTES);
+impl Executed {
+    /// What its header's `requests_root` is the root of.
+    pub fn request_tree(&self) -> RequestTree<'_> {
+        RequestTree { body: &self.body, effects: &self.effects, currencies: &self.currencies }
+    }
+}
+
+impl RequestTree<'_> {
+    /// A header's `requests_root`.
+    pub fn root(self) -> Digest {
+        merkle::root(self.leaves())
+    }
+
+    pub(crate) fn leaves(self) -> Vec<Node> {
+        let mut leaves = vec![Node::default(); self.effects.len()];
+        self.fill_leaves(0, &mut leaves);
+        leaves
+    }
+
+    /// Fills `leaves` with those of the requests from index `first` on. Threads can share a block so.
+    pub fn fill_leaves(self, first: usize, leaves: &mut [Node]) {
+        let mut requests = self.body.requests().enumerate().skip(first);
+        let mut blind_stream = blinds_from(&self.body.salt, first);
+        let mut blinds = [Blind::default(); HASHES_AT_ONCE];
+        let mut unsealed = [[0; 64]; HASHES_AT_ONCE];
+        let mut round = Vec::with_capacity(HASHES_AT_ONCE);
+        let mut message = Message(Vec::with_capacity(HASHES_AT_ONCE * LEAF_BYTES));
+        let mut long = Vec::new();
+        for leaves in leaves.chunks_mut(HASHES_AT_ONCE) {
+            round.extend(requests.by_ref().take(leaves.len()));
+            blind_stream.fill(blinds[..leaves.len()].as_flattened_mut());
+            for (nth, (_, (client, request))) in round.iter().enumerate() {
+                unsealed[nth] = seal_message(&blinds[nth], client.number, request.seq);
+            }
+            // Each leaf's place holds its seal until the leaf is hashed.
+            SEAL.hash_each(unsealed.iter(), leaves);
+            message.0.clear();
+            for (nth, (index, (client, request))) in round.drain(..).enumerate() {
+                message.head(&leaves[nth], self.effects[index], client.member);
+                self.write_operation(index, &request.operation, &mut message);
+                if message.0.len() > (nth + 1) * LEAF_BYTES {
+                    long.push((nth, REQUEST.hash(&message.0[nth * LEAF_BYTES..])));
+                    message.0.truncate((nth + 1) * LEAF_BYTES);
+                }
+            }
+            message.0.resize(leaves.len() * LEAF_BYTES, 0);
+            REQUEST.hash_each(message.0.as_chunks::<LEAF_BYTES>().0.iter(), leaves);
+            for (nth, hash) in long.drain(..) {
+                leaves[nth] = hash;
             }
         }
-        message.0.resize(leaves.len() * LEAF_BYTES, 0);
-        REQUEST.hash_each(message.0.as_chunks::<LEAF_BYTES>().0.iter(), leaves);
-        for (nth, hash) in long.drain(..) {
-            leaves[nth] = hash;
-        }
     }
+
+    /// The currency of one amount of the request at `index`. One that was refused has none: it may
+    /// name any account, and must tell its sender nothing about that.
+    #[inline]
+    pub(crate) fn currency(
+        self,
+        index: usize,
+        operation: &Operation,
+        leg: usize,
+    ) -> Option<Currency> {
+        let is_settled = self.effects[index] == Effect::Recorded(Outcome::Settled);
+        let has_amount = operation.denominating_accounts().next().is_some();
+        if is_settled && has_amount { self.currencies.of(index, leg) } else { None }
+    }
+
+    #[inline]
+    fn write_operation(self, index: usize, operation: &Operation, message: &mut Message) {
+        let currency = |leg| self.currency(index, operation, leg);
+        if let Operation::Linked(transfers) = operation {
+            message.link(transfers.iter().enumerate().map(|(leg, transfer)| {
+                leg_hash(&leg_blind(&self.body.salt, index, leg), transfer, currency(leg))
+            }));
+        } else {
+            message.operation(operation).currency(currency(0));
+        }
+        message.pad();
+    }
+}
+
+/// What stands for the sender's numbers in a leaf. It blinds the leaf, too.
+pub(crate) fn seal(blind: &Blind, client: u64, seq: Seq) -> Node {
+    SEAL.hash(&seal_message(blind, client, seq))
+}
+
+#[inline]
+fn seal_message(blind: &Blind, client: u64, seq: Seq) -> [u8; 64] {
+    let mut bytes = [0; 64];
+    bytes[..16].copy_from_slice(blind);
+    bytes[16..32].copy_from_slice([client, seq.0].map(u64::to_le_bytes).as_flattened());
+    bytes
 }
 
 /// The blinds of the requests from index `first` on, end to end.
@@ -69,8 +142,9 @@ pub(crate) fn leg_blind(salt: &Salt, index: usize, leg: usize) -> Blind {
 }
 
 /// What stands for one transfer in the leaf of a linked request.
-pub(crate) fn leg_hash(blind: &Blind, transfer: &Transfer) -> Node {
-    LEG.hash(&Message(Vec::with_capacity(LEAF_BYTES)).bytes(blind).transfer(transfer).0)
+pub(crate) fn leg_hash(blind: &Blind, transfer: &Transfer, currency: Option<Currency>) -> Node {
+    let mut message = Message(Vec::with_capacity(LEAF_BYTES));
+    LEG.hash(&message.bytes(blind).transfer(transfer).currency(currency).0)
 }
 
 /// The bytes of a leaf, as they are being written.
@@ -78,13 +152,7 @@ pub(crate) fn leg_hash(blind: &Blind, transfer: &Transfer) -> Node {
 pub(crate) struct Message(Vec<u8>);
 
 impl Message {
-    pub(crate) fn head(
-        &mut self,
-        blind: &Blind,
-        effect: Effect,
-        client: ClientId,
-        seq: Seq,
-    ) -> &mut Self {
+    pub(crate) fn head(&mut self, seal: &Node, effect: Effect, member: MemberId) -> &mut Self {
         let effect = match effect {
             Effect::Recorded(Outcome::Settled) => [0, 0],
             Effect::Recorded(Outcome::Refused(refusal)) => [1, refusal as u8],
@@ -94,20 +162,14 @@ impl Message {
             Effect::Suspended => [5, 0],
             Effect::Retired => [6, 0],
         };
-        self.bytes(blind).bytes(&effect).numbers([client.member.0, client.number, seq.0])
+        self.bytes(seal).bytes(&effect).numbers([member.0])
     }
 
-    /// Appends `operation`, with `leg` to hash each transfer of a link.
-    pub(crate) fn operation(
-        &mut self,
-        operation: &Operation,
-        leg: impl Fn(usize, &Transfer) -> Node,
-    ) -> &mut Self {
+    /// Appends any operation but a [link](Self::link).
+    pub(crate) fn operation(&mut self, operation: &Operation) -> &mut Self {
         match operation {
             Operation::Transfer(transfer) => self.tag(0).transfer(transfer),
-            Operation::Linked(transfers) => {
-                self.link(transfers.iter().enumerate().map(|(nth, transfer)| leg(nth, transfer)))
-            }
+            Operation::Linked(_) => unreachable!("a link is written as the hashes of its legs"),
             Operation::Hold(hold) => {
                 self.tag(2).numbers([hold.id.0, hold.lifetime_ms]).transfer(&hold.transfer)
             }
@@ -122,6 +184,11 @@ impl Message {
     pub(crate) fn link(&mut self, legs: impl ExactSizeIterator<Item = Node>) -> &mut Self {
         self.tag(1).numbers([legs.len() as u64]);
         legs.fold(self, |message, leg| message.bytes(&leg))
+    }
+
+    #[inline]
+    pub(crate) fn currency(&mut self, currency: Option<Currency>) -> &mut Self {
+        currency.into_iter().fold(self, |message, currency| message.bytes(&currency.letters()))
     }
 
     pub(crate) fn hash(&mut self) -> Node {

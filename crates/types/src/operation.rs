@@ -198,6 +198,19 @@ impl Operation {
         }
     }
 
+    /// For each amount that this operation names with no currency, the account whose currency it is.
+    #[inline]
+    pub fn denominating_accounts(&self) -> impl Iterator<Item = AccountId> {
+        let administered = match self {
+            Self::Admin(admin) => match **admin {
+                Admin::Issue { account, .. } | Admin::SetOverdraft { account, .. } => Some(account),
+                _ => None,
+            },
+            _ => None,
+        };
+        self.transfers().iter().map(|transfer| transfer.from).chain(administered)
+    }
+
     /// The transfers that this operation names: its payments, or the one that it reserves for.
     #[inline]
     pub fn transfers(&self) -> &[Transfer] {

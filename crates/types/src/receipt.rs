@@ -3,11 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, ClientId, Digest, Effect, Finality, Operation, Outcome, Place, Seq, Transfer, Unproven,
-    Verifier,
-    leaf::{Message, blinds_from, leg_blind, leg_hash},
+    Currency, Digest, Effect, Executed, Fact, Finality, MemberId, Operation, Outcome, Place, Seq,
+    Transfer, Unproven, Verifier,
+    leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
-    request_leaves,
 };
 
 /// Why a [`Receipt`] or a [`BalanceProof`](crate::BalanceProof) proves nothing.
@@ -21,71 +20,87 @@ pub enum Invalid {
     NotFinal(#[from] Unproven),
 }
 
-/// One transfer of a linked request, in a receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Leg {
-    /// The reader is a party to it. The blind follows the transfer.
-    Shown(Transfer, Blind),
-    /// The reader is not, and sees only its hash.
-    Hidden(Digest),
-}
-
 /// Proof that a request had this outcome in a final block. It shows no other request.
+///
+/// Its fields are the evidence. What they mean is the [`Fact`] that [`verify`](Self::verify) gives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// Who sent the request.
-    pub client: ClientId,
-    /// Under which number.
-    pub seq: Seq,
-    /// What it asked. Of a link, only the transfers that are shown.
-    pub operation: Operation,
-    /// Every transfer of a link, in order. Empty for any other operation.
-    pub legs: Vec<Leg>,
-    /// The ledger's decision.
+    pub member: MemberId,
+    /// Under which numbers.
+    pub numbers: Numbers,
+    /// What it asked.
+    pub content: Content,
+    /// Whether it took effect, which for a hold is not to say that anything was paid.
     pub outcome: Outcome,
-    /// The blind of its leaf.
-    pub blind: Blind,
     /// From its leaf to the header's `requests_root`. The index is the request's in its block.
     pub path: Path,
     /// The block's header, and why it is final.
     pub finality: Finality,
 }
 
+/// The sender's numbers for a request, in a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Numbers {
+    /// The client number, the sequence number, and the blind that they are sealed with.
+    Shown(u64, Seq, Blind),
+    /// Only their hash.
+    Sealed(Digest),
+}
+
+/// An operation, in a receipt. Each amount comes with its currency if the request settled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// Any operation but a link.
+    Whole(Operation, Option<Currency>),
+    /// Every transfer of a link, in order.
+    Link(Vec<Leg>),
+}
+
+/// One transfer of a linked request, in a receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leg {
+    /// The transfer, its currency and its blind.
+    Shown(Transfer, Option<Currency>, Blind),
+    /// Only its hash.
+    Hidden(Digest),
+}
+
 impl Receipt {
-    /// The receipt of the request at `index` in the block that `finality` is about. Of a link it
-    /// shows the transfers that `is_shown` picks.
+    /// The whole receipt of the request at `index` in `block`, which `finality` is about.
     ///
     /// `None` if there is no such request, or if it was not recorded there, as with a repeat.
-    pub fn build(
-        body: &Body,
-        effects: &[Effect],
-        index: u32,
-        finality: Finality,
-        is_shown: impl Fn(&Transfer) -> bool,
-    ) -> Option<Self> {
-        let nth = index as usize;
-        let (client, request) = body.requests().nth(nth)?;
-        let Effect::Recorded(outcome) = *effects.get(nth)? else { return None };
+    pub fn build(block: &Executed, index: u32, finality: Finality) -> Option<Self> {
+        let (tree, salt, nth) = (block.request_tree(), &block.body.salt, index as usize);
+        let (client, request) = block.body.requests().nth(nth)?;
+        let Effect::Recorded(outcome) = *block.effects.get(nth)? else { return None };
 
-        let (mut operation, mut legs) = (request.operation.clone(), Vec::new());
-        if let Operation::Linked(transfers) = &mut operation {
-            legs.extend(transfers.iter().enumerate().map(|(leg, transfer)| {
-                let blind = leg_blind(&body.salt, nth, leg);
-                if is_shown(transfer) {
-                    Leg::Shown(transfer.clone(), blind)
-                } else {
-                    Leg::Hidden(Digest(leg_hash(&blind, transfer)))
-                }
-            }));
-            *transfers = legs.iter().filter_map(Leg::shown).cloned().collect();
-        }
-
+        let currency = |leg| tree.currency(nth, &request.operation, leg);
+        let shown = |(leg, transfer): (_, &Transfer)| {
+            Leg::Shown(transfer.clone(), currency(leg), leg_blind(salt, nth, leg))
+        };
+        let content = match &request.operation {
+            Operation::Linked(link) => Content::Link(link.iter().enumerate().map(shown).collect()),
+            operation => Content::Whole(operation.clone(), currency(0)),
+        };
         let mut blind = Blind::default();
-        blinds_from(&body.salt, nth).fill(&mut blind);
-        let mut leaves = vec![Node::default(); effects.len()];
-        request_leaves(body, effects, 0, &mut leaves);
-        let path = Path::of(index, leaves);
-        Some(Self { client, seq: request.seq, operation, legs, outcome, blind, path, finality })
+        blinds_from(salt, nth).fill(&mut blind);
+        let numbers = Numbers::Shown(client.number, request.seq, blind);
+        let path = Path::of(index, tree.leaves());
+        Some(Self { member: client.member, numbers, content, outcome, path, finality })
+    }
+
+    /// The receipt for somebody other than the sender. It hides the sender's numbers, and of a link
+    /// all transfers but those that `is_shown` picks.
+    #[must_use]
+    pub fn redacted(mut self, is_shown: impl Fn(&Transfer) -> bool) -> Self {
+        self.numbers = Numbers::Sealed(Digest(self.numbers.seal()));
+        if let Content::Link(legs) = &mut self.content {
+            for leg in legs.iter_mut().filter(|leg| !leg.shown().is_some_and(&is_shown)) {
+                *leg = Leg::Hidden(Digest(leg.hash()));
+            }
+        }
+        self
     }
 
     /// Where the request stands in the log.
@@ -93,25 +108,33 @@ impl Receipt {
         Place { height: self.finality.header.height, index: self.path.index }
     }
 
-    /// Checks every field against the cluster's keys.
-    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Invalid> {
+    /// Checks every field against the cluster's keys, and says what that proves.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<Fact, Invalid> {
         let root = self.leaf().and_then(|leaf| self.path.root(leaf));
         if root != Some(self.finality.header.requests_root) {
             return Err(Invalid::NotInHeader);
         }
-        Ok(self.finality.verify(verifier)?)
+        self.finality.verify(verifier)?;
+        Fact::of(&self.content, self.outcome).ok_or(Invalid::NotInHeader)
     }
 
-    /// The request's leaf, unless the operation and the legs disagree.
     fn leaf(&self) -> Option<Node> {
         let mut message = Message::default();
-        message.head(&self.blind, Effect::Recorded(self.outcome), self.client, self.seq);
-        if let Operation::Linked(transfers) = &self.operation {
-            let agree = self.legs.iter().filter_map(Leg::shown).eq(transfers);
-            agree.then(|| message.link(self.legs.iter().map(Leg::hash)).hash())
-        } else {
-            let no_leg = |_, _: &_| Node::default();
-            self.legs.is_empty().then(|| message.operation(&self.operation, no_leg).hash())
+        message.head(&self.numbers.seal(), Effect::Recorded(self.outcome), self.member);
+        match &self.content {
+            Content::Whole(Operation::Linked(_), _) => return None,
+            Content::Whole(operation, currency) => message.operation(operation).currency(*currency),
+            Content::Link(legs) => message.link(legs.iter().map(Leg::hash)),
+        };
+        Some(message.hash())
+    }
+}
+
+impl Numbers {
+    fn seal(self) -> Node {
+        match self {
+            Self::Shown(client, seq, blind) => seal(&blind, client, seq),
+            Self::Sealed(seal) => seal.0,
         }
     }
 }
@@ -120,14 +143,14 @@ impl Leg {
     /// The transfer, if the reader may see it.
     pub fn shown(&self) -> Option<&Transfer> {
         match self {
-            Self::Shown(transfer, _) => Some(transfer),
+            Self::Shown(transfer, ..) => Some(transfer),
             Self::Hidden(_) => None,
         }
     }
 
     fn hash(&self) -> Node {
         match self {
-            Self::Shown(transfer, blind) => leg_hash(blind, transfer),
+            Self::Shown(transfer, currency, blind) => leg_hash(blind, transfer, *currency),
             Self::Hidden(hash) => hash.0,
         }
     }

@@ -21,6 +21,7 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
 from .logbook import Logbook
 from .model import (
     Account,
@@ -49,6 +50,7 @@ from .proof import BalanceProof, Receipt
 
 __all__ = [
     "Account",
+    "Administered",
     "BalancePage",
     "BalanceProof",
     "Client",
@@ -57,10 +59,12 @@ __all__ = [
     "Credit",
     "Decision",
     "Entry",
+    "Fact",
     "Feed",
     "FeedEntry",
     "Forbidden",
     "Freshness",
+    "Held",
     "Hold",
     "Invalid",
     "InvalidProof",
@@ -74,14 +78,19 @@ __all__ = [
     "NotFound",
     "OpenHold",
     "Operation",
+    "PartlyHidden",
+    "Payment",
     "Place",
     "Position",
     "Profile",
     "Receipt",
     "Recorded",
+    "Refused",
     "Release",
+    "Released",
     "Replica",
     "Retired",
+    "Settled",
     "Statement",
     "Suspended",
     "TooOld",

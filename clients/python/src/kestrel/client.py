@@ -185,7 +185,7 @@ class Client:
         receipt = Receipt(
             self._read("Ledger/GetReceipt", request, proof_pb2.Receipt), self._profile
         )
-        if receipt.recorded.decision.place != place:
+        if receipt.place != place:
             raise errors.InvalidProof("the receipt is of another request")
         self._observe(place.height)
         return receipt

@@ -3,6 +3,7 @@
 This follows docs/receipts.md, and shares no code with the replicas.
 """
 
+import re
 import struct
 from dataclasses import fields
 from typing import Any, Self
@@ -13,7 +14,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import jsonform, model
 from .errors import InvalidProof, KestrelError
-from .model import Confirm, Hold, Linked, Operation, Place, Recorded, Release, Transfer
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
+from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
 from .profile import Profile
 from .v1 import operation_pb2, proof_pb2
 
@@ -24,7 +26,8 @@ DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
 class Receipt:
     """Proof that a request had this outcome in a final block. One that exists has been verified.
 
-    Of a linked request, `recorded.operation` holds only the transfers that the reader may see.
+    `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
+    sender and the operator are shown.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -39,7 +42,9 @@ class Receipt:
         _require(root == header.requests_root, "the contents are not those in the header")
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
-        self.recorded = Recorded(wire.client, wire.request.seq, operation, decision)
+        self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
+        self.place = place
+        self.fact = Refused(decision.refusal) if decision.refusal else _fact(wire, operation)
         self.time_us: int = header.time_us
         self._wire = wire
 
@@ -111,7 +116,8 @@ def _text(text: str) -> bytes:
 
 
 def _currency(code: str) -> bytes:
-    return _sized(code.encode(), 3)
+    _require(re.fullmatch("[A-Z]{3}", code), "a currency is three capital letters")
+    return code.encode()
 
 
 def _transfer(transfer: Transfer) -> bytes:
@@ -119,13 +125,42 @@ def _transfer(transfer: Transfer) -> bytes:
     return _numbers(transfer.payer, transfer.payee, transfer.amount) + reference
 
 
+def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
+    """What the receipt of a request that settled proves."""
+    match operation:
+        case Transfer() as transfer:
+            return Settled((Payment(transfer, wire.currency),))
+        case Confirm(_, transfer):
+            return Settled((Payment(transfer, wire.currency),))
+        case Linked(transfers):
+            currencies = (leg.currency for leg in wire.legs if leg.HasField("blind"))
+            shown = tuple(map(Payment, transfers, currencies))
+            hidden = len(wire.legs) - len(shown)
+            return PartlyHidden(shown, hidden) if hidden else Settled(shown)
+        case Hold(id, transfer, lifetime_ms):
+            return Held(id, Payment(transfer, wire.currency), lifetime_ms)
+        case Release(id):
+            return Released(id)
+    return Administered(operation, wire.currency or None)
+
+
+def _seal(wire: proof_pb2.Receipt) -> bytes:
+    if wire.HasField("blind") and wire.HasField("client"):
+        numbers = _numbers(wire.client, wire.request.seq)
+        return _hash("seal", _sized(wire.blind, BLIND_BYTES) + numbers + bytes(32))
+    _require(not wire.HasField("client") and not wire.request.seq, "a seal hides both numbers")
+    return _sized(wire.seal, DIGEST_BYTES)
+
+
+def _stated_currency(wire: proof_pb2.Receipt | proof_pb2.Leg) -> bytes:
+    return _currency(wire.currency) if wire.HasField("currency") else b""
+
+
 def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     _require(wire.refusal <= 256, "the refusal is unknown")
     _require(isinstance(operation, Linked) or not wire.legs, "only a link has legs")
-    leaf = _sized(wire.blind, BLIND_BYTES) + bytes(
-        [1, wire.refusal - 1] if wire.refusal else [0, 0]
-    )
-    leaf += _numbers(wire.member, wire.client, wire.request.seq)
+    leaf = _seal(wire) + bytes([1, wire.refusal - 1] if wire.refusal else [0, 0])
+    leaf += _numbers(wire.member)
     match operation:
         case Transfer():
             leaf += b"\0" + _transfer(operation)
@@ -139,6 +174,7 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
             leaf += b"\4" + _numbers(id)
         case _:
             leaf += _admin(operation)
+    leaf += _stated_currency(wire)
     return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
 
 
@@ -146,12 +182,15 @@ def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> bytes:
     blinded = sum(leg.HasField("blind") for leg in wire.legs)
     _require(blinded == len(shown), "the legs and the transfers disagree")
     transfers = iter(shown)
-    return b"".join(
-        _hash("leg", _sized(leg.blind, BLIND_BYTES) + _transfer(next(transfers)))
-        if leg.HasField("blind")
-        else _sized(leg.hash, DIGEST_BYTES)
-        for leg in wire.legs
-    )
+
+    def leg_hash(leg: proof_pb2.Leg) -> bytes:
+        if leg.HasField("blind"):
+            transfer = _transfer(next(transfers)) + _stated_currency(leg)
+            return _hash("leg", _sized(leg.blind, BLIND_BYTES) + transfer)
+        _require(not leg.HasField("currency"), "a hidden leg shows no currency")
+        return _sized(leg.hash, DIGEST_BYTES)
+
+    return b"".join(map(leg_hash, wire.legs))
 
 
 def _admin(admin: operation_pb2.Admin) -> bytes:

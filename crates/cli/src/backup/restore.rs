@@ -113,6 +113,7 @@ fn founding_block(header: Header) -> FinalBlock {
         body: Body::default(),
         header,
         effects: Vec::new(),
+        currencies: Default::default(),
         openings: Vec::new(),
     };
     FinalBlock { executed: Arc::new(executed), certificate: None }

@@ -5,6 +5,7 @@
 //! with 1 if it could not do its work.
 
 mod administer;
+mod fact;
 mod history;
 mod limits;
 mod number;

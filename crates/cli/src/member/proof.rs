@@ -8,16 +8,15 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use kestrel_api::{json, pb};
-use kestrel_client::Decision;
-use kestrel_types::{BalanceProof, ClusterKeys, Finality, Place, Receipt, Request};
+use kestrel_types::{BalanceProof, ClusterKeys, Finality, Place, Receipt};
 use serde_json::{Value, json};
 
 use super::{
+    fact::describe_receipt,
     history::{place, time},
-    number,
-    read::{describe_account, describe_request},
+    read::describe_account,
     session::{Cluster, Connection, FIRST_MEMBER},
 };
 use crate::output::show;
@@ -36,7 +35,7 @@ pub(crate) struct ReceiptArgs {
 
 pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
-    let receipt = session.wait("the receipt", session.client.receipt(args.place)).await?;
+    let (_, receipt) = session.wait("the receipt", session.client.receipt(args.place)).await?;
     write_proof(&json::encode(&pb::Receipt::from(&receipt)))
 }
 
@@ -63,7 +62,8 @@ pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
     match check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys) {
         Ok((mut json, text, Finality { header, certificate, .. })) => {
             let signers: Vec<_> = certificate.signatures.iter().map(|(id, _)| id.0).collect();
-            let signed = format!("final at {}, signed by replicas {signers:?}", time(header.time));
+            let signed =
+                format!("in a block of {}, signed by replicas {signers:?}", time(header.time));
             (json["valid"], json["signers"]) = (json!(true), json!(signers));
             json["time_us"] = json!(header.time);
             show(as_json, &json, format_args!("valid: {text}\n  {signed}"))
@@ -83,18 +83,9 @@ fn check(text: &str, keys: &ClusterKeys) -> Result<(Value, String, Finality)> {
         let proof = BalanceProof::try_from(json::decode::<pb::BalanceProof>(&proof)?)?;
         proof.verify(keys)?;
         let (json, text) = describe_account(&proof.account, proof.finality.header.height);
-        return Ok((json, text, proof.finality));
+        return Ok((json, text + "\n  It may have changed at any time since.", proof.finality));
     }
-    let stated = json::decode::<pb::Receipt>(&proof)?;
-    let receipt = Receipt::try_from(stated.clone())?;
-    ensure!(pb::Receipt::from(&receipt) == stated, "it states more than its signatures cover");
-    receipt.verify(keys)?;
-    let decision = Decision { outcome: receipt.outcome, place: receipt.place() };
-    let Receipt { client, seq, operation, finality, .. } = receipt;
-    let (mut json, outcome) = number::describe(decision);
-    let (request, text) = describe_request(&Request { seq, operation });
-    (json["member"], json["client"]) = (json!(client.member), json!(client.number));
-    json["request"] = request;
-    let sender = format!("sent by member {}, client {}, seq {seq}", client.member, client.number);
-    Ok((json, format!("{outcome}\n  {text}\n  {sender}"), finality))
+    let receipt = Receipt::try_from(json::decode::<pb::Receipt>(&proof)?)?;
+    let (json, text) = describe_receipt(&receipt, &receipt.verify(keys)?);
+    Ok((json, text, receipt.finality))
 }

@@ -67,22 +67,34 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
 
 /// A request for programs, as the HTTP API writes it, and for people.
 pub(super) fn describe_request(request: &Request) -> (Value, String) {
-    let payment = |Transfer { from, to, amount, reference }: &Transfer| {
-        let reference = reference.as_ref().map(|text| format!(" {text:?}")).unwrap_or_default();
-        format!("{amount} from {from} to {to}{reference}")
-    };
-    let json = kestrel_api::json::encode(&pb::Request::from(request));
-    let text = match &request.operation {
-        Operation::Transfer(transfer) => payment(transfer),
-        Operation::Linked(transfers) => {
-            format!("linked: {}", transfers.iter().map(payment).collect::<Vec<_>>().join(", "))
+    (kestrel_api::json::encode(&pb::Request::from(request)), describe_operation(&request.operation))
+}
+
+pub(super) fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::Transfer(transfer) => describe_transfer(transfer),
+        Operation::Linked(link) => {
+            format!("linked: {}", link.iter().map(describe_transfer).collect::<Vec<_>>().join(", "))
         }
-        Operation::Hold(hold) => format!("hold {}: {}", hold.id, payment(&hold.transfer)),
-        Operation::Confirm(it) => format!("confirm hold {}: {}", it.id, payment(&it.transfer)),
+        Operation::Hold(hold) => format!("hold {}: {}", hold.id, describe_transfer(&hold.transfer)),
+        Operation::Confirm(it) => {
+            format!("confirm hold {}: {}", it.id, describe_transfer(&it.transfer))
+        }
         Operation::Release(id) => format!("release hold {id}"),
-        Operation::Admin(_) => json["admin"].to_string(),
-    };
-    (json, text)
+        Operation::Admin(admin) => {
+            kestrel_api::json::encode(&pb::Admin::from(&**admin)).to_string()
+        }
+    }
+}
+
+pub(super) fn describe_transfer(transfer: &Transfer) -> String {
+    format!("{} {}", transfer.amount, describe_route(transfer))
+}
+
+/// The reference is its sender's own text, so it is quoted and escaped: it must not pass for ours.
+pub(super) fn describe_route(Transfer { from, to, reference, .. }: &Transfer) -> String {
+    let reference = reference.as_ref().map(|text| format!(" {text:?}")).unwrap_or_default();
+    format!("from {from} to {to}{reference}")
 }
 
 #[derive(clap::Args)]

@@ -90,7 +90,8 @@ async fn a_proof_is_not_returned_unless_it_holds_against_the_profile() {
     let cluster = launch(1).await;
     let bank = cluster.client(BANK).unwrap();
     let place = bank.submit(7, Seq(1), pay(5)).await.unwrap().place;
-    assert_eq!(bank.receipt(place).await.unwrap().operation, pay(5));
+    let paid = Payment { transfer: pay(5).payments()[0].clone(), currency: Currency::EUR };
+    assert_eq!(bank.receipt(place).await.unwrap().0, Fact::Settled(vec![paid]));
     let proof = bank.balance_proof(PAYER, Freshness::Session).await.unwrap();
     assert_eq!(proof.account.balance.0, FUNDS - 5);
 

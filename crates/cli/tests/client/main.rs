@@ -4,6 +4,7 @@ mod answers;
 mod commands;
 mod failover;
 mod numbering;
+mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Transfer};

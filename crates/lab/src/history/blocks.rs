@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use kestrel_types::{
-    AccountId, Amount, Balance, Batch, Block, BlockId, Certificate, Claim, ClientId, Effect,
-    Executed, FinalBlock, Header, Incarnation, KeyId, MemberId, Opening, Operation, Outcome,
-    Parcel, ReplicaId, Request, Seq, Signature, Ticket, Timestamp, Transfer, codec,
+    AccountId, Amount, Balance, Batch, Block, BlockId, Certificate, Claim, ClientId, Currencies,
+    Currency, Effect, Executed, FinalBlock, Header, Incarnation, KeyId, MemberId, Opening,
+    Operation, Outcome, Parcel, ReplicaId, Request, Seq, Signature, Ticket, Timestamp, Transfer,
+    codec,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -98,9 +99,12 @@ impl Blocks {
         let id = BlockId { term: header.term, height: header.height };
         let block = Block { id, bytes: Block::pack(header.time, &[0; 32], &parcels) };
         let effects = vec![Effect::Recorded(Outcome::Settled); batches.len()];
+        let mut currencies = Currencies::default();
+        currencies.push(0, 0, Currency::EUR);
         let signatures = vec![(ReplicaId(0), Signature::from_bytes(&[0; 64])); 4];
         FinalBlock {
             executed: Arc::new(Executed {
+                currencies,
                 body: block.open(header.rules),
                 block,
                 header,

@@ -147,7 +147,7 @@ impl Rules<'_> {
     }
 
     #[inline]
-    fn find(&self, id: AccountId, guess: Slot) -> Option<Slot> {
+    pub(crate) fn find(&self, id: AccountId, guess: Slot) -> Option<Slot> {
         match self.state.accounts.rows().get(guess as usize) {
             Some(account) if account.id == id => Some(guess),
             _ => self.state.account(id),

@@ -1,10 +1,12 @@
 //! Receipts and balance proofs verify, and nothing near them does.
 
+use std::collections::BTreeSet;
+
 use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
-    AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Currency,
-    Effect, Finality, Header, Height, KeyId, Leg, MemberId, Operation, Receipt, ReplicaId, Request,
-    Seq, SigningKey, Timestamp, codec,
+    AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Content,
+    Currency, Effect, Fact, Finality, Header, Height, KeyId, Leg, MemberId, Numbers, Operation,
+    Payment, Receipt, ReplicaId, Request, Seq, SigningKey, Timestamp, codec,
 };
 
 use crate::{SMALL, extend, start};
@@ -48,16 +50,15 @@ fn every_recorded_request_has_a_receipt_that_cannot_be_altered() {
     for executed in extend(&mut traffic, &mut ledger, 25) {
         let finality = certify(executed.header);
         for (index, effect) in (0..).zip(&executed.effects) {
-            let (body, effects) = (&executed.body, &executed.effects);
-            let receipt =
-                Receipt::build(body, effects, index, finality.clone(), |leg| leg.to.0 > 4);
+            let receipt = Receipt::build(&executed, index, finality.clone());
             assert_eq!(
                 receipt.as_ref().map(|one| Effect::Recorded(one.outcome)).unwrap_or(*effect),
                 *effect
             );
             assert_eq!(receipt.is_some(), matches!(effect, Effect::Recorded(_)));
             let Some(receipt) = receipt else { continue };
-            assert_eq!(receipt.verify(&keys), Ok(()));
+            let receipt = if index % 3 == 1 { receipt } else { receipt.redacted(|it| it.to.0 > 4) };
+            assert!(receipt.verify(&keys).is_ok());
             // Signatures are slow to check, so only one receipt's are altered.
             let signatures =
                 if index == 0 { 0 } else { codec::encode(&finality.certificate).len() };
@@ -71,6 +72,25 @@ fn every_recorded_request_has_a_receipt_that_cannot_be_altered() {
 }
 
 #[test]
+fn a_receipt_proves_the_currency_of_each_payment() {
+    let (mut traffic, mut ledger, mut model) = start(5, SMALL, 1);
+    let (keys, mut seen) = (cluster_keys(ledger.tip()), BTreeSet::new());
+    for executed in extend(&mut traffic, &mut ledger, 100) {
+        model.check(&executed);
+        for index in 0..executed.effects.len() as u32 {
+            let receipt = Receipt::build(&executed, index, certify(executed.header));
+            let fact = receipt.map(|receipt| receipt.verify(&keys).unwrap());
+            let Some(Fact::Settled(payments)) = fact else { continue };
+            for Payment { transfer, currency } in payments {
+                assert_eq!(currency, model.account(transfer.to).unwrap().currency);
+                seen.insert(currency);
+            }
+        }
+    }
+    assert!(seen.len() > 1);
+}
+
+#[test]
 fn a_payee_of_a_link_sees_only_its_own_transfer() {
     let (mut traffic, mut ledger, _) = start(2, SMALL, 1);
     let mut links = 0;
@@ -78,13 +98,14 @@ fn a_payee_of_a_link_sees_only_its_own_transfer() {
         for (index, (_, request)) in (0..).zip(executed.body.requests()) {
             let Operation::Linked(link) = &request.operation else { continue };
             let [own, other] = &link[..] else { continue };
-            let (body, effects, finality) =
-                (&executed.body, &executed.effects, certify(executed.header));
-            let receipt = Receipt::build(body, effects, index, finality, |leg| leg == own);
+            let receipt = Receipt::build(&executed, index, certify(executed.header));
             let Some(receipt) = receipt.filter(|_| own != other) else { continue };
-            assert_eq!(receipt.operation, Operation::Linked([own.clone()].into()));
-            assert!(matches!(receipt.legs[..], [Leg::Shown(..), Leg::Hidden(_)]));
-            assert_eq!(receipt.verify(&cluster_keys(&executed.header)), Ok(()));
+            let receipt = receipt.redacted(|leg| leg == own);
+            let Content::Link(legs) = &receipt.content else { panic!("{receipt:?}") };
+            assert!(legs.iter().map(Leg::shown).eq([Some(own), None]));
+            assert!(matches!(receipt.numbers, Numbers::Sealed(_)));
+            let fact = receipt.verify(&cluster_keys(&executed.header)).unwrap();
+            assert!(matches!(fact, Fact::PartlyHidden { hidden: 1, .. } | Fact::Refused(_)));
             links += 1;
         }
     }

@@ -111,9 +111,12 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const reference = "<img src=x>";
     kestrel("transfer", "--from=101", "--to=201", "--amount=2500", `--reference=${reference}`, "--client=7", "--seq=1");
     await lookUp("1/7/1");
-    await shows("#receipt", `2,500 from account 101 to account 201 (${reference})`);
+    await shows("#receipt", `2,500 minor units of EUR from account 101 to account 201 "${reference}"`);
     writeFileSync(join(home, "receipt.json"), await page.textContent("#receipt pre"));
     kestrel("verify", "receipt.json");
+    kestrel("hold", "reserve", "1", "--from=101", "--to=201", "--amount=9", "--lifetime-ms=1", "--client=8", "--seq=1");
+    await lookUp("1/8/1");
+    await shows("#receipt dd", "held; nothing paid");
     await lookUp("1/7/2");
     await shows("#receipt", "has not been used");
     await pose(9);

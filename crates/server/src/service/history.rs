@@ -144,10 +144,10 @@ impl Service {
             };
             own = self.view(key, Some(height.0), look).await?;
         }
-        let is_shown =
-            move |it: &Transfer| sees_all || own.contains(&it.from) || own.contains(&it.to);
+        let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |_: &History| {
-            Ok(Receipt::build(&block.body, &block.effects, index, finality, is_shown))
+            let whole = Receipt::build(&block, index, finality);
+            Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
         };
         let receipt = self.look_up(key, height, build).await?;
         Ok((&receipt.ok_or_else(|| not_found("request"))?).into())

@@ -39,7 +39,14 @@ impl Results {
             state: Digest::default(),
             ..*parent
         };
-        let executed = Arc::new(Executed { block, body, header, effects, openings: Vec::new() });
+        let executed = Arc::new(Executed {
+            block,
+            body,
+            header,
+            effects,
+            currencies: Default::default(),
+            openings: Vec::new(),
+        });
         self.executed.entry(id).or_insert(executed).clone()
     }
 

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! [(index, Effect)]     each effect other than "settled"
+//! currencies            of the amounts that settled, as runs
 //! count                 of openings, and then for each:
 //!   hint u8             0: nothing is implied
 //!                       else bits 1-7: how far to go on among the accounts that the block's payments
@@ -15,7 +16,7 @@
 //! Any other order only takes more room.
 
 use kestrel_types::{
-    AccountId, Body, Effect, Executed, MemberId, Opening, Outcome,
+    AccountId, Body, Currencies, Effect, Executed, MemberId, Opening, Outcome,
     codec::{self, Malformed},
 };
 use serde::de::DeserializeOwned;
@@ -38,10 +39,10 @@ fn names(body: &Body) -> Vec<(AccountId, MemberId)> {
 }
 
 pub(super) fn encode(executed: &Executed) -> Vec<u8> {
-    let Executed { body, effects, openings, .. } = executed;
+    let Executed { body, effects, currencies, openings, .. } = executed;
     let unusual: Vec<_> = (0u32..).zip(effects).filter(|(_, effect)| **effect != USUAL).collect();
     let mut bytes = Vec::with_capacity(8 * unusual.len() + 12 * openings.len() + 8);
-    codec::encode_into(&(unusual, openings.len()), &mut bytes);
+    codec::encode_into(&(unusual, currencies, openings.len()), &mut bytes);
     let names = names(body);
     let mut ahead = &names[..];
     for Opening { account, owner, balance } in openings {
@@ -63,9 +64,9 @@ pub(super) fn encode(executed: &Executed) -> Vec<u8> {
 pub(super) fn decode(
     body: &Body,
     mut bytes: &[u8],
-) -> Result<(Vec<Effect>, Vec<Opening>), Malformed> {
+) -> Result<(Vec<Effect>, Currencies, Vec<Opening>), Malformed> {
     let bytes = &mut bytes;
-    let (unusual, count): (Vec<(u32, Effect)>, usize) = take(bytes)?;
+    let (unusual, currencies, count): (Vec<(u32, Effect)>, _, usize) = take(bytes)?;
     let mut effects = vec![USUAL; body.batches.iter().map(|batch| batch.requests.len()).sum()];
     for (index, effect) in unusual {
         *effects.get_mut(index as usize).ok_or(Malformed)? = effect;
@@ -83,7 +84,7 @@ pub(super) fn decode(
         };
         openings.push(Opening { account, owner, balance: take(bytes)? });
     }
-    Ok((effects, openings))
+    Ok((effects, currencies, openings))
 }
 
 #[inline]

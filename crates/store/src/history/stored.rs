@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_types::{
-    Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, codec, requests_root,
-};
+use kestrel_types::{Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, codec};
 use serde::{Deserialize, Serialize};
 
 use super::results;
@@ -19,7 +17,7 @@ pub struct StoredBlock {
     pub certificate: Option<Certificate>,
     /// The block exactly as it was ordered.
     bytes: Bytes,
-    /// Its effects and openings.
+    /// Its effects, currencies and openings.
     results: Bytes,
 }
 
@@ -56,16 +54,16 @@ impl StoredBlock {
         let claim = Claim::of(&self.header);
         let is_claimed = self.certificate.as_ref().is_none_or(|one| one.claim == claim);
         let block = self.decode().filter(|_| claim.header == hash && is_claimed)?;
-        let Executed { body, effects, .. } = &*block.executed;
-        (requests_root(body, effects) == self.header.requests_root).then_some(block)
+        (block.executed.request_tree().root() == self.header.requests_root).then_some(block)
     }
 
     /// Decodes it all, unless the results do not fit the block.
     pub fn decode(&self) -> Option<FinalBlock> {
         let block = self.block();
         let body = block.open(self.header.rules);
-        let (effects, openings) = results::decode(&body, &self.results).ok()?;
-        let executed = Arc::new(Executed { block, body, header: self.header, effects, openings });
+        let (effects, currencies, openings) = results::decode(&body, &self.results).ok()?;
+        let executed =
+            Arc::new(Executed { block, body, header: self.header, effects, currencies, openings });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })
     }
 }

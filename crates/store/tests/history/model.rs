@@ -102,17 +102,22 @@ impl Chain {
             Opening { account, owner: owner(account), balance }
         };
         let openings = touched.into_iter().map(opening).collect();
+        let mut currencies = Currencies::default();
+        for index in 0..effects.len() {
+            currencies.push(index, 0, ["EUR", "CHF"][index / 2 % 2].parse().unwrap());
+        }
         let header = Header {
             term: Term(1),
             height,
             time: Timestamp(time),
             parent: parent.hash(),
-            requests_root: requests_root(&body, &effects),
+            requests_root: RequestTree { body: &body, effects: &effects, currencies: &currencies }
+                .root(),
             ..parent
         };
         let certificate = (certified || rng.random_ratio(2, 3))
             .then(|| Certificate { claim: Claim::of(&header), signatures: Vec::new() });
-        let executed = Arc::new(Executed { block, body, header, effects, openings });
+        let executed = Arc::new(Executed { block, body, header, effects, currencies, openings });
         self.blocks.push(FinalBlock { executed, certificate });
     }
 

@@ -1,0 +1,92 @@
+//! What a receipt proves. A request that is "settled" may have paid nothing, and a receipt may hide
+//! part of a link, so each of those is a case of its own that no reader can overlook.
+
+use crate::{Admin, Content, Currency, HoldId, Leg, Operation, Outcome, Refusal, Transfer};
+
+/// A transfer with the currency of its amount.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// Its accounts, its amount in minor units, and its sender's reference.
+    pub transfer: Transfer,
+    /// The currency of the paying account.
+    pub currency: Currency,
+}
+
+/// What was final at one place in the log. It says nothing of any other request, earlier or later.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fact {
+    /// These payments were made, and the request made no other: a transfer, a whole link, or the
+    /// confirmation of a hold.
+    Settled(Vec<Payment>),
+    /// A link settled, and not all of it is shown. A hidden transfer may take money out of any
+    /// account of the sender's, even one that a shown transfer paid. Whoever holds a receipt can
+    /// hide more of it.
+    PartlyHidden {
+        /// The payments that are shown, in order.
+        shown: Vec<Payment>,
+        /// How many are not: at least one.
+        hidden: usize,
+    },
+    /// Money was reserved, and **none was paid**. The hold may have ended at any time since.
+    Held {
+        /// The sender's name for the hold.
+        id: HoldId,
+        /// The largest payment that could follow.
+        at_most: Payment,
+        /// How long it could last.
+        lifetime_ms: u64,
+    },
+    /// A hold was ended, and nothing was paid.
+    Released(HoldId),
+    /// The operator's command took effect. An issue or an overdraft comes with its currency.
+    Administered(Admin, Option<Currency>),
+    /// The request changed nothing. Its sender may have made the same payment under another number.
+    Refused(Refusal),
+}
+
+impl Fact {
+    /// `None` if a settled transfer lacks its currency.
+    pub(crate) fn of(content: &Content, outcome: Outcome) -> Option<Self> {
+        let payment = |transfer: &Transfer, currency: &Option<Currency>| {
+            currency.map(|currency| Payment { transfer: transfer.clone(), currency })
+        };
+        Some(match (outcome, content) {
+            (Outcome::Refused(refusal), _) => Self::Refused(refusal),
+            (Outcome::Settled, Content::Link(legs)) => {
+                let shown = legs.iter().filter_map(|leg| match leg {
+                    Leg::Shown(transfer, currency, _) => Some(payment(transfer, currency)),
+                    Leg::Hidden(_) => None,
+                });
+                let shown = shown.collect::<Option<Vec<_>>>()?;
+                match legs.len() - shown.len() {
+                    0 => Self::Settled(shown),
+                    hidden => Self::PartlyHidden { shown, hidden },
+                }
+            }
+            (Outcome::Settled, Content::Whole(operation, currency)) => match operation {
+                Operation::Transfer(transfer) => Self::Settled(vec![payment(transfer, currency)?]),
+                Operation::Confirm(it) => Self::Settled(vec![payment(&it.transfer, currency)?]),
+                Operation::Hold(hold) => Self::Held {
+                    id: hold.id,
+                    at_most: payment(&hold.transfer, currency)?,
+                    lifetime_ms: hold.lifetime_ms,
+                },
+                Operation::Release(id) => Self::Released(*id),
+                Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
+                Operation::Linked(_) => return None,
+            },
+        })
+    }
+
+    /// A stable name for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Settled(_) => "settled",
+            Self::PartlyHidden { .. } => "partly_hidden",
+            Self::Held { .. } => "held",
+            Self::Released(_) => "released",
+            Self::Administered(..) => "administered",
+            Self::Refused(_) => "refused",
+        }
+    }
+}
