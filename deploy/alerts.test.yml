@@ -67,3 +67,35 @@ tests:
           - { labels: '{alertname="KestrelLinkDown", instance="a"}', value: 1 }
           - { labels: '{alertname="KestrelHistoryIncomplete", instance="a"}', value: 1 }
           - { labels: '{alertname="KestrelCertificateExpiring", instance="a"}', value: 1 }
+
+  - name: from 10m, a stranger and a member attack a, many addresses attack b, and c has everyday refusals
+    interval: 15s
+    input_series:
+      - { series: 'up{job="kestrel", instance="a"}', values: 1x80 }
+      - { series: 'up{job="kestrel", instance="c"}', values: 1x80 }
+      - { series: 'kestrel_most_refused_per_second{job="kestrel", instance="a", address="192.0.2.7", reason="bad_key"}', values: _x40 50x40 }
+      - { series: 'kestrel_most_refused_per_second{job="kestrel", instance="a", member="17", reason="by_the_ledger"}', values: _x40 9000x40 }
+      - { series: 'kestrel_late_members{job="kestrel", instance="a"}', values: 0x40 30x39 }
+      - { series: 'kestrel_refused_total{job="kestrel", instance="b", reason="hung_up_early"}', values: 0x40 0+9000x39 }
+      - { series: 'kestrel_client_lag_seconds{job="kestrel", instance="b"}', values: 0x40 3x39 }
+      - { series: 'kestrel_most_refused_per_second{job="kestrel", instance="c", member="1", reason="by_the_ledger"}', values: 40x80 }
+      - { series: 'kestrel_most_refused_per_second{job="kestrel", instance="c", member="2", reason="overloaded"}', values: _x10 50 stale }
+      - { series: 'kestrel_refused_total{job="kestrel", instance="c", reason="by_the_ledger"}', values: 0+9000x80 }
+      - { series: 'kestrel_late_members{job="kestrel", instance="c"}', values: 0x70 9 0x9 }
+    promql_expr_test:
+      - { eval_time: 9m, expr: ALERTS }
+      - eval_time: 18m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KestrelCallerRefused"}', value: 2 }
+          - { labels: '{alertname="KestrelMembersLate", instance="a"}', value: 1 }
+          - { labels: '{alertname="KestrelMembersLate", instance="b"}', value: 1 }
+          - { labels: '{alertname="KestrelUnderAttack", instance="b"}', value: 1 }
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: KestrelCallerRefused
+        exp_alerts:
+          - exp_labels: { job: kestrel, severity: ticket, address: 192.0.2.7 }
+            exp_annotations: { summary: "Address 192.0.2.7 keeps being refused." }
+          - exp_labels: { job: kestrel, severity: ticket, member: "17" }
+            exp_annotations: { summary: "Member 17 keeps being refused." }

@@ -43,6 +43,32 @@ groups:
         annotations:
           summary: "Members at {{ $labels.instance }} wait more than 250 ms."
 
+      - alert: KestrelMembersLate
+        expr: max_over_time(kestrel_late_members[30s]) > 0 or max_over_time(kestrel_client_lag_seconds[30s]) > 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} answers many of its members later than the network explains."
+
+      - alert: KestrelCallerRefused
+        expr: |
+          sum by (job, member, address) (
+            sum_over_time(kestrel_most_refused_per_second{reason!="by_the_ledger"}[2m])
+              / on (job, instance) group_left count_over_time(up[2m])
+          ) > 10
+            or sum by (job, member, address) (kestrel_most_refused_per_second{reason="by_the_ledger"}) > 1000
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ with $labels.member }}Member {{ . }}{{ else }}Address {{ $labels.address }}{{ end }} keeps being refused."
+
+      - alert: KestrelUnderAttack
+        expr: sum by (job, instance) (rate(kestrel_refused_total{reason!="by_the_ledger"}[1m])) > 100
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses callers more than 100 times a second."
+
       - alert: KestrelOverloaded
         expr: rate(kestrel_retries_total{reason="overloaded"}[2m]) > 0
         for: 10m

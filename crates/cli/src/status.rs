@@ -1,6 +1,7 @@
 //! `kestrel status`: each replica at a glance, and a [`Diagnosis`] of the whole.
 
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     process::ExitCode,
     thread,
@@ -9,7 +10,10 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
-use kestrel_server::{Config, Diagnosis, Health, Report, Versions};
+use kestrel_server::{
+    Config, Diagnosis, Health, Report, Versions,
+    usage::{Party, Rate, Summary},
+};
 use serde_json::json;
 
 use crate::{
@@ -56,6 +60,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let mut paragraphs =
         vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
     paragraphs.push(rules(&reports));
+    paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
+    paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
     paragraphs.extend(advice);
     show(json, &status, paragraphs.join("\n\n"))?;
     Ok(exit)
@@ -115,6 +121,24 @@ fn table(reports: &[Option<Report>]) -> String {
         None => format!("{id:>7}  unreachable"),
     });
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
+}
+
+/// The first few parties for each resource or reason, with their rates summed over the replicas.
+fn ranking(title: &str, reports: &[Option<Report>], of: fn(&Summary) -> &[Rate]) -> Option<String> {
+    const NAMED_MAX: usize = 3;
+    let mut sums = BTreeMap::<&str, BTreeMap<Party, f64>>::new();
+    for rate in reports.iter().flatten().flat_map(|report| of(&report.usage)) {
+        *sums.entry(&rate.what).or_default().entry(rate.party).or_default() += rate.per_second;
+    }
+    let line = |(what, parties): (&str, BTreeMap<Party, f64>)| {
+        let mut parties = Vec::from_iter(parties);
+        parties.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        let named = parties.iter().take(NAMED_MAX);
+        let named = named.map(|(party, sum)| format!("{party}: {:.0}", sum.ceil()));
+        format!("\n  {what:<23}{}", Vec::from_iter(named).join(", "))
+    };
+    let lines = String::from_iter(sums.into_iter().map(line));
+    (!lines.is_empty()).then(|| format!("{title}, per second:{lines}"))
 }
 
 fn row(report: &Report) -> String {

@@ -6,6 +6,7 @@ import { lookUp } from "./receipt.js";
 
 const INTERVAL_MS = 500;
 const HAPPENINGS_MAX = 200;
+const NAMED_MAX = 3;
 
 /** The report that had got furthest, last time. */
 let furthest;
@@ -38,6 +39,8 @@ function show({ cluster, replica, diagnosis, reports, agreement }) {
   const rows = reports.map((report, id) => row(id, report, agreement[id], scale));
   byId("replicas").replaceChildren(...rows);
   showLoad(reached);
+  showRanking("heaviest", reached.flatMap((report) => report.usage.heaviest));
+  showRanking("most-refused", reached.flatMap((report) => report.usage.most_refused));
   showHappenings(reached);
 }
 
@@ -98,6 +101,20 @@ function showLoad(reports) {
   charts.wait(p99, p50);
   byId("p50").textContent = waits.length ? millis(p50) : "–";
   byId("p99").textContent = waits.length ? millis(p99) : "–";
+}
+
+/** The first few members and addresses for each resource or reason. */
+function showRanking(id, rates) {
+  const party = ({ member, address }) => (address ? `address ${address}` : `member ${member}`);
+  const total = (some) => some.reduce((sum, rate) => sum + rate.per_second, 0);
+  const line = ([what, some]) => {
+    const sums = [...Map.groupBy(some, party)].map(([name, own]) => [name, total(own)]);
+    const first = sums.sort(([, a], [, b]) => b - a).slice(0, NAMED_MAX);
+    const words = first.map(([name, sum]) => `${name}: ${count(Math.ceil(sum))}`).join(" · ");
+    return [element("dt", "", what.replaceAll("_", " ")), element("dd", "", words)];
+  };
+  const groups = [...Map.groupBy(rates, (rate) => rate.what)];
+  byId(id).replaceChildren(...groups.sort(([a], [b]) => a.localeCompare(b)).flatMap(line));
 }
 
 function showHappenings(reports) {

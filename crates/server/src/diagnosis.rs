@@ -4,20 +4,22 @@ use kestrel_replica::Standing;
 use kestrel_types::{Provenance, ReplicaId, quorum};
 use serde::Serialize;
 
-use crate::Report;
+use crate::{Report, usage::Late};
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;
 /// Longer than any election takes.
 const STUCK_MS: u64 = 2000;
+/// More refusals than members' mistakes explain: somebody attacks, or somebody is being held back.
+const REFUSALS_PER_SECOND: f64 = 100.0;
 
 /// How a cluster is, in a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every replica takes full part.
+    /// Every replica takes full part, and members are answered in good time.
     Healthy,
-    /// Transfers settle, with less to spare than there should be.
+    /// Transfers settle, but late, or with less to spare than there should be.
     Degraded,
     /// Transfers do not settle.
     Stalled,
@@ -195,6 +197,7 @@ impl Cluster<'_> {
         for report in self.reached() {
             let id = report.id;
             troubles.extend(self.ailment(report).map(|what| format!("Replica {id} {what}")));
+            troubles.extend(traffic_troubles(report).map(|what| format!("Replica {id} {what}")));
             let is_up = |peer: ReplicaId| self.0.get(peer.index()).is_some_and(Option::is_some);
             troubles.extend(report.links_down.iter().filter(|link| is_up(link.peer)).map(|link| {
                 format!(
@@ -249,6 +252,27 @@ impl Cluster<'_> {
     }
 }
 
+/// What is wrong between a replica and its callers.
+fn traffic_troubles(Report { late, lag_ms, usage, .. }: &Report) -> impl Iterator<Item = String> {
+    let late = late.map(|Late { members, of_members, limit_ms, longest_ms }| {
+        format!(
+            "answers {members} of its {of_members} members late: in up to {longest_ms} ms, where \
+             {limit_ms} should do."
+        )
+    });
+    let lag = (*lag_ms as f64 > SLOW_MS).then(|| format!("is {lag_ms} ms behind its members."));
+    let slow = late.or(lag).map(|it| format!("{it} The heaviest are {}.", usage.name_heaviest()));
+    let refusing = (usage.refused_per_second > REFUSALS_PER_SECOND).then(|| {
+        format!(
+            "refuses callers {:.0} times a second, most of all {}. Block an address at the \
+             firewall; limit or suspend a member with `kestrel member`.",
+            usage.refused_per_second,
+            usage.name_most_refused()
+        )
+    });
+    slow.into_iter().chain(refusing)
+}
+
 /// "replica 1", or "replicas 1, 2 and 5".
 fn name(ids: &[ReplicaId]) -> String {
     let mut ids: Vec<_> = ids.iter().map(ToString::to_string).collect();
@@ -266,7 +290,7 @@ mod tests {
     use super::*;
 
     /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
-    /// Hung, or `-`.
+    /// Behind its members, Hung, or `-`.
     fn cluster(sketch: &str) -> Vec<Option<Report>> {
         let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
         let report = |(id, letter)| {
@@ -297,6 +321,9 @@ mod tests {
                 durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
                 stuck_ms: if sketch.contains('H') { 9000 } else { 0 },
                 wait_ms: None,
+                late: None,
+                lag_ms: if letter == 'B' { 3000 } else { 0 },
+                usage: Default::default(),
                 history_missing_blocks: 0,
                 waiting_for: Vec::new(),
                 links_down: Vec::new(),
@@ -315,6 +342,7 @@ mod tests {
             ("F-FLF-F", Health::Degraded, "Replica 5 cannot be reached"),
             ("FFCLFFF", Health::Degraded, "Replica 2 is catching up: 600 blocks to go"),
             ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
+            ("FFFLFBF", Health::Degraded, "Replica 5 is 3000 ms behind its members"),
             ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
             ("FFFF---", Health::Stalled, "no leader has a majority yet"),
             ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),

@@ -19,12 +19,13 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::{
+    arrival::{self, Lag},
     bootstrap::{self, Bootstrap},
     mailbox::Budget,
     metrics::Metrics,
     service::SnapshotFiles,
     switchboard::Switchboard,
-    usage::Usage,
+    usage::{Party, Resource, Usage},
 };
 
 /// What may wait for the replica's thread on behalf of clients.
@@ -68,7 +69,10 @@ impl Gateway {
     /// mostly on the replica's own thread but perhaps before this returns,
     /// so it should do no more than push onto a channel.
     pub fn submit_with(&self, batch: &Batch, done: impl FnOnce(Submitted) + Send + 'static) {
-        let call = self.board.calls.open(Caller::Submitter(Instant::now(), Box::new(done)));
+        let (member, requests) = (batch.client.member, batch.requests.len() as u64);
+        self.usage().charge(Party::Member(member), Resource::Requests, requests);
+        let call =
+            self.board.calls.open(Caller::Submitter(member, arrival::current(), Box::new(done)));
         let submission = Submission::new(call, batch);
         self.ask(call, submission.size(), Event::Submit(submission));
     }
@@ -132,6 +136,10 @@ impl Gateway {
         &self.board.metrics.usage
     }
 
+    pub(crate) fn lag(&self) -> &Lag {
+        &self.board.metrics.lag
+    }
+
     /// How many connections the client port has.
     pub fn connections(&self) -> u32 {
         self.board.metrics.connections.get() as u32
@@ -164,7 +172,8 @@ impl Gateway {
 
 /// Whoever waits for a [`Reply`].
 enum Caller {
-    Submitter(Instant, Box<dyn FnOnce(Submitted) + Send>),
+    /// With the time at which its batch arrived.
+    Submitter(MemberId, Instant, Box<dyn FnOnce(Submitted) + Send>),
     Reader(oneshot::Sender<Result<Height, Retry>>),
 }
 
@@ -204,11 +213,16 @@ impl Calls {
             metrics.turned_away(retry);
         }
         match (caller, reply) {
-            (Caller::Submitter(since, done), Reply::Answered(_, answers)) => {
-                metrics.answered(&answers, since.elapsed());
+            (Caller::Submitter(member, since, done), Reply::Answered(_, answers)) => {
+                metrics.answered(member, &answers, since.elapsed());
                 done(Ok(answers));
             }
-            (Caller::Submitter(_, done), Reply::Retry(_, retry)) => done(Err(retry)),
+            (Caller::Submitter(member, _, done), Reply::Retry(_, retry)) => {
+                if matches!(retry, Retry::Overloaded(_)) {
+                    metrics.usage.refuse(Party::Member(member), "overloaded");
+                }
+                done(Err(retry));
+            }
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
             (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),
             (_, reply) => unreachable!("{reply:?} is of another kind than its call"),

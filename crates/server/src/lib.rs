@@ -12,6 +12,7 @@
 
 mod admin;
 mod api;
+mod arrival;
 mod bootstrap;
 mod budget;
 mod config;

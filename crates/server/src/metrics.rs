@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kestrel_replica::{Notice, Retry, TrustedBy};
-use kestrel_types::{Answer, Outcome, Timestamp};
+use kestrel_types::{Answer, MemberId, Outcome, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -16,7 +16,11 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Counters, Happening, usage::Usage};
+use crate::{
+    Counters, Happening,
+    arrival::Lag,
+    usage::{BY_THE_LEDGER, Latencies, Party, Summary, Usage},
+};
 
 const HAPPENINGS_MAX: usize = 8;
 /// Closest together around the wait that a wide-area network allows.
@@ -36,19 +40,24 @@ pub(crate) struct Metrics {
     rolled_back_blocks: Counter,
     waits: Histogram,
     rounds: Family<Label, Histogram, fn() -> Histogram>,
-    /// In microseconds, for each request answered since the last report.
-    recent_waits: Mutex<hdrhistogram::Histogram<u64>>,
+    pub(crate) latencies: Mutex<Latencies>,
+    /// Of the threads that serve members.
+    pub(crate) lag: Lag,
+    /// The last window of `usage` that was closed.
+    summary: Mutex<Summary>,
+    refused: Family<Label, Counter>,
     noticed: Mutex<(Counters, VecDeque<Happening>)>,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
-        let recent_waits = hdrhistogram::Histogram::new_with_max(3_600_000_000, 2);
         let retries = Family::<Label, Counter>::default();
         // Prometheus sees no rise in a series that it first meets above zero.
         retries.get_or_create(&[("reason", "overloaded")]).inc_by(0);
         let notices = Family::<Label, Counter>::default();
         notices.get_or_create(&[("event", "unread")]).inc_by(0);
+        let refused = Family::<Label, Counter>::default();
+        refused.get_or_create(&[("reason", "bad_key")]).inc_by(0);
         Self {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
@@ -62,7 +71,10 @@ impl Metrics {
             rounds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.000_125, 2.0, 15))
             }),
-            recent_waits: Mutex::new(recent_waits.expect("the bounds are valid")),
+            latencies: Mutex::default(),
+            lag: Lag::default(),
+            summary: Mutex::default(),
+            refused,
             noticed: Mutex::default(),
         }
     }
@@ -79,6 +91,7 @@ impl Metrics {
             answers "answers" "Requests answered by this gateway";
             refusals "refusals" "Requests that the ledger's rules refused";
             retries "retries" "Batches and reads turned away, to be sent again";
+            refused "refused" "Callers refused, throttled or disconnected, for any reason";
             notices "events" "Elections, rollbacks, catching up and the like";
             rolled_back_blocks "rolled_back_blocks" "Speculative blocks undone";
             waits "wait_seconds" "From a batch's arrival at this gateway to its final answer";
@@ -90,9 +103,9 @@ impl Metrics {
         self.rounds.get_or_create_owned(&[("worker", worker)])
     }
 
-    pub(crate) fn answered(&self, answers: &[Answer], wait: Duration) {
+    pub(crate) fn answered(&self, member: MemberId, answers: &[Answer], wait: Duration) {
         self.waits.observe(wait.as_secs_f64());
-        self.recent_waits.lock().saturating_record_n(wait.as_micros() as u64, answers.len() as u64);
+        self.latencies.lock().record(member, wait, answers.len());
         let mut settled = 0;
         for answer in answers {
             let kind = match answer {
@@ -115,6 +128,9 @@ impl Metrics {
             self.answers.get_or_create(&[("answer", kind)]).inc();
         }
         self.answers.get_or_create(&[("answer", "settled")]).inc_by(settled);
+        if let unsettled @ 1.. = answers.len() as u64 - settled {
+            self.usage.refuse_many(Party::Member(member), BY_THE_LEDGER, unsettled);
+        }
     }
 
     pub(crate) fn turned_away(&self, retry: Retry) {
@@ -165,13 +181,18 @@ impl Metrics {
         self.noticed.lock().1.clone()
     }
 
-    /// The median and the 99th percentile, in milliseconds, since this was last called.
-    pub(crate) fn take_waits(&self) -> Option<[f64; 2]> {
-        let mut waits = self.recent_waits.lock();
-        let at = |quantile| waits.value_at_quantile(quantile) as f64 / 1e3;
-        let quantiles = (!waits.is_empty()).then(|| [at(0.5), at(0.99)]);
-        waits.reset();
-        quantiles
+    /// Ends the window of `usage`, which lasted for `length`.
+    pub(crate) fn close_usage_window(&self, length: Duration) -> Summary {
+        let (summary, refusals) = self.usage.close_window(length);
+        for (reason, count) in refusals {
+            self.refused.get_or_create(&[("reason", reason)]).inc_by(count);
+        }
+        self.summary.lock().clone_from(&summary);
+        summary
+    }
+
+    pub(crate) fn usage_summary(&self) -> Summary {
+        self.summary.lock().clone()
     }
 }
 

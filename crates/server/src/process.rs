@@ -105,6 +105,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let stopped = settling.block_on(async {
         let capacity = port::capacity(files_max, config.client_threads());
         let service = Service::start(gateway, Budgets::new(capacity, for_clients.cpu.clone()));
+        tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
         let port = ClientPort {
             tls: tls.accept_client.clone(),

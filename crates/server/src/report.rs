@@ -10,6 +10,8 @@ use kestrel_replica::{Standing, Status};
 use kestrel_types::{Height, Provenance, ReplicaId, RulesVersion, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::usage::{Late, Summary};
+
 /// One replica at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -49,6 +51,15 @@ pub struct Report {
     pub stuck_ms: u64,
     /// The median and the 99th percentile of its members' recent waits, if there were any.
     pub wait_ms: Option<[f64; 2]>,
+    /// Set while many of its members are answered late.
+    #[serde(default)]
+    pub late: Option<Late>,
+    /// How far the threads that serve members are behind with their sockets.
+    #[serde(default)]
+    pub lag_ms: u64,
+    /// Who used it most in the last few seconds, and whom it refused most.
+    #[serde(default)]
+    pub usage: Summary,
     /// The blocks that its history still has to fill in from peers.
     pub history_missing_blocks: u64,
     /// The replicas that its roll call still needs, while it is suspect.

@@ -1,5 +1,6 @@
 //! Each procedure of `docs/operating.md`, followed on real processes.
 
+mod abuse;
 mod deploy;
 mod dev;
 mod recover;

@@ -20,7 +20,9 @@ async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
 
     let (alerts, manual) = (document("deploy/alerts.yml")?, document("docs/operating.md")?);
     let words = || alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
-    for metric in words().filter(|word| word.starts_with("kestrel_")) {
+    // This one has no series until somebody is refused, as in `abuse`.
+    let is_expected = |word: &&str| *word != "kestrel_most_refused_per_second";
+    for metric in words().filter(|word| word.starts_with("kestrel_")).filter(is_expected) {
         assert!(metrics.lines().any(|line| line.starts_with(metric)), "{metric} is not exported");
     }
     for alert in words().filter(|word| word.starts_with("Kestrel")) {

@@ -9,7 +9,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -36,7 +36,8 @@ async function freePorts(count) {
 async function startCluster(t) {
   const home = mkdtempSync(join(tmpdir(), "kestrel-console-"));
   const flags = ["--json", "--wan", `--traffic=${SCREENSHOT ? 60000 : 500}`, "--console-port=0"];
-  const dev = spawn(KESTREL, ["dev", ...flags, `--ports=${await freePorts(21)}`], {
+  const ports = await freePorts(21);
+  const dev = spawn(KESTREL, ["dev", ...flags, `--ports=${ports}`], {
     cwd: home,
     stdio: ["ignore", "pipe", "inherit"],
   });
@@ -48,7 +49,7 @@ async function startCluster(t) {
   });
   const [welcome] = await once(createInterface(dev.stdout), "line");
   const kestrel = (...words) => execFileSync(KESTREL, [...words, "--json"], { cwd: home });
-  return { home, kestrel, ...JSON.parse(welcome) };
+  return { home, kestrel, peerPort: ports[0], ...JSON.parse(welcome) };
 }
 
 async function openPage(t, origin) {
@@ -66,7 +67,7 @@ async function openPage(t, origin) {
 }
 
 test("the console", { timeout: 600_000 }, async (t) => {
-  const { home, kestrel, pids, console: address } = await startCluster(t);
+  const { home, kestrel, peerPort, pids, console: address } = await startCluster(t);
   const { origin } = new URL(address);
   const { page, faults } = await openPage(t, origin);
   const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
@@ -93,6 +94,12 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows("#p99", /^[1-9]/);
     assert.equal(await page.locator(".chart canvas").count(), 2);
     await pose(40);
+  });
+
+  await t.test("names the heaviest members, and a stranger that is refused", async () => {
+    await shows("#heaviest", /member 10\d: [1-9]/);
+    const knocking = setInterval(() => connect(peerPort, "127.0.0.1").on("error", () => {}).end(), 100);
+    await shows("#most-refused", /address 127\.0\.0\.1: [1-9]/).finally(() => clearInterval(knocking));
   });
 
   await t.test("carries on when the leader is killed", async () => {

@@ -11,7 +11,7 @@ use kestrel_replica::{Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{Versions, peers::LinkState, switchboard::Switchboard};
+use crate::{Versions, peers::LinkState, switchboard::Switchboard, usage::Rate};
 
 pub(super) struct Gauges {
     pub(super) board: Arc<Switchboard>,
@@ -39,6 +39,7 @@ impl Collector for Gauges {
             stuck,
         )?;
         self.queues(&mut page, &status)?;
+        self.members(&mut page)?;
         self.peers(&mut page, &status)?;
         self.machine(&mut page)
     }
@@ -116,6 +117,18 @@ impl Gauges {
         page.gauge("gateway_window_requests", help, window)
     }
 
+    fn members(&self, page: &mut Page<'_>) -> fmt::Result {
+        let metrics = &self.board.metrics;
+        let late = metrics.latencies.lock().late().map_or(0, |late| late.members) as f64;
+        page.gauge("late_members", "Members answered late, while that is over a tenth.", late)?;
+        let lag = metrics.lag.caught_up_to().elapsed().as_secs_f64();
+        page.gauge("client_lag_seconds", "How far it is behind with members' sockets.", lag)?;
+        let usage = metrics.usage_summary();
+        page.rates("heaviest_per_second", "Who used most, lately.", "resource", &usage.heaviest)?;
+        let help = "Who was refused most, lately.";
+        page.rates("most_refused_per_second", help, "reason", &usage.most_refused)
+    }
+
     fn peers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
         let peers = &self.board.peers;
         let round_trips =
@@ -166,6 +179,13 @@ impl Page<'_> {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         values.into_iter().try_for_each(|(which, value)| {
             family.encode_family(&[(label, which.to_string())])?.encode_gauge(&value)
+        })
+    }
+
+    fn rates(&mut self, name: &str, help: &str, label: &str, rates: &[Rate]) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        rates.iter().try_for_each(|Rate { party, what, per_second }| {
+            family.encode_family(&[party.label(), (label, what.clone())])?.encode_gauge(per_second)
         })
     }
 

@@ -9,16 +9,17 @@
 //! | `POST /vouch` | the process's owner | see [`token_path`] |
 //! | `/` | the operator | the [`console`] |
 //!
-//! Nothing that anyone may read here says anything about a member.
+//! What anyone may read here names the busiest members and their rates, but no account or amount.
 
 mod console;
 mod gauges;
+mod traffic;
 
 use std::{
     io,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use axum::{
@@ -104,8 +105,11 @@ impl Admin {
     }
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
+        tokio::spawn(traffic::keep_summarizing(self.board.clone()));
         loop {
-            let report = self.report(self.board.metrics.take_waits());
+            let limit = traffic::latency_limit(&self.status());
+            let wait_ms = self.board.metrics.latencies.lock().close_interval(Instant::now(), limit);
+            let report = self.report(wait_ms);
             self.board.peers.file_report(report.id, report);
             sleep(REPORT_INTERVAL).await;
         }
@@ -147,6 +151,9 @@ impl Admin {
             durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
             stuck_ms: board.stuck_for().as_millis() as u64,
             wait_ms,
+            late: board.metrics.latencies.lock().late(),
+            lag_ms: board.metrics.lag.caught_up_to().elapsed().as_millis() as u64,
+            usage: board.metrics.usage_summary(),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
             waiting_for: status.waiting_for.clone(),
             links_down: links_down.collect(),

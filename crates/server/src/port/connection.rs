@@ -53,7 +53,8 @@ pub(super) struct Connection {
 
 impl Connection {
     pub(super) fn new(service: Arc<Service>, cluster: ClusterId, meter: Arc<Meter>) -> Self {
-        let (valve, identified, certificate, key, unwritten) = Default::default();
+        let valve = Arc::new(Valve::new(service.lag().clone()));
+        let (identified, certificate, key, unwritten) = Default::default();
         Self { service, cluster, meter, valve, identified, certificate, key, unwritten }
     }
 

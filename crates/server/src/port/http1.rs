@@ -15,6 +15,7 @@ use super::{
     connection::Connection,
     socket::Socket,
 };
+use crate::arrival;
 
 /// HTTP/1.1 with a bound on all that a connection can make the server hold.
 pub(crate) fn builder() -> Builder {
@@ -58,6 +59,6 @@ async fn answer(
     };
     // Dropping the set ends the call.
     let mut task = JoinSet::new();
-    task.spawn_on(work, &runtime);
+    task.spawn_on(arrival::scope(connection.valve.input.since(), work), &runtime);
     task.join_next().await?.ok()?
 }

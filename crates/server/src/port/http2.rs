@@ -26,6 +26,7 @@ use super::{
     inbound::{self, Inbound},
     socket::Socket,
 };
+use crate::arrival;
 
 const STREAMS_MAX: u32 = 1024;
 /// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so the rest are reset.
@@ -106,7 +107,8 @@ async fn accept(
         let call = Call::new(api, connection, &head, admission);
         let runtime = call.runtime();
         // Boxed, because a task that has ended keeps its size until it is joined.
-        calls.spawn_on(Box::pin(run(call, head, body, responder)), &runtime);
+        let call = arrival::scope(connection.valve.input.since(), run(call, head, body, responder));
+        calls.spawn_on(Box::pin(call), &runtime);
     }
     Ok(())
 }
@@ -117,7 +119,9 @@ async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<
     // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
     // connection has been charged for reading.
     poll_fn(|context| {
-        pump.poll(context);
+        if pump.poll(context) {
+            arrival::renew(call.connection.valve.input.since());
+        }
         work.as_mut().poll(context)
     })
     .await;

@@ -45,10 +45,11 @@ pub(super) fn split(stream: RecvStream, lease: Lease) -> (Inbound, Pump) {
 }
 
 impl Pump {
-    /// Takes all that has arrived.
-    pub(super) fn poll(&self, context: &mut Context<'_>) {
-        let Some(received) = self.0.upgrade() else { return };
+    /// Takes all that has arrived. Says whether that is the first since the handler had read everything.
+    pub(super) fn poll(&self, context: &mut Context<'_>) -> bool {
+        let Some(received) = self.0.upgrade() else { return false };
         let Received { stream, unread, lease, end, reader } = &mut *received.lock();
+        let was_drained = unread.is_empty();
         while end.is_none()
             && let Poll::Ready(data) = stream.poll_data(context)
         {
@@ -66,6 +67,7 @@ impl Pump {
         {
             reader.wake();
         }
+        was_drained && !unread.is_empty()
     }
 }
 

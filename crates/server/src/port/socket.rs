@@ -19,11 +19,12 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
+use crate::arrival::{InputClock, Lag};
+
 /// A read counts as at least this many bytes, because each TLS record has a cost of its own.
 const READ_BYTES_MIN: usize = 64;
 
 /// What a connection's task and its socket tell each other, past the library that owns the socket.
-#[derive(Default)]
 pub(super) struct Valve {
     /// What may still be read before the task must yield.
     pub(super) quantum_left: AtomicUsize,
@@ -33,6 +34,14 @@ pub(super) struct Valve {
     pub(super) has_moved: AtomicBool,
     /// Read and written since they were last recorded.
     pub(super) bytes: AtomicUsize,
+    pub(super) input: InputClock,
+}
+
+impl Valve {
+    pub(super) fn new(lag: Lag) -> Self {
+        let (quantum_left, is_blocked, has_moved, bytes) = Default::default();
+        Self { quantum_left, is_blocked, has_moved, bytes, input: InputClock::new(lag) }
+    }
 }
 
 pub(super) struct Socket {
@@ -66,7 +75,9 @@ impl AsyncRead for Socket {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let input = ready!(Pin::new(&mut *tls).poll_fill_buf(context))?;
+        let input = Pin::new(&mut *tls).poll_fill_buf(context);
+        valve.input.note_read(input.is_ready());
+        let input = ready!(input)?;
         let bytes = input.len().min(buffer.remaining()).min(left);
         buffer.put_slice(&input[..bytes]);
         Pin::new(tls).consume(bytes);

@@ -42,7 +42,7 @@ use self::{
     quota::Quotas,
 };
 pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
-use crate::{Gateway, budget::Budgets, usage::Usage};
+use crate::{Gateway, arrival::Lag, budget::Budgets, usage::Usage};
 
 /// The largest body of a call that carries one batch.
 pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
@@ -80,6 +80,10 @@ impl Service {
 
     pub(crate) fn budgets(&self) -> &Arc<Budgets> {
         &self.budgets
+    }
+
+    pub(crate) fn lag(&self) -> &Lag {
+        self.gateway.lag()
     }
 
     pub(crate) fn usage(&self) -> &Usage {

@@ -6,9 +6,11 @@
 //!
 //! Nothing here decides whom to refuse: the budgets do.
 
+mod latency;
 mod sketch;
 
 use std::{
+    cmp::Ordering,
     collections::BTreeMap,
     fmt,
     net::{IpAddr, Ipv6Addr},
@@ -20,10 +22,16 @@ use kestrel_types::MemberId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::latency::Late;
+pub(crate) use self::latency::Latencies;
 use self::sketch::Sketch;
 
 /// How many members, and how many addresses, each ranking names.
 const NAMED_MAX: usize = 3;
+
+/// The reason for requests that were ordered and did not settle. They are the ledger's everyday
+/// business, so they are ranked, but are no sign of trouble.
+pub(crate) const BY_THE_LEDGER: &str = "by_the_ledger";
 
 /// Whoever caused a cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +55,14 @@ impl Party {
         })
     }
 
+    /// As a metric's label.
+    pub(crate) fn label(self) -> (&'static str, String) {
+        match self {
+            Self::Member(member) => ("member", member.to_string()),
+            Self::Address(address) => ("address", address.to_string()),
+        }
+    }
+
     fn kind(self) -> usize {
         usize::from(matches!(self, Self::Address(_)))
     }
@@ -54,10 +70,8 @@ impl Party {
 
 impl fmt::Display for Party {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Member(member) => write!(f, "member {member}"),
-            Self::Address(address) => write!(f, "address {address}"),
-        }
+        let (kind, name) = self.label();
+        write!(f, "{kind} {name}")
     }
 }
 
@@ -106,6 +120,28 @@ pub struct Summary {
     pub heaviest: Vec<Rate>,
     /// Each with the reason.
     pub most_refused: Vec<Rate>,
+    /// All refusals but the ledger's, of named and unnamed parties alike.
+    pub refused_per_second: f64,
+}
+
+impl Summary {
+    /// The heaviest party for each resource, in words.
+    pub(crate) fn name_heaviest(&self) -> String {
+        let by_resource = self.heaviest.chunk_by(|one, next| one.what == next.what);
+        in_words(by_resource.filter_map(|rates| rates.iter().max_by(|a, b| a.by_size(b))))
+    }
+
+    /// The most refused parties, in words.
+    pub(crate) fn name_most_refused(&self) -> String {
+        let mut rates = Vec::from_iter(&self.most_refused);
+        rates.sort_by(|a, b| b.by_size(a));
+        in_words(rates.into_iter().take(NAMED_MAX))
+    }
+}
+
+fn in_words<'a>(rates: impl Iterator<Item = &'a Rate>) -> String {
+    let words = Vec::from_iter(rates.map(Rate::to_string));
+    if words.is_empty() { "none that stands out".into() } else { words.join(", ") }
 }
 
 /// How often something happened to one party. It may be a little low, and is never too high.
@@ -118,6 +154,18 @@ pub struct Rate {
     pub what: String,
     /// The mean over the window.
     pub per_second: f64,
+}
+
+impl Rate {
+    fn by_size(&self, other: &Self) -> Ordering {
+        self.per_second.total_cmp(&other.per_second)
+    }
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({}: {:.0}/s)", self.party, self.what, self.per_second.ceil())
+    }
 }
 
 impl Usage {
@@ -140,19 +188,24 @@ impl Usage {
     }
 
     /// Ends the window, which lasted for `length`. Also gives its exact refusals by reason.
-    pub fn close_window(&self, length: Duration) -> (Summary, BTreeMap<&'static str, u64>) {
+    pub(crate) fn close_window(&self, length: Duration) -> (Summary, BTreeMap<&'static str, u64>) {
         let Window { charged, refused, refusals_by_reason } = std::mem::take(&mut *self.0.lock());
+        let per_second = |count: u64| (count as f64 * 10.0 / length.as_secs_f64()).round() / 10.0;
         let rate = |party, what: &str, count| Rate {
             party,
             what: what.into(),
-            per_second: (count as f64 * 10.0 / length.as_secs_f64()).round() / 10.0,
+            per_second: per_second(count),
         };
+        let troubles = refusals_by_reason.iter().filter(|(reason, _)| **reason != BY_THE_LEDGER);
         let heaviest = Resource::ALL.into_iter().zip(charged).flat_map(|(resource, sketches)| {
             top(sketches).map(move |(party, count)| rate(party, resource.name(), count))
         });
         let most_refused = top(refused).map(|((party, reason), count)| rate(party, reason, count));
-        let summary =
-            Summary { heaviest: heaviest.collect(), most_refused: most_refused.collect() };
+        let summary = Summary {
+            heaviest: heaviest.collect(),
+            most_refused: most_refused.collect(),
+            refused_per_second: per_second(troubles.map(|(_, count)| count).sum()),
+        };
         (summary, refusals_by_reason)
     }
 }
