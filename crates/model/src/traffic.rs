@@ -258,6 +258,7 @@ impl Traffic {
             0 => u64::MAX - jitter,
             1 => i64::MAX as u64 - 1 + jitter,
             2..5 => (1 << 62) - jitter,
+            5..8 => jitter,
             _ => self.random.random_range(0..12) * 5,
         })
     }

@@ -1,0 +1,80 @@
+//! All that a golden log must show. Each list is also an exhaustive `match`, so a new operation,
+//! effect or refusal does not compile until it is listed under the rules that introduce it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kestrel_types::{
+    Admin, Admin::*, Effect, Effect::*, Executed, Operation, Outcome::*, Refusal, Refusal::*,
+    RulesVersion,
+};
+
+/// Defines a function that names a value's case, and the list of cases with their first rules.
+macro_rules! cases {
+    (
+        $name:ident($type:ty), $list:ident;
+        $($since:ident: [$($case:pat),* $(,)?])*
+        $(; $other:pat => $then:expr)?
+    ) => {
+        const $list: &[(&str, RulesVersion)] =
+            &[$($((stringify!($case), RulesVersion::$since),)*)*];
+
+        fn $name(value: &$type) -> &'static str {
+            match value { $($($case => stringify!($case),)*)* $($other => $then)? }
+        }
+    };
+}
+
+cases! {
+    operation_case(Operation), OPERATIONS;
+    V1: [
+        Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
+        Operation::Release(_),
+    ];
+    Operation::Admin(admin) => command_case(admin)
+}
+
+cases! {
+    command_case(Admin), COMMANDS;
+    V1: [
+        AddMember { .. }, AddKey { .. }, RevokeKey { .. }, OpenAccount { .. }, SetFrozen { .. },
+        CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
+        SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
+    ]
+}
+
+cases! {
+    effect_case(Effect), EFFECTS;
+    V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired];
+    Recorded(Refused(refusal)) => refusal_case(refusal)
+}
+
+cases! {
+    refusal_case(Refusal), REFUSALS;
+    V1: [
+        ZeroAmount, SameAccount, InvalidLimit, UnknownPayee, NotOwner, AccountClosed,
+        AccountFrozen, CurrencyMismatch, InsufficientFunds, DebitCapExceeded, InvalidLink,
+        HoldExists, UnknownHold, HoldMismatch, ExceedsHold, InvalidLifetime, TooManyHolds,
+        NotOperator, UnknownMember, MemberExists, UnknownKey, KeyExists, LastOperatorKey,
+        UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
+        InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
+    ];
+    LedgerFull => "a table of 2^30 rows, which no golden file can hold"
+}
+
+/// The case that a request shows: its operation if it settled, and otherwise its effect.
+pub(crate) fn case(operation: &Operation, effect: &Effect) -> &'static str {
+    if *effect == Recorded(Settled) { operation_case(operation) } else { effect_case(effect) }
+}
+
+/// The cases of the rules that `history` begins under, which it does not show.
+pub(crate) fn missing(history: &[Arc<Executed>]) -> Vec<&'static str> {
+    let mut shown = BTreeSet::new();
+    for block in history {
+        for ((_, request), effect) in block.body.requests().zip(&block.effects) {
+            shown.extend([case(&request.operation, effect), effect_case(effect)]);
+        }
+    }
+    let all = [OPERATIONS, COMMANDS, EFFECTS, REFUSALS].concat().into_iter();
+    let due = all.filter(|(_, since)| *since <= history[0].header.rules);
+    due.map(|(name, _)| name).filter(|name| !shown.contains(name)).collect()
+}

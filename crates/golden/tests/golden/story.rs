@@ -1,0 +1,165 @@
+//! Makes up the blocks and messages that an unreleased version pins. Once they are pinned, the
+//! tests read them from the files, so this may change freely.
+
+use anyhow::{Result, bail};
+use kestrel_ledger::{Genesis, Ledger, Options};
+use kestrel_model::{Shape, Traffic, attested_block, block};
+use kestrel_server::Transcript;
+use kestrel_types::*;
+
+use crate::{cases, files, release::Files};
+
+const SHAPE: Shape = Shape { accounts: 14, batches_max: 16, others_share: 0.5 };
+const RANDOM_BLOCKS: u64 = 150;
+const SWEEP_ROWS_MAX: u32 = 2;
+const SEEDS_MAX: u64 = 5000;
+
+/// Random traffic shows far more of the rules' order and bounds than a script would. This takes the
+/// first seed that leaves out no case.
+pub(crate) fn pin() -> Result<Files> {
+    let mut fewest_missing: Option<Vec<_>> = None;
+    for seed in 0..SEEDS_MAX {
+        let mut traffic = Traffic::new(seed, SHAPE);
+        let mut genesis = Genesis { cluster: files::CLUSTER, ..traffic.genesis() };
+        genesis.limits.sweep_rows_max = SWEEP_ROWS_MAX.try_into()?;
+        let new_ledger = || Ledger::genesis(genesis.clone(), Options::default());
+        let blocks = blocks(&mut traffic, new_ledger()?);
+        let missing = cases::missing(&new_ledger()?.execute(&blocks));
+        if missing.is_empty() {
+            let mut files = files::write(new_ledger()?, &blocks)?;
+            files.extend(files::under("peers", conversation()?));
+            return Ok(files);
+        }
+        fewest_missing = fewest_missing.into_iter().chain([missing]).min_by_key(Vec::len);
+    }
+    bail!("the model's traffic never shows {:?}: teach it to", fewest_missing.unwrap_or_default())
+}
+
+/// Only the last block activates rules, so the trial rules execute none, and are free to change.
+fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
+    let mut blocks = vec![bounds(Height(1)), unknown_operation(Height(2)), crowds(Height(3))];
+    blocks.push(block(Height(4), Timestamp(3000), &[]));
+    ledger.execute(&blocks);
+    while ledger.tip().height.0 < RANDOM_BLOCKS {
+        let (parent, block) = (*ledger.tip(), traffic.block(ledger.tip().height.next()));
+        let header = ledger.execute(std::slice::from_ref(&block))[0].header;
+        if header.next_rules == parent.next_rules {
+            blocks.push(block);
+        } else {
+            ledger.rollback(parent.height);
+        }
+    }
+    let activate =
+        Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [ReplicaId(2)].into() };
+    let support = Support(vec![Some(RulesVersion::TRIAL), Some(RulesVersion::TRIAL), None]);
+    let batch = operators_batch(1000, vec![admin(activate)]);
+    blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
+    blocks
+}
+
+fn admin(command: Admin) -> Operation {
+    Operation::Admin(command.into())
+}
+
+fn operators_batch(first_seq: u64, operations: Vec<Operation>) -> Batch {
+    let numbered = operations.into_iter().zip(first_seq..);
+    let requests = numbered.map(|(operation, seq)| Request { seq: Seq(seq), operation }).collect();
+    Batch {
+        client: ClientId { member: MemberId::OPERATOR, number: 1 << 40 },
+        key: KeyId(0),
+        requests,
+    }
+}
+
+/// Requests on both sides of the bounds that random traffic seldom comes near.
+fn bounds(height: Height) -> Block {
+    let (payer, payee) = (AccountId(1000), AccountId(1001));
+    let (owner, currency) = (MemberId::OPERATOR, Currency::EUR);
+    let commands = [
+        Admin::OpenAccount { account: payer, owner, currency },
+        Admin::OpenAccount { account: payee, owner, currency },
+        Admin::Issue { account: payer, amount: Amount(100) },
+    ];
+    let transfer = Transfer::new(payer, payee, Amount(1));
+    let hold =
+        |lifetime_ms| Hold { id: HoldId(lifetime_ms), transfer: transfer.clone(), lifetime_ms };
+    let link = |legs| Operation::Linked(vec![transfer.clone(); legs].into());
+    let mut operations = Vec::from(commands.map(admin));
+    let lifetimes = [HOLD_LIFETIME_MS_MAX, HOLD_LIFETIME_MS_MAX + 1];
+    operations.extend(lifetimes.map(|lifetime_ms| Operation::Hold(hold(lifetime_ms).into())));
+    operations.extend([LINKED_TRANSFERS_MAX, LINKED_TRANSFERS_MAX + 1].map(link));
+    let (member, spare) = (MemberId(1), AccountId(1002));
+    let pay = |from, to| Operation::Transfer(Transfer::new(from, to, Amount(5)));
+    let retire = Admin::RetireClients { member, first: 1000, last: 2000 };
+    operations.extend([
+        admin(Admin::OpenAccount { account: spare, owner, currency }),
+        admin(Admin::SetOverdraft { account: spare, limit: Amount(5) }),
+        pay(spare, payee),
+        admin(Admin::SetOverdraft { account: spare, limit: Amount(4) }),
+        pay(payee, spare),
+        admin(Admin::CloseAccount { account: spare }),
+        pay(payee, spare),
+        admin(Admin::SetFrozen { account: spare, frozen: false }),
+        admin(Admin::RetireClients { member, first: 0, last: u64::MAX }),
+        admin(Admin::RevokeKey { member: owner, key: KeyId(0) }),
+        admin(retire.clone()),
+        admin(retire),
+    ]);
+    for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
+        let name = "n".repeat(length).into();
+        operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));
+    }
+    block(height, Timestamp(0), &[operators_batch(0, operations)])
+}
+
+/// More holds that expire together than a block releases, of two members in turn; and more holds
+/// and clients than one command of the operator frees.
+fn crowds(height: Height) -> Block {
+    let (mut setup, mut batches) = (Vec::new(), Vec::new());
+    let (crowd, currency) = (u64::from(SWEEP_ROWS_MAX) + 1, Currency::EUR);
+    for (member, shortest_ms) in [(1, 1), (2, 1), (3, 99)].map(|(id, ms)| (MemberId(id), ms)) {
+        let account = AccountId(2000 + member.0);
+        setup.push(Admin::OpenAccount { account, owner: member, currency });
+        setup.push(Admin::Issue { account, amount: Amount(100) });
+        for (number, lifetime_ms) in (3000..3000 + crowd).zip(shortest_ms..) {
+            let transfer = Transfer::new(account, AccountId(1000), Amount(5));
+            let hold = Operation::Hold(Hold { id: HoldId(number), transfer, lifetime_ms }.into());
+            batches.push(Batch {
+                client: ClientId { member, number },
+                ..operators_batch(0, vec![hold])
+            });
+        }
+    }
+    let sweeps = [
+        Admin::ReleaseHolds { member: MemberId(3), lasting_until: Timestamp(0) },
+        Admin::RetireClients { member: MemberId(3), first: 3000, last: 4000 },
+    ];
+    batches.insert(0, operators_batch(200, setup.into_iter().map(admin).collect()));
+    batches.push(operators_batch(300, sweeps.map(admin).into()));
+    block(height, Timestamp(0), &batches)
+}
+
+/// A block with a batch of some later release between two sound ones.
+fn unknown_operation(height: Height) -> Block {
+    let encode = |seq| codec::encode(&operators_batch(seq, vec![Operation::Release(HoldId(0))]));
+    let mut unknown = encode(101);
+    let tag = unknown.len() - 2;
+    unknown[tag] = 127;
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+    let parcel = Parcel { ticket, bytes: [encode(100), unknown, encode(102)].concat().into() };
+    let id = BlockId { term: Term(1), height };
+    Block { id, bytes: Block::pack(Timestamp(0), &[0; 32], &[parcel]) }
+}
+
+/// What the replicas of a small cluster say as it starts, settles, and takes back an empty disk.
+fn conversation() -> Result<Files> {
+    let messages = (kestrel_fuzz::target("envelope").seeds)().into_iter().map(hex::encode);
+    let links = (kestrel_fuzz::target("link").seeds)();
+    let links = links.iter().filter_map(|seed| Transcript::read(&seed[1..], seed.len()));
+    let reports = links.flat_map(|link| link.reports).map(|it| serde_json::to_string(&it));
+    let reports: Vec<_> = reports.collect::<Result<_, _>>()?;
+    Ok(Files::from([
+        ("messages.hex".into(), files::lines(messages)),
+        ("reports.jsonl".into(), files::lines(reports)),
+    ]))
+}
