@@ -125,16 +125,10 @@ fn receipts(blocks: &[FinalBlock]) -> Vec<u8> {
             let operation = &request.operation;
             if is_valid
                 && shown.insert(case(operation, effect))
-                && let Some(whole) = Receipt::build(
-                    &executed.body,
-                    &executed.effects,
-                    index,
-                    certify(executed.header),
-                    |_| true,
-                )
+                && let Some(whole) = Receipt::build(executed, index, certify(executed.header))
             {
                 let is_paid = whole.outcome == Outcome::Settled && !operation.payments().is_empty();
-                receipts.extend(is_paid.then(|| whole.clone()));
+                receipts.extend(is_paid.then(|| whole.clone().redacted(|_| false)));
                 receipts.push(whole);
             }
         }

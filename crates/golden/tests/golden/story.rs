@@ -136,6 +136,11 @@ fn crowds(height: Height) -> Block {
     ];
     batches.insert(0, operators_batch(200, setup.into_iter().map(admin).collect()));
     batches.push(operators_batch(300, sweeps.map(admin).into()));
+    // The last rows move into the places of those that expire, and so show in which order they did.
+    let transfer = Transfer::new(AccountId(1000), AccountId(1001), Amount(1));
+    let lasting = |id| Hold { id: HoldId(id), transfer: transfer.clone(), lifetime_ms: 99 };
+    batches
+        .push(operators_batch(400, (0..4).map(|id| Operation::Hold(lasting(id).into())).collect()));
     block(height, Timestamp(0), &batches)
 }
 
