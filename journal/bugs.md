@@ -171,3 +171,5 @@ that failed first.
 | A power cut just after a snapshot was fetched took final blocks out of the history. Found by reading. | The snapshot replaces the log, which stood in for what the history had not synced. | The history is synced before the snapshot goes on the shelf (`a_power_cut_after_a_fetch_loses_no_block_that_was_final_before_it`). |
 | The first half second of a flood delayed bystanders by 100 to 300 ms more when each block grew by a few bytes. | The throttle counted a block's framing as work, so a slow executor looked fast under light load. | It counts only parcels. |
 | After ten seconds of overload, a million transfers of the largest members were never answered, while the archive threads ran at 100%. | A repeat decoded and sorted the whole block of its first attempt, the cache held five such blocks, and a merged retry spans hundreds. That outlasted the client's timeout, so each gateway in turn was given the same work. | [A repeat reads only its own batch](repeats.md), on a thread of its own (`a_repeat_reads_little_however_large_its_block`). |
+| A release that changed a result called every replica diverged, and a good backup unsound. | Nothing named the rules under which a block had been executed. | [Versions of the rules](versions.md), and golden files that fail on such a change. |
+| An operation that a replica did not know vanished with the rest of its parcel. By reading, its gateway would then have answered with other requests' outcomes, or crashed. | `Block::open` did not say where it had stopped. | It does. The gateway answers the unread batch and forwards the rest again (the simulator's `batch_unread`). |

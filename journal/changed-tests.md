@@ -141,3 +141,5 @@ bounded, a refusal of any other member fails the test too.
 | `a_replica_that_missed_a_revocation_honours_the_key_for_ten_seconds_at_most` vouches for the restarted replica | It waited for a replica that restarts while cut off to be trusted by its boot marker alone, which is the defect of [the moved disk](recovery.md). | The same read is still refused by a replica that is trusted, freshly started and cut off, and now also before it is trusted. No limit moved. | not yet reviewed |
 | The simulator draws three more kinds of mischief (`MoveBack`, `MoveAndReturn`, `StaleTail`), restores a boot marker with half of the images, and bootstraps first disks | It could not move a replica, and a new cluster no longer starts by itself. Each seed now does something else. | No fault or check was removed. A replica that comes back must now also hold a log whose last term reaches the blocks that it signed. | not yet reviewed |
 | The scenarios' replicas start on bootstrapped disks (`Provenance::Unknown`), and the outsider's check and the lab run `kestrel bootstrap` | Seven empty disks now refuse to serve. | Only the set-up changed. | not yet reviewed |
+| A quarter of the simulator's seeds also upgrade: replicas restart on another release, the operator activates rules, some parcels are cut short, and there are at least four clients | It had no mixed versions | It only adds faults and checks, drawn from dice of their own, so the other seeds are as they were. A stop for an upgrade is allowed only to an old release, after an activation was sent | not yet reviewed |
+| `both_ends_learn_of_an_unknown_wire_version` sends a range of versions, and the hashes in the two `the_format_is_pinned` are new | The greeting and the header have new fields | The same refusal is demanded of both ends, and the same bytes are pinned | not yet reviewed |

@@ -26,8 +26,8 @@ No choice can stop an operator from rolling a replica back just after it was hea
 rests on the other half: a replica that meets newer rules stops. A dead machine must not block an upgrade for ever, so the command can
 leave replicas out. It names them, where a `--force` would also leave out one that happened to be down at that moment.
 
-The first form put an empty list into every block. That one byte took the scenario of a slow majority from under 350 ms to 451, which is
-how the throttle's counting of framing was [found](bugs.md#round-two). The list is now written only while some replica is ahead.
+The first form put an empty list into every block. That one byte took the scenario of a slow majority from under 350 ms to 451, because
+the throttle [counted framing as work](bugs.md#round-two). The list is now written only while some replica is ahead.
 
 ## Stopping at a block that is not final
 

@@ -136,7 +136,7 @@ fn receipts(blocks: &[FinalBlock]) -> Vec<u8> {
     lines(receipts.iter().map(|receipt| json::encode(&pb::Receipt::from(receipt))))
 }
 
-fn read(disk: &SimDisk) -> Result<Files> {
+pub(crate) fn read(disk: &SimDisk) -> Result<Files> {
     let file = |name: String| Ok((name.clone(), disk.read(&name)?.context("it was listed")?));
     disk.list()?.into_iter().map(file).collect()
 }

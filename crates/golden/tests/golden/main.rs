@@ -13,12 +13,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use kestrel_api::{json, pb};
 use kestrel_cli::Backup;
+use kestrel_node::Fatal;
 use kestrel_replica::{Clock, Config, Envelope, Tuning};
 use kestrel_server::Report;
-use kestrel_store::SimDisk;
+use kestrel_store::{History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 
 use crate::release::for_each_release;
+
+const UNKNOWN: RulesVersion = RulesVersion(RulesVersion::NEWEST.0 + 1);
 
 #[test]
 fn every_block_executes_as_it_did() -> Result<()> {
@@ -145,11 +148,27 @@ fn a_backup_under_unknown_rules_asks_for_an_upgrade() -> Result<()> {
     for_each_release(|release| {
         let disk = release.disk("backup")?;
         let mut manifest = kestrel_store::backup::Manifest::read(&disk)?;
-        let rules = RulesVersion(RulesVersion::NEWEST.0 + 1);
-        manifest.end = files::certify(Header { rules, next_rules: rules, ..manifest.end.header });
+        manifest.end = files::certify(Header { next_rules: UNKNOWN, ..manifest.end.header });
         manifest.write(&disk)?;
         let error = Backup::on(disk, files::CLUSTER, files::keys()).err().context("it opened")?;
         ensure!(error.is::<UpgradeNeeded>() && !format!("{error:#}").contains("not sound"));
+        Ok(())
+    })
+}
+
+/// After a power cut the history can be ahead of the log, and so be the first to show newer rules.
+#[test]
+fn a_history_under_unknown_rules_is_left_as_it_is() -> Result<()> {
+    for_each_release(|release| {
+        let mut executed = release.history()?.swap_remove(0);
+        let header = &mut Arc::make_mut(&mut executed).header;
+        (header.rules, header.next_rules) = (UNKNOWN, UNKNOWN);
+        let disk = SimDisk::new();
+        let open = || History::open(disk.clone(), HistoryOptions::default());
+        open()?.append(&FinalBlock { executed, certificate: None })?;
+        let before = files::read(&disk)?;
+        ensure!(matches!(open().map_err(Fatal::from), Err(Fatal::Upgrade(_))));
+        ensure!(files::read(&disk)? == before);
         Ok(())
     })
 }
