@@ -126,7 +126,7 @@ class Reads:
     def receipts(self, call) -> list:
         """The log's entry as this caller may see it, or None for no receipt.
 
-        There can be several: a refused request may name an account that is opened later, and the replica may or may
+        There can be several: a hold may name an account that is opened later, and the replica may or may
         not have got that far.
         """
         asked = call.request
@@ -136,6 +136,8 @@ class Reads:
             return [None]
         if call.member in (entry.member, OPERATOR):
             return [entry]
+        if entry.verdict == pb.VERDICT_REFUSED:
+            return [None]
         kind, body = proofs.operation(entry.request)
         parts = list(body.transfers) if kind == "linked" else [getattr(body, "transfer", body)]
         party_from = [self.party_from(call.member, part) for part in parts]

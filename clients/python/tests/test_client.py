@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from cluster import KESTREL, PATIENCE_S, Dev, dev
@@ -177,6 +178,39 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
                 assert logbook.seq(name) == seq
             assert path.parent.stat().st_ino in synced_sizes, "the file's name would be lost"
             os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
+
+
+def test_a_member_is_held_to_its_limits_and_keeps_its_numbers(cluster: Dev, tmp_path: Path) -> None:
+    seqs = iter(range(1, 100))
+    with cluster.client(0) as operator, cluster.client(4) as bank:
+
+        def command(**command: Any) -> None:
+            assert operator.submit(8, next(seqs), wire.Admin(**command)).settled
+
+        pay = Transfer(401, 402, 1)
+        with kestrel.Logbook(bank, 80, tmp_path / "logbook") as logbook:
+            settled = logbook.submit("paid", pay)
+            command(set_limits=wire.SetLimits(member=4, suspended=True, weight=2))
+            limits = bank.member_details(freshness="linearizable").limits
+            assert (limits.suspended, limits.weight, limits.holds_max) == (True, 2, 4096)
+            with pytest.raises(kestrel.Suspended):
+                logbook.submit("held up", pay)
+        command(set_limits=wire.SetLimits(member=4, suspended=False))
+        command(retire_clients=wire.RetireClients(member=4, first=80, last=80))
+        with kestrel.Logbook(bank, 80, tmp_path / "logbook") as logbook:
+            assert logbook.submit("paid", pay) == settled
+            for name in ("held up", "new"):
+                with pytest.raises(kestrel.Retired):
+                    logbook.submit(name, pay)
+
+        command(set_limits=wire.SetLimits(member=4, transfers_per_second=1))
+        bank.member_details(freshness="linearizable")
+        bank.submit_batch(81, [(seq, pay) for seq in range(1, 1000)])
+        with cluster.client(4, deadline_s=3) as impatient:
+            with pytest.raises(kestrel.Unknown, match="1 transfers a second"):
+                impatient.submit(81, 1000, pay)
+        command(set_limits=wire.SetLimits(member=4, transfers_per_second=80_000))
+        assert bank.submit(81, 1000, pay).settled
 
 
 def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: Dev) -> None:

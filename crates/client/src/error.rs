@@ -6,6 +6,9 @@ use kestrel_api::{Problem, ProblemCode};
 use kestrel_types::ReplicaId;
 
 /// Why a call has no result. A refusal is not among these: it is a [`Decision`](crate::Decision).
+///
+/// Only [`Conflict`](Self::Conflict) and [`Retired`](Self::Retired) rule out that some attempt has
+/// settled or will. After any other, a request must keep its number.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The deadline passed. A request **may yet settle**: send it again under the same number.
@@ -14,7 +17,8 @@ pub enum Error {
     /// The number was already used for a different operation. This one was not applied.
     #[error("conflict: this sequence number was already used for a different operation")]
     Conflict,
-    /// The number was used, or the data was written, before what the cluster still retains.
+    /// The data, or any use of the number, lies before what the cluster still retains. A request
+    /// **may have settled**.
     #[error("too old: the cluster no longer retains that history")]
     TooOld,
     /// The key is unknown or revoked. This says nothing of earlier attempts under the same number.
@@ -34,7 +38,7 @@ pub enum Error {
     /// There is no such thing, or it is another member's.
     #[error("not found: {0}")]
     NotFound(Arc<str>),
-    /// The call is malformed. Nothing was recorded.
+    /// The call is malformed. This attempt recorded nothing.
     #[error("invalid: {0}")]
     Invalid(Arc<str>),
     /// A replica's response breaks the contract, as one of a much newer version might.
@@ -44,7 +48,7 @@ pub enum Error {
     #[error("a replica gave a false proof: {0}")]
     FalseProof(#[from] kestrel_types::Invalid),
     /// The client already holds [`Options::queued_max`](crate::Options::queued_max) unsent
-    /// requests. This one was not sent.
+    /// requests. This attempt was not sent.
     #[error("the client's queue is full: wait for answers before submitting more")]
     QueueFull,
 }
@@ -91,7 +95,7 @@ pub enum Obstacle {
     #[error("replica {0} has not answered")]
     Unanswered(ReplicaId),
     /// The cluster asked this member to slow down.
-    #[error("the cluster is overloaded and holds this member back")]
+    #[error("the cluster is overloaded, or this member is over a limit, and is held back")]
     Overloaded,
     /// The request's number was used, and the replicas asked lack the history of that use.
     #[error("the number was used before, and its outcome is not at hand yet")]
@@ -99,8 +103,9 @@ pub enum Obstacle {
     /// The ledger takes no more gaps from this client, or no more clients from this member, or is
     /// still releasing the member's expired holds.
     #[error(
-        "too many client numbers or gaps in sequence numbers (send the missing numbers first), or \
-         expired holds that are still being released"
+        "too many client numbers or gaps in sequence numbers (send each skipped number's own \
+         request, or a transfer of zero), or expired holds that are still being released. Send the \
+         same again, under the same number"
     )]
     OverBound,
     /// The replica turned the call away for now.

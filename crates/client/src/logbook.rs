@@ -29,7 +29,7 @@ use std::{
 
 use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
 
-use crate::{Client, Error, Numbered, locked::LockedFile};
+use crate::{Client, Error, Freshness, Numbered, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
 const CLAIM: Seq = Seq(0);
@@ -39,6 +39,7 @@ pub struct Logbook {
     client: Client,
     number: u64,
     names: Names,
+    is_retired: bool,
 }
 
 /// Why a logbook cannot be used.
@@ -71,7 +72,8 @@ pub enum LogbookError {
 
 impl Logbook {
     /// Opens the logbook of the member's client `number`, or creates it if nothing has ever used
-    /// that client number.
+    /// that client number. If the operator has retired it, the logbook takes no new name, and the
+    /// ledger still says what became of the old ones.
     pub async fn open(
         client: &Client,
         number: u64,
@@ -79,7 +81,16 @@ impl Logbook {
     ) -> Result<Self, LogbookError> {
         let owner = format!("member {} client {number}", client.identity().member);
         let names = Names::open(path.as_ref(), &owner)?;
-        if client.next_seq(number).await? > names.next() {
+        let (is_behind, is_retired) = match client.next_seq(number).await {
+            Err(Error::Retired) if !names.seqs.is_empty() => {
+                match client.status(number, names.next(), Freshness::Session).await {
+                    Err(Error::Retired | Error::TooOld) => (false, true),
+                    used => (used?.is_some(), true),
+                }
+            }
+            next => (next? > names.next(), false),
+        };
+        if is_behind {
             return Err(LogbookError::Behind);
         }
         match client.submit(number, CLAIM, names.claim()).await {
@@ -89,13 +100,16 @@ impl Logbook {
             Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
             Err(error) => return Err(error.into()),
         }
-        Ok(Self { client: client.clone(), number, names })
+        Ok(Self { client: client.clone(), number, names, is_retired })
     }
 
     /// Binds `operation` to the number of `name`: one line of up to 256 bytes. A new name is first
     /// synced to the file, which blocks the thread. A known name with a different operation ends
     /// in [`Error::Conflict`] if the first was applied.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Numbered, LogbookError> {
+        if self.is_retired && !self.names.seqs.contains_key(name) {
+            return Err(Error::Retired.into());
+        }
         let seq = self.names.seq(name)?;
         Ok(Numbered { client: self.client.clone(), number: self.number, seq, operation })
     }

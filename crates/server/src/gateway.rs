@@ -10,6 +10,7 @@ use std::{
 };
 
 use kestrel_api::{Problem, pb};
+use kestrel_gateway::turned_away;
 use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Status, Submission};
@@ -22,6 +23,7 @@ use crate::{
     arrival::{self, Lag},
     bootstrap::{self, Bootstrap},
     mailbox::Budget,
+    members::Held,
     metrics::Metrics,
     service::SnapshotFiles,
     switchboard::Switchboard,
@@ -32,11 +34,11 @@ use crate::{
 const UNHANDLED_BYTES_MAX: usize = 16 << 20;
 
 /// One answer for each request of a batch, or why the batch must be sent again.
-pub type Submitted = Result<Vec<Answer>, Retry>;
+pub type Submitted = Result<Vec<Answer>, Problem>;
 
 /// Submits, reads and watches, on behalf of clients. Cheap to clone.
 ///
-/// It checks nothing: callers authenticate the member and bound the batch first.
+/// It checks only a member's limits: callers authenticate the member and bound the batch first.
 #[derive(Clone)]
 pub struct Gateway {
     board: Arc<Switchboard>,
@@ -62,7 +64,7 @@ impl Gateway {
     pub fn submit(&self, batch: &Batch) -> impl Future<Output = Submitted> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.submit_with(batch, |submitted| drop(sender.send(submitted)));
-        async { receiver.await.unwrap_or(Err(Retry::Draining)) }
+        async { receiver.await.unwrap_or_else(|_| Err(turned_away(Retry::Draining))) }
     }
 
     /// Like [`submit`](Self::submit), without a task for each batch. `done` runs exactly once,
@@ -71,6 +73,18 @@ impl Gateway {
     pub fn submit_with(&self, batch: &Batch, done: impl FnOnce(Submitted) + Send + 'static) {
         let (member, requests) = (batch.client.member, batch.requests.len() as u64);
         self.usage().charge(Party::Member(member), Resource::Requests, requests);
+        let is_serving = || self.board.status.borrow().serving;
+        let reservation = match self.board.members.admit(batch, self.keys.keys.len(), is_serving) {
+            Ok(reservation) => reservation,
+            Err(Held { reason, problem }) => {
+                self.usage().refuse(Party::Member(member), reason);
+                return done(Err(problem));
+            }
+        };
+        let done = move |submitted| {
+            drop(reservation);
+            done(submitted);
+        };
         let call =
             self.board.calls.open(Caller::Submitter(member, arrival::current(), Box::new(done)));
         let submission = Submission::new(call, batch);
@@ -221,7 +235,7 @@ impl Calls {
                 if matches!(retry, Retry::Overloaded(_)) {
                     metrics.usage.refuse(Party::Member(member), "overloaded");
                 }
-                done(Err(retry));
+                done(Err(turned_away(retry)));
             }
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
             (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, Status, Unresolved};
+use kestrel_replica::{Clock, Event, ExecutionJob, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -93,6 +93,7 @@ impl Switchboard {
     pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
         let (mut repeats, mut replies, mut envelopes) = (vec![], vec![], vec![]);
+        let mut finalized = vec![];
         for work in work {
             let losable = work.losable_bytes();
             match work {
@@ -104,6 +105,9 @@ impl Switchboard {
                 Work::Resolve(job) => repeats.push(job),
                 Work::Snapshot(job) => snapshots.push(job),
                 Work::Execution(job) => {
+                    if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
+                        finalized.push(blocks.clone());
+                    }
                     let refresh = self.members.refresh_after(&job);
                     execution.extend(iter::once(job).chain(refresh));
                 }
@@ -119,6 +123,7 @@ impl Switchboard {
             self.resolver.deliver(repeats),
             self.snapshots.deliver(snapshots),
         ));
+        finalized.iter().for_each(|blocks| self.members.charge(blocks));
         for reply in replies {
             self.calls.close(reply, &self.metrics);
         }

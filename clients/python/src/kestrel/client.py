@@ -38,14 +38,17 @@ transfer. A number is a height to reach at least, such as another client's `toke
 
 FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
-    operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "was used before what the cluster retains"),
+    operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "may have settled, but is past retention"),
     operation_pb2.VERDICT_KEY_REVOKED: (errors.Unauthenticated, "was sent with a revoked key"),
     operation_pb2.VERDICT_SUSPENDED: (errors.Suspended, "was sent while the member is suspended"),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
 RETRYABLE: dict[int, str] = {
     operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
-    operation_pb2.VERDICT_OVER_BOUND: "too many client numbers, sequence gaps or expired holds",
+    operation_pb2.VERDICT_OVER_BOUND: (
+        "too many client numbers, sequence gaps or expired holds: "
+        "send the same again, under the same number"
+    ),
 }
 
 

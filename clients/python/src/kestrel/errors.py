@@ -14,7 +14,7 @@ class Conflict(KestrelError):
 
 
 class TooOld(KestrelError):
-    """The number was used, or the data was written, before what the cluster still retains."""
+    """The data, or any use of the number, is past retention. A request may have settled."""
 
 
 class Unauthenticated(KestrelError):
@@ -42,7 +42,7 @@ class NotFound(KestrelError):
 
 
 class Invalid(KestrelError):
-    """The call is malformed. Nothing was recorded."""
+    """The call is malformed. This attempt recorded nothing."""
 
 
 class InvalidProof(KestrelError):

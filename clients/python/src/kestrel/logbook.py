@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Self
 
 from .client import Client
-from .errors import Conflict, LogbookError, TooOld
+from .errors import Conflict, LogbookError, Retired, TooOld
 from .model import Decision, Operation, Transfer
 
 
@@ -30,10 +30,14 @@ class Logbook:
     application that does not know how far it got simply starts again: the ledger answers what it
     has already applied with the first outcome, and applies the rest. Nothing else may ever have
     used the client number. When no old name can come up again, start a new file with a new one.
+
+    If the operator has retired the client number, the logbook takes no new name, and the ledger
+    still says what became of the old ones.
     """
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
         self._client, self._number, self._lock = client, number, threading.Lock()
+        self._is_retired = False
         self._file = open(path, "a+b")
         try:
             if not self._claim(self._load(Path(path))):
@@ -75,7 +79,7 @@ class Logbook:
 
     def _claim(self, id: str) -> bool:
         """Whether the client number is this file's, and the file has all that the ledger has."""
-        if self._client.next_seq(self._number) > len(self._seqs) + 1:
+        if self._is_behind():
             return False
         try:
             self._client.submit(self._number, 0, Transfer(0, 0, 0, f"logbook {id}"))
@@ -85,6 +89,18 @@ class Logbook:
             # The ledger no longer knows whose the claim was, but names follow only a won claim.
             return bool(self._seqs)
         return True
+
+    def _is_behind(self) -> bool:
+        try:
+            return self._client.next_seq(self._number) > len(self._seqs) + 1
+        except Retired:
+            if not self._seqs:
+                raise
+        self._is_retired = True
+        try:
+            return self._client.status(self._number, len(self._seqs) + 1) is not None
+        except (Retired, TooOld):
+            return False
 
     def _append(self, data: bytes) -> None:
         try:
@@ -112,6 +128,8 @@ class Logbook:
             raise ValueError("a payment's name is one line of 1 to 256 bytes")
         with self._lock:
             if name not in self._seqs:
+                if self._is_retired:
+                    raise Retired(f"client number {self._number} is retired, and takes no new name")
                 self._append(f"{name}\n".encode())
                 self._seqs[name] = len(self._seqs) + 1
             return self._seqs[name]

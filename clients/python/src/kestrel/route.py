@@ -30,6 +30,8 @@ RECHECK_S, SURVEY_S = 1.0, 60.0
 # A round trip is the least of this many pings. The first also pays for the connection.
 SAMPLES = 3
 ROUND_PAUSE_S = 0.05
+# A member that is over a limit may be told to wait for hours, but the operator can raise that.
+HOLD_MAX_S = 1.0
 
 LASTING: dict[str, type[errors.KestrelError]] = {
     "invalid": errors.Invalid,
@@ -87,7 +89,7 @@ class Route:
         self._changed = threading.Condition()
         self._closed = False
         # Nothing is sent before this, because a gateway asked for the wait.
-        self._held_until = 0.0
+        self._held_until, self._held_for = 0.0, ""
         for id, replica in enumerate(profile.replicas):
             options: list[tuple[str, int | str]] = [
                 ("grpc.ssl_target_name_override", f"replica-{id}.kestrel"),
@@ -148,7 +150,7 @@ class Route:
         obstacle = "no replica is serving"
         while (left := deadline - time.monotonic()) > 0:
             if (hold := self._held_until - time.monotonic()) > 0:
-                obstacle = "the cluster is overloaded and holds this member back"
+                obstacle = f"this member is held back: {self._held_for}"
                 time.sleep(min(hold, left))
             elif link := self._pick(avoid):
                 attempt = link.start(method, request, reply, min(left, ATTEMPT_MAX_S), self._key)
@@ -196,7 +198,8 @@ class Route:
             # The transport turns a message away for its size before Kestrel sees it.
             raise errors.Invalid(f"send fewer requests at once: {failed.details()}")
         if problem == "overloaded":
-            wait_s = max(int(metadata.get("retry-after-ms", 0)), 2) / 1000
+            wait_s = min(max(int(metadata.get("retry-after-ms", 0)), 2) / 1000, HOLD_MAX_S)
+            self._held_for = str(failed.details())
             self._held_until = max(self._held_until, time.monotonic() + wait_s)
             avoid.discard(link.id)
         elif problem in (None, "catching_up", "draining"):

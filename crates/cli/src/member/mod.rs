@@ -1,7 +1,7 @@
 //! The commands that speak to a running cluster as a member or as the operator.
 //!
 //! Those that change the ledger exit with 0 if the request settled, 3 if it was refused, 4 if its
-//! number belongs to another request, and 5 if its outcome is not yet known. Any command exits
+//! number belongs to another request or to a retired client, and 5 if its outcome is not yet known. Any command exits
 //! with 1 if it could not do its work.
 
 mod administer;

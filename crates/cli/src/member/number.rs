@@ -111,11 +111,19 @@ impl Submitted {
         let (code, (mut json, mut text)) = match self.result {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
             Err(error @ Error::Conflict) => (4, (undecided("conflict", &error), error.to_string())),
-            Err(error @ Error::Unknown(_)) => {
+            Err(error @ Error::Retired) => (4, (undecided("retired", &error), error.to_string())),
+            Err(error @ Error::Invalid(_)) => {
+                return Err(error).context(format!("--client {client} --seq {seq}"));
+            }
+            Err(error @ Error::TooOld) => {
+                let advice = "It may have settled. Check your own records before you pay it again.";
+                (5, (undecided("too_old", &error), format!("{error}\n{advice}")))
+            }
+            // The client may have sent it to several replicas, and this is the word of only one.
+            Err(error) => {
                 let advice = "It may still settle. Repeat the command with these two options:";
                 (5, (undecided("unknown", &error), format!("{error}\n{advice}")))
             }
-            Err(error) => return Err(error).context(format!("--client {client} --seq {seq}")),
         };
         (json["client"], json["seq"]) = (json!(client), json!(seq));
         text += &format!("\n  --client {client} --seq {seq}");

@@ -59,6 +59,49 @@ async fn a_member_reads_only_what_is_its_own() {
 }
 
 #[tokio::test]
+async fn a_payee_finds_no_trace_of_a_refusal() {
+    let cluster = launch(1).await;
+    let [operator, payer, payee] = [0, 1, 2].map(|member| Caller::new(&cluster, 0, member));
+    assert_eq!(payer.pay(1, 10, 20, 1).await["verdict"], "settled");
+    let all_it_sees = async || {
+        let mut seen = Vec::new();
+        for (path, part) in [
+            ("/v1/accounts/20", "account"),
+            ("/v1/accounts/20/proof", "blind"),
+            ("/v1/accounts/20/statement", "entries"),
+            ("/v1/feed?cursor.height=1", "entries"),
+            ("/v1/member", "member"),
+        ] {
+            seen.push(payee.get(path).await.ok()[part].take());
+            assert!(!seen[seen.len() - 1].is_null(), "{path}");
+        }
+        seen
+    };
+    let before = all_it_sees().await;
+
+    let hold = json!({ "id": "1", "transfer": transfer(10, 20, 5000), "lifetime_ms": "1000" });
+    let link = json!({ "transfers": [transfer(10, 20, 1), transfer(10, 30, 5000)] });
+    let refused = [
+        (&payer, json!({ "transfer": transfer(10, 20, 5000) })),
+        (&payer, json!({ "transfer": transfer(20, 10, 1) })),
+        (&payer, json!({ "hold": hold })),
+        (&payer, json!({ "confirm": { "id": "1", "transfer": transfer(10, 20, 1) } })),
+        (&payer, json!({ "linked": link })),
+        (&payer, json!({ "admin": { "close_account": { "account": "20" } } })),
+        (&operator, json!({ "admin": { "close_account": { "account": "20" } } })),
+    ];
+    for (seq, (sender, operation)) in (2..).zip(refused) {
+        let answer = sender.operate(seq, operation).await;
+        assert_eq!(answer["verdict"], "refused");
+        sender.get(&receipt_path(&answer)).await.ok();
+        let nothing = payee.get(&format!("/v1/receipts/{}/9", number(&answer["height"]))).await;
+        let scanned = payee.get(&receipt_path(&answer)).await;
+        assert_eq!((scanned.status, scanned.text), (404, nothing.text));
+    }
+    assert_eq!(all_it_sees().await, before);
+}
+
+#[tokio::test]
 async fn a_member_moves_only_its_own_money() {
     let cluster = launch(3).await;
     let [operator, thief] = [0, 3].map(|member| Caller::new(&cluster, 0, member));

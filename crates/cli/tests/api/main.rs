@@ -6,6 +6,7 @@ mod caller;
 mod history;
 mod hostile;
 mod http;
+mod limits;
 mod schemathesis;
 mod stream;
 

@@ -2,11 +2,12 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, process::Command, thread};
 
+use futures_util::future::join_all;
 use kestrel_lab::cluster::{Cluster, eventually};
-use kestrel_types::ReplicaId;
+use kestrel_types::*;
 use serde_json::Value;
 
-use crate::{FUNDS, launch, spec};
+use crate::{BANK, FUNDS, PAYER, launch, spec};
 
 fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
     let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
@@ -56,6 +57,38 @@ async fn the_operator_takes_a_member_and_an_account_through_their_lives() {
     assert_eq!(fs::metadata(&key).unwrap().permissions().mode() & 0o777, 0o600);
     let (_, account) = kestrel(&cluster, &format!("balance 90 --key {}", key.display()));
     assert_eq!(account["state"], "closed");
+}
+
+#[tokio::test]
+async fn the_operator_frees_a_member_that_has_used_up_its_clients_and_holds() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let run = |words: &str| kestrel(&cluster, words);
+    assert_eq!(run("member limits 1 --ranges-max 600 --holds-max 600 --weight 3").0, 0);
+    let holds = (0..600).map(|id| {
+        let transfer = Transfer::new(PAYER, AccountId(20), Amount(1));
+        let hold = Hold { id: HoldId(id), transfer, lifetime_ms: HOLD_LIFETIME_MS_MAX };
+        bank.submit(id, Seq(1), Operation::Hold(hold.into()))
+    });
+    assert!(
+        join_all(holds).await.iter().all(|it| it.as_ref().unwrap().outcome == Outcome::Settled)
+    );
+    let hold = "hold reserve 900 --from 10 --to 20 --amount 1";
+    assert_eq!(run(&format!("{hold} --client 7 --seq 2")).1["refusal"], "too_many_holds");
+
+    assert_eq!(run("member retire-clients 1 --first 0 --last 999 --keep 7,300").0, 0);
+    assert_eq!(run("member release-holds 1").0, 0);
+    assert_eq!(run("member release-holds 1").1["refusal"], "unknown_hold");
+    let (_, member) = run("member show 1");
+    assert_eq!([&member["ranges"], &member["holds"], &member["limits"]["weight"]], [2, 0, 3]);
+    assert_eq!(run(&format!("{hold} --client 8 --seq 2")).1["outcome"], "retired");
+
+    assert_eq!(run("member suspend 1").0, 0);
+    let (exit, held_up) = run(hold);
+    assert!(exit == 5 && held_up["detail"].as_str().unwrap().contains("suspended"), "{held_up}");
+    assert_eq!(run("member resume 1").0, 0);
+    let again = format!("{hold} --client {} --seq {}", held_up["client"], held_up["seq"]);
+    assert_eq!(run(&again).0, 0);
 }
 
 /// What a command fills in by itself must not change between the first time and the second.

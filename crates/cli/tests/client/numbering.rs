@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use kestrel_client::{Client, Freshness, Lease, Logbook, LogbookError};
-use kestrel_types::{Outcome, Seq};
+use kestrel_client::{Client, Error, Freshness, Lease, Logbook, LogbookError};
+use kestrel_types::{Admin, MemberId, Operation, Outcome, Seq};
 
 use crate::{BANK, FUNDS, PAYER, launch, pay};
 
@@ -83,4 +83,39 @@ async fn a_logbook_that_has_lost_any_name_is_refused() {
     fs::write(&path, whole).unwrap();
     pay_invoices().await.unwrap();
     assert_eq!(paid(&bank).await, 10);
+}
+
+#[tokio::test]
+async fn a_retired_logbook_pays_nothing_twice_and_a_retired_lease_is_replaced() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let pay_by_lease = async || {
+        let lease = Lease::take(&bank, cluster.dir()).unwrap();
+        let payment = bank.leased_sender(lease).await.unwrap().number(pay(1));
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+        payment.client_number()
+    };
+    let leased = pay_by_lease().await;
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let settled = logbook.number("invoice-1", pay(5)).unwrap().send().await.unwrap();
+    let old_copy = fs::read(&path).unwrap();
+    let _ = logbook.number("invoice-2", pay(5)).unwrap().send().await.unwrap();
+    let _unsent = logbook.number("invoice-3", pay(5)).unwrap();
+    drop(logbook);
+
+    // Every automatic number of today goes too.
+    let retire = Admin::RetireClients { member: BANK, first: 0, last: leased | ((1 << 37) - 1) };
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let retired = operator.submit(1, Seq(1), Operation::Admin(retire.into())).await.unwrap();
+    assert_eq!(retired.outcome, Outcome::Settled);
+
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    assert_eq!(logbook.number("invoice-1", pay(5)).unwrap().send().await, Ok(settled));
+    assert_eq!(logbook.number("invoice-3", pay(5)).unwrap().send().await, Err(Error::Retired));
+    assert!(matches!(logbook.number("new", pay(5)), Err(LogbookError::Ledger(Error::Retired))));
+    drop(logbook);
+    fs::write(&path, old_copy).unwrap();
+    assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
+    assert_ne!(pay_by_lease().await, leased);
+    assert_eq!(paid(&bank).await, 12);
 }

@@ -39,6 +39,8 @@ use crate::{
 const MESSAGE_REQUESTS_MAX: usize = BATCH_REQUESTS_MAX;
 /// An overload that names no wait still gets this one.
 const OVERLOAD_WAIT_MIN: Duration = Duration::from_millis(2);
+/// A member that is over a limit may be told to wait for hours, but the operator can raise that.
+const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What happened on the connection to one replica.
 #[derive(Debug)]
@@ -259,7 +261,8 @@ impl Protocol {
     fn on_problem(&mut self, now: Instant, id: ReplicaId, batch: u64, problem: Problem) {
         if problem.code == ProblemCode::Overloaded {
             self.shared.overloads.fetch_add(1, Ordering::Relaxed);
-            self.outbox.overloaded(id, batch, now + problem.retry_after.max(OVERLOAD_WAIT_MIN));
+            let wait = problem.retry_after.clamp(OVERLOAD_WAIT_MIN, OVERLOAD_WAIT_MAX);
+            self.outbox.overloaded(id, batch, now + wait);
         } else if let Some(error) = Error::lasting(&problem) {
             self.outbox.fail(batch, &error);
         } else {

@@ -222,6 +222,14 @@ impl LoadArgs {
         Some(MemberId((self.members + 1).saturating_sub(count))..=MemberId(self.members))
     }
 
+    /// Whether one member could send it all within its default limits, which are meant to allow the
+    /// whole peak or a file of a million. A client takes one range, and each gap another.
+    pub(super) fn fits_default_limits(&self) -> bool {
+        let burst_rows: u64 = self.burst.iter().map(|burst| burst.rows).sum();
+        let is_steady = self.flood.is_empty() && self.surge.is_empty() && self.clients.is_none();
+        is_steady && self.rate <= 60_000.0 && burst_rows <= 1_000_000
+    }
+
     pub(super) fn overload_end_us(&self) -> Option<u64> {
         self.flood.iter().chain(&self.surge).map(|one| one.start_us + one.length_us).max()
     }

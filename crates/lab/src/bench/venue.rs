@@ -42,6 +42,7 @@ impl Venue {
             network: args.cluster.network(args.cluster.replicas)?,
             genesis,
             members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
+            is_unlimited: args.trace.is_some() || !args.load.fits_default_limits(),
             settings: args.cluster.settings(),
             cores: args.cluster.cores,
             parent_dir: args.cluster.dir.clone().unwrap_or_else(std::env::temp_dir),

@@ -86,7 +86,7 @@ impl Cluster {
         let ports = Ports::claim()?;
         let addresses: Vec<_> = ids(spec.replicas).map(|id| ports.addresses(id)).collect();
         let dir = sandbox.dir().join("cluster");
-        run_init(&dir, spec.genesis, spec.members, &addresses)?;
+        run_init(&dir, spec.genesis, spec.members, spec.is_unlimited, &addresses)?;
 
         let network = Network::lay(spec.network, &addresses)?;
         let replica = |id| {

@@ -13,6 +13,13 @@ use kestrel_wan::{Conditions, Delays};
 use super::{Addresses, copy_dir, kestrel_binary};
 use crate::model::Opening;
 
+/// The options of `kestrel init` that put members' limits beyond any load.
+const NO_LIMITS: &[&str] = &[
+    "--ranges-max=4000000000",
+    "--transfers-per-second=4000000000",
+    "--history-bytes-per-day=18000000000000000000",
+];
+
 /// What kind of cluster to make.
 pub struct Spec {
     /// 1, 3, 5 or 7.
@@ -23,6 +30,8 @@ pub struct Spec {
     pub genesis: Genesis,
     /// Members 1 to this get keys, as do all who own an account.
     pub members: u64,
+    /// Whether members start with limits that no load reaches, rather than the defaults.
+    pub is_unlimited: bool,
     /// `KEY=VALUE` overrides of every replica's configuration.
     pub settings: Vec<String>,
     /// Confines all replicas together to this many cores.
@@ -54,6 +63,7 @@ impl Spec {
             network: Delays::none(replicas).into(),
             genesis: Genesis::Written(Box::new(|file| Opening::write_all(openings, file))),
             members: 1,
+            is_unlimited: false,
             settings: vec!["execution.threads=2".into()],
             cores: None,
             parent_dir: std::env::temp_dir(),
@@ -72,11 +82,13 @@ pub(super) fn run_init(
     dir: &Path,
     genesis: Genesis,
     members: u64,
+    is_unlimited: bool,
     addresses: &[Addresses],
 ) -> Result<()> {
     let written = dir.with_file_name("genesis.csv");
     let (mut command, mut old_keys) = (Command::new(kestrel_binary()?), None);
-    let init = ["init", "--members", &members.to_string(), "--genesis"];
+    let (members, limits) = (members.to_string(), if is_unlimited { NO_LIMITS } else { &[] });
+    let init = [&["init", "--members", &members], limits, &["--genesis"]].concat();
     match genesis {
         Genesis::File(path) => command.args(init).arg(path),
         Genesis::Written(write) => {

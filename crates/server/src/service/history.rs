@@ -8,8 +8,8 @@ use kestrel_store::{
     history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
 };
 use kestrel_types::{
-    AccountId, Answer, ClientId, Executed, Height, MemberId, MemberKey, Operation, Place, Receipt,
-    Request, Seq, Timestamp, Transfer,
+    AccountId, Answer, ClientId, Effect, Executed, Height, MemberId, MemberKey, Operation, Outcome,
+    Place, Receipt, Request, Seq, Timestamp, Transfer,
 };
 
 use super::{Service, Use, access::View, not_found, retired, retryable, turned_away};
@@ -138,6 +138,11 @@ impl Service {
         let mut own = accounts_named(&request.operation);
         let sees_all = caller.may_read(sender.member);
         if !sees_all {
+            // A refusal is its sender's affair. It takes the same way out as a stranger's request,
+            // so that not even the time that the answer takes tells them apart.
+            if block.effects[index as usize] != Effect::Recorded(Outcome::Settled) {
+                own.clear();
+            }
             let look = move |view: View<'_>| {
                 own.retain(|account| view.account(account.0).is_ok());
                 if own.is_empty() { Err(not_found("request")) } else { Ok(own) }

@@ -96,12 +96,6 @@ fn not_found(what: &str) -> Problem {
     Problem::new(ProblemCode::NotFound, format!("there is no such {what}, or it is not yours"))
 }
 
-fn suspended() -> Problem {
-    let detail = "the operator has suspended this member. An earlier attempt may have settled: \
-                  once the suspension is lifted, send the same again, under the same numbers";
-    Problem::new(ProblemCode::Suspended, detail)
-}
-
 fn retired() -> Problem {
     let detail = "the operator has retired this client, which never used the sequence number, \
                   so nothing was or will be applied under it";

@@ -15,8 +15,9 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, lookout::Pass, retired, retryable, suspended, turned_away};
+use super::{Service, access::bad_key, lookout::Pass, retired, retryable};
 use crate::budget::{Lease, Meter};
+use crate::members::suspended;
 
 /// How long a batch outside a stream waits for a majority.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -64,16 +65,19 @@ impl Service {
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the sequence number was used so long ago that its outcome is past retention",
+                "the history that would hold this number is past retention: it may have settled",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
-                "the sequence number was used, and this replica lacks its outcome: try another",
+                "this replica lacks the history that would hold this number: \
+                 send the same again, under the same number, to another",
             )),
             Answer::OverBound => Err(retryable(
                 ProblemCode::Overloaded,
-                "too many clients or gaps between used numbers (use the next number of a client), \
-                 or expired holds that are still being released (send the same again)",
+                "this member is at its limit on clients and gaps, or its expired holds are still \
+                 being released. Another attempt may still settle: send the same again, under the \
+                 same number. To close a gap, send each skipped number's own request, or a \
+                 transfer of zero if it has none. The operator can raise the limit",
             )),
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(suspended()),
@@ -96,7 +100,7 @@ impl Service {
                           send the same again, under the same numbers";
             return Err(retryable(ProblemCode::Stalled, detail));
         };
-        submitted.map_err(turned_away)
+        submitted
     }
 
     /// Opens a `Submit` stream, which charges the replies that it owes to its connection's `meter`.
@@ -199,11 +203,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
             let lease = self.meter.as_ref().map(|meter| meter.lease(bytes));
             let finish = move |end| _ = done.send((taken, end, lease));
             match batch(self.identity, message.client, message.requests) {
-                Ok(batch) => {
-                    self.service
-                        .gateway
-                        .submit_with(&batch, |end| finish(end.map_err(turned_away)));
-                }
+                Ok(batch) => self.service.gateway.submit_with(&batch, finish),
                 Err(invalid) => finish(Err(invalid.into())),
             }
         }
