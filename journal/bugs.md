@@ -165,6 +165,10 @@ that failed first.
 
 | What happened | Why | The fix |
 |---|---|---|
+| A payment was made twice by following the server's advice. | *Over bound* said "use the next number", while an earlier attempt waited at a paused gateway. The CLI also gave no advice after a revoked key, so running it again took a new number. | Every answer that is not final says to keep the number, and how to close a gap with a transfer of zero. |
+| Two members capped everybody's ranges and holds, and a member that had used up its ranges was locked out for ever. | The pools were shared, and nothing freed a range. | [Limits of each member's own](member-limits.md), and retiring clients. |
+| Refused links filled every disk, and erased another member's feed. | Nothing bounded what a member added to the history over time. | [A rate and bytes of history](member-limits.md#where-a-rate-is-kept) for each member, charged before ordering. |
+| Any member could probe any account for free, and a payee could read its payers' refusals. | Other members' accounts were checked before the sender's funds, and every account that a request named could fetch its receipt. | [The order of the checks](private-refusals.md). |
 | With three replicas down and one clock an hour behind, a hold of 30 s was gone after 0.9 s. | Ledger time froze at the slow clock's, and jumped when a fifth replica returned. | [Bounds on the true time](ledger-time.md). |
 | Holds outlived their time by an hour. | The genesis took the time of the machine that ran `init`. | The genesis has time zero. |
 | Seed 11781: a healed majority still owed seven batches after 30 s. | One of its two gateways could reach the other but not the leader. It admitted batches and never answered one, and the other gateway's budget was too small for both. We had guessed that the next row was the cause, and it was not. | Such a gateway relays its parcels through a follower (`a_gateway_that_cannot_reach_the_leader_answers_what_it_has_admitted`). On the same schedule it then answers 168 batches, and all is paid in 24 s. |

@@ -134,6 +134,8 @@ bounded, a refusal of any other member fails the test too.
 
 | Change | Why the old test had to change | Why the new one is as strict | Review |
 |---|---|---|---|
+| The simulator's tight limits, in a tenth of the seeds, are 4 ranges and 2 holds for each member, and there the operator also changes limits, suspends members, retires clients and releases holds | The shared pools (3 to 6 ranges and 1 to 2 holds a member) are gone | Other seeds draw what they drew before. New checks: nothing of a retired client is recorded, and `retired` is never said of a used number. In a restored cluster `too old` is accepted for a retired client's number, but only if it is unused or the history expires; the first draft of that check forbade it, and failed on seeds 212 and 1001 | not yet reviewed |
+| The outsider's model follows the new order of refusals, and allows a refusal's receipt only to its sender and the operator. Its members are given 2^21 ranges and 2^19 holds | The rules changed, and the defaults are lower | Outcomes are still compared exactly, and fewer receipts are allowed. Its members have the bounds that they had | not yet reviewed |
 | The outsider's hoarder chases its holds with 200 requests, not 12, and the model counts lifetimes from the block's `holds_from_us` | A hold of 1 ms now expires about 0.4 s later, and not in the next block | The first 12 are as before, and the rest go on until the holds have expired. Expiry is still checked to the microsecond | not yet reviewed |
 | `retries_read_a_block_of_repeats_once_…` became `a_retry_reads_neither_the_repeats_in_its_block_nor_later_ones` | It showed that a cache of decoded blocks held, by emptying the files. That cache is gone | On the same chain it allows each retry 1 KiB of reading, the first time too, where the old one allowed a whole block | not yet reviewed |
 | `searching_makes_way_for_appends_…` became `repeats_cost_the_worker_that_appends_no_reading` | Repeats are no longer looked up by the worker that appends | It allows no reading between appends, where the old one allowed a few dozen blocks | not yet reviewed |

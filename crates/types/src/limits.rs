@@ -31,7 +31,7 @@ pub struct LimitsChange {
     pub suspended: Option<bool>,
 }
 
-/// `docs/operating.md` says what these allow, and what they can cost.
+/// `docs/limits.md` says what these allow, and what they can cost.
 impl Default for MemberLimits {
     fn default() -> Self {
         Self {
