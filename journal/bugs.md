@@ -177,3 +177,4 @@ that failed first.
 | After ten seconds of overload, a million transfers of the largest members were never answered, while the archive threads ran at 100%. | A repeat decoded and sorted the whole block of its first attempt, the cache held five such blocks, and a merged retry spans hundreds. That outlasted the client's timeout, so each gateway in turn was given the same work. | [A repeat reads only its own batch](repeats.md), on a thread of its own (`a_repeat_reads_little_however_large_its_block`). |
 | A release that changed a result called every replica diverged, and a good backup unsound. | Nothing named the rules under which a block had been executed. | [Versions of the rules](versions.md), and golden files that fail on such a change. |
 | An operation that a replica did not know vanished with the rest of its parcel. By reading, its gateway would then have answered with other requests' outcomes, or crashed. | `Block::open` did not say where it had stopped. | It does. The gateway answers the unread batch and forwards the rest again (the simulator's `batch_unread`). |
+| The HTTP API answered 400 to `"rules": 7871.0`, which its own OpenAPI document allows. Found by Schemathesis. | A 32-bit field was read only from a number without a point. | Any whole number that fits is taken. |

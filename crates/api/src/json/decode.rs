@@ -75,8 +75,9 @@ fn single(kind: &Kind, value: &Value) -> Result<Field, Mismatch> {
         Kind::Message(of) => return object(of.clone(), value).map(Field::Message),
         Kind::Bool => (value.as_bool().map(Field::Bool), "true or false"),
         Kind::Uint32 => {
-            let number = value.as_u64().and_then(|number| number.try_into().ok());
-            (number.map(Field::U32), "a whole number that fits 32 bits")
+            // To JSON Schema, 7.0 is an integer too.
+            let number = value.as_f64().filter(|number| f64::from(*number as u32) == *number);
+            (number.map(|number| Field::U32(number as u32)), "a whole number that fits 32 bits")
         }
         Kind::Uint64 => (text.and_then(digits).map(Field::U64), WIDE),
         Kind::Sint64 => (text.and_then(digits).map(Field::I64), WIDE),

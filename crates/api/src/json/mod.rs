@@ -98,6 +98,13 @@ mod tests {
     }
 
     #[test]
+    fn a_narrow_number_may_be_written_with_a_point_but_must_be_whole_and_fit() {
+        let index = |index| decode::<pb::Path>(&json!({ "index": index })).ok().map(|it| it.index);
+        let found = [7.0, 4_294_967_295.0, 7.5, -1.0, 4_294_967_296.0].map(index);
+        assert_eq!(found, [Some(7), Some(u32::MAX), None, None, None]);
+    }
+
+    #[test]
     fn a_mismatch_names_its_field() {
         let paying = |amount| json!({ "from": "1", "to": "2", "amount": amount });
         let (good, release) = (paying(json!("3")), json!({ "id": "1" }));
