@@ -1,5 +1,8 @@
 //! What the client tells an application while the cluster is well.
 
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
 use kestrel_client::{Client, Error, Freshness, Options};
 use kestrel_lab::cluster::PATIENCE;
 use kestrel_types::*;
@@ -102,4 +105,28 @@ async fn a_proof_is_not_returned_unless_it_holds_against_the_profile() {
     assert!(matches!(misled.receipt(place).await, Err(Error::FalseProof(_))));
     let proof = misled.balance_proof(PAYER, Freshness::Session).await;
     assert!(matches!(proof, Err(Error::FalseProof(_))));
+}
+
+#[tokio::test]
+async fn a_client_that_is_over_its_members_rate_waits_and_pays_everything_once() {
+    const RATE: u32 = 2000;
+    /// A burst, and two seconds' worth more.
+    const PAYMENTS: u32 = 22 * RATE;
+    let cluster = launch(3).await;
+    let change = LimitsChange { transfers_per_second: Some(RATE), ..LimitsChange::default() };
+    let limit = Operation::Admin(Admin::SetLimits { member: BANK, change }.into());
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    assert_eq!(operator.submit(1, Seq(1), limit).await.unwrap().outcome, Outcome::Settled);
+
+    let bank = cluster.client(BANK).unwrap();
+    assert_eq!(
+        bank.member(BANK, Freshness::Linearizable).await.unwrap().limits.transfers_per_second,
+        RATE
+    );
+    let begun = Instant::now();
+    let sent = (1..=PAYMENTS).map(|seq| bank.submit(1, Seq(seq.into()), pay(1)));
+    assert!(join_all(sent).await.into_iter().all(|it| it.unwrap().outcome == Outcome::Settled));
+    assert!(begun.elapsed() > Duration::from_secs(1), "only one batch may overdraw the bucket");
+    let balance = bank.balance(PAYER, Freshness::Session).await.unwrap().balance;
+    assert_eq!(balance.0, FUNDS - i64::from(PAYMENTS));
 }
