@@ -99,7 +99,9 @@ mod tests {
 
     #[test]
     fn a_narrow_number_may_be_written_with_a_point_but_must_be_whole_and_fit() {
-        let index = |index| decode::<pb::Path>(&json!({ "index": index })).ok().map(|it| it.index);
+        let index = |index| {
+            decode::<pb::Path>(&json!({ "index": index, "siblings": [] })).ok().map(|it| it.index)
+        };
         let found = [7.0, 4_294_967_295.0, 7.5, -1.0, 4_294_967_296.0].map(index);
         assert_eq!(found, [Some(7), Some(u32::MAX), None, None, None]);
     }
