@@ -232,7 +232,13 @@ impl World {
                 if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
                     self.check_acknowledged(height)?;
                 }
-                self.answers.check_batch(&self.chain, &batch, &answers, &mut self.marks)?;
+                let oldest = self.process(replica).node.history.extent().oldest;
+                self.answers.check_batch(
+                    (&self.chain, oldest),
+                    &batch,
+                    &answers,
+                    &mut self.marks,
+                )?;
                 self.take_answers(client, errand, &batch, &answers);
             }
             (Reply::Readable(_, height), Asked::Read { floor, ahead }) => {

@@ -150,12 +150,14 @@ impl World {
             return Ok(());
         }
         let (clock, mut out) = (self.clock(replica, started), Vec::new());
+        let baseline = (lane == Lane::Archive).then(|| self.history_baseline(replica));
         let process = self.machines[replica.index()].process.as_mut().expect("it is running");
         let term = process.term;
         let again = process.run(lane, clock, &mut self.dice, &mut out);
         self.trace.absorb(u64::from(replica.0) << 32 | (lane as u64) << 24 | out.len() as u64);
         self.check_signatures(replica, term, &out)?;
         self.check_sightings(replica)?;
+        baseline.map_or(Ok(()), |baseline| self.check_retention(replica, baseline))?;
         for work in out {
             self.observe(replica, &work)?;
             self.route(replica, work)?;

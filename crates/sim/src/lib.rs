@@ -28,6 +28,7 @@ pub mod timed;
 mod trace;
 mod upgrade;
 mod violation;
+mod wall_clock;
 mod workload;
 mod world;
 

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
 
-use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process};
+use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process, wall_clock::WallClock};
 
 /// What stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +58,7 @@ pub(crate) struct Machine {
     /// What the monotonic clock of its present process said at the start. A run is too short for a
     /// life to last long, so this is what lets an old life's times lie hours beyond a new one's.
     pub(crate) monotonic_start: Duration,
-    /// How far its wall clock is ahead.
-    pub(crate) wall_offset: Duration,
+    pub(crate) wall: WallClock,
     /// The fault that its disks have been set up for, and what dies of it.
     pub(crate) failing: Option<(Fault, Death)>,
     /// Nobody starts it again.
@@ -78,6 +77,13 @@ impl Machine {
     /// Whether its disk holds all that it ever synced, so that an operator could vouch for it.
     pub(crate) fn is_intact(&self) -> bool {
         self.ever_trusted && self.loss.is_none() && !self.is_tainted()
+    }
+
+    /// Whether its disk holds these bytes durably, or did until it was damaged under the present
+    /// process. A process that starts after the damage must notice it.
+    pub(crate) fn has_synced(&self, bytes: &[u8]) -> bool {
+        let earlier = self.process.iter().flat_map(|process| &process.before_damage);
+        [&self.disk].into_iter().chain(earlier).any(|disk| disk.holds_durably(bytes))
     }
 
     /// Whether `kestrel bootstrap` would still name this disk.
@@ -183,6 +189,9 @@ impl Machine {
 
     /// Returns the name of the damaged file.
     pub(crate) fn damage(&mut self, fault: Fault, dice: &mut Dice) -> Option<String> {
+        if let Some(process) = &mut self.process {
+            process.before_damage.push(self.disk.durable());
+        }
         let file = if fault == Fault::FlipBit {
             self.disk.flip_any_bit(dice.any())?
         } else {

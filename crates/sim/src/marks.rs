@@ -109,6 +109,16 @@ marks! {
     NewerRulesAtBoot,
     /// A gateway answered for a batch that the ledger could not read.
     BatchUnread,
+    /// A hold expired, and both its limits were checked.
+    HoldExpired,
+    /// The same, with too few right clocks running to outvote the wrong ones.
+    HoldExpiredInHoldover,
+    /// A page of a feed had entries.
+    FeedRead,
+    /// A receipt was verified.
+    ReceiptVerified,
+    /// A replica was sent votes or a certificate that their signers had not made.
+    Forgery,
     /// A majority made progress while the other replicas kept their faults.
     MajorityAlone,
 }

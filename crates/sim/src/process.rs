@@ -15,7 +15,7 @@ use crate::{
     agenda::{Moment, NEVER},
     clients::Call,
     dice::Dice,
-    oracle::Sighting,
+    oracle::{KnowsTime, Sighting},
 };
 
 /// What would be a thread in the server.
@@ -124,6 +124,9 @@ pub(crate) struct Process {
     pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
+    pub(crate) knows_time: Option<KnowsTime>,
+    /// What was durable before each time that its disk was damaged under it.
+    pub(crate) before_damage: Vec<SimDisk>,
 }
 
 impl Process {
@@ -150,6 +153,8 @@ impl Process {
             led: None,
             final_height: status.final_header.height,
             transfer: None,
+            knows_time: None,
+            before_damage: Vec::new(),
         }
     }
 

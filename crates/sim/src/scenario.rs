@@ -63,6 +63,8 @@ pub(crate) struct Scenario {
     pub(crate) ambush: f64,
     /// Whether old messages come again, however long after.
     pub(crate) haunted: bool,
+    /// How many wall clocks may go wrong.
+    pub(crate) wrong_clocks_max: usize,
 }
 
 impl Scenario {
@@ -93,6 +95,7 @@ impl Scenario {
             outage_max: dice.pick(&[ms(200), ms(1300), ms(5200)]),
             ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
             haunted: dice.chance(0.3),
+            wrong_clocks_max: if dice.chance(0.2) { replicas } else { replicas / 2 },
         }
     }
 
@@ -106,8 +109,17 @@ impl Scenario {
         Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
+    /// The longest round trip between two replicas that nothing holds up.
+    pub(crate) fn round_trip_max(&self) -> Duration {
+        2 * (self.delay_max + self.weather.jitter + self.latencies_max[Lane::Replica as usize])
+    }
+
+    pub(crate) fn retention(&self) -> Retention {
+        self.options.history.retention
+    }
+
     pub(crate) fn history_expires(&self) -> bool {
-        self.options.history.retention != Retention::default()
+        self.retention() != Retention::default()
     }
 
     /// Whether history moves between replicas in messages of a block or a few.
@@ -127,8 +139,9 @@ impl Scenario {
     }
 
     /// A machine as `kestrel init` or `kestrel restore` leaves it.
-    pub(crate) fn new_machine(&self) -> Machine {
-        let machine = Machine::default();
+    pub(crate) fn new_machine(&self, dice: &mut Dice) -> Machine {
+        let mut machine = Machine::default();
+        machine.wall.set_right(dice);
         if self.restored {
             let genesis = self.genesis_ledger().final_header().height;
             History::open(machine.disk.clone(), self.options.history)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-/// The six promises of `docs/guarantees.md`, and the simulator's own demand.
+/// The promises of `docs/guarantees.md`, and the simulator's own demand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -20,6 +20,8 @@ pub enum Promise {
     NeverLost,
     /// 6: a replica that comes back catches up before it votes or answers.
     ComingBack,
+    /// The ledger's time is never far ahead, and a hold expires neither early nor long after its time.
+    OnTime,
     /// Nothing panics, spins, or stops without a reason.
     KeepsRunning,
 }

@@ -1,10 +1,10 @@
 //! One run: a cluster, its clients, its nemesis, and the loop that moves time.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kestrel_node::Work;
 use kestrel_replica::{Clock, Envelope, Event};
-use kestrel_types::{ReplicaId, Timestamp, Verifier, codec};
+use kestrel_types::{Height, MemberId, Place, ReplicaId, Verifier, codec};
 
 use crate::{
     Marks,
@@ -15,7 +15,7 @@ use crate::{
     machine::{Death, Machine},
     nemesis::{Fault, Nemesis},
     network::Network,
-    oracle::{Answers, Chain},
+    oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
     process::{Lane, Process},
     scenario::{CLUSTER, Scenario},
@@ -58,6 +58,11 @@ pub(crate) struct World {
     pub(crate) upgrade: Upgrade,
     pub(crate) chain: Chain,
     pub(crate) answers: Answers,
+    pub(crate) lifetimes: Lifetimes,
+    /// Where each member goes on reading its feed.
+    pub(crate) feed_cursors: BTreeMap<MemberId, Place>,
+    /// The highest block that any history has rightly given up.
+    pub(crate) past_retention: Height,
     pub(crate) marks: Marks,
     pub(crate) trace: Trace,
     pub(crate) steps: u64,
@@ -81,12 +86,15 @@ impl World {
             agenda: Agenda::new(),
             phase: Phase::Storm,
             network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
-            machines: (0..replicas).map(|_| scenario.new_machine()).collect(),
+            machines: (0..replicas).map(|_| scenario.new_machine(&mut dice)).collect(),
             clients: Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect()),
             nemesis: Nemesis::default(),
             upgrade,
             chain: Chain::new(scenario.genesis_ledger(), keys.replicas()),
-            answers: Answers::new(scenario.history_expires()),
+            answers: Answers::default(),
+            lifetimes: Lifetimes::default(),
+            feed_cursors: BTreeMap::new(),
+            past_retention: Height(0),
             keys: Arc::new(keys),
             marks: Marks::default(),
             steps: 0,
@@ -191,9 +199,9 @@ impl World {
 
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
-        let wall = self.true_time() + self.machines[replica.index()].wall_offset;
+        let wall = self.machines[replica.index()].wall.read(self.true_time());
         let monotonic = self.machines[replica.index()].monotonic_start + (self.now() - started);
-        Clock { monotonic, wall: Timestamp(wall.as_micros() as u64) }
+        Clock { monotonic, wall }
     }
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {

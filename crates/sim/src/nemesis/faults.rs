@@ -39,6 +39,7 @@ pub(crate) enum Fault {
     Clog,
     StallWorker,
     SlowWorker,
+    /// Its wall clock is set ahead, back, or right again.
     ClockJump,
     /// The operator vouches for it, if that is either true or bound to be refused.
     Vouch,
@@ -130,7 +131,7 @@ impl World {
                     self.network.clog(from, to, until);
                 }
             }
-            Fault::ClockJump => machine.wall_offset = self.dice.spread(ms(1), ms(7_200_000)),
+            Fault::ClockJump => self.set_clock(victim),
             Fault::Vouch => self.replicas().for_each(|replica| self.vouch_for(replica)),
             Fault::Drain => {
                 let (replica, life, death) = (victim, machine.lives, Death::Process);

@@ -4,14 +4,16 @@
 //! *ambushes*, which wait for a replica to reach a delicate moment; and as [`plots`], which steer
 //! the cluster into schedules that chance alone would take too long to find.
 
+mod clocks;
 mod faults;
+mod forgery;
 mod plots;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use faults::Fault;
 use kestrel_replica::{Envelope, Message, RaftKind};
-use kestrel_types::ReplicaId;
+use kestrel_types::{Incarnation, ReplicaId};
 use plots::{FigureEight, Forgetting};
 
 use crate::{
@@ -35,6 +37,7 @@ pub(crate) enum Mischief {
     Amnesia,
     MoveAndReturn,
     StaleTail,
+    WrongClocks,
 }
 
 impl Mischief {
@@ -47,6 +50,7 @@ impl Mischief {
             Self::Amnesia,
             Self::MoveAndReturn,
             Self::StaleTail,
+            Self::WrongClocks,
         ];
         let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
         let all = Fault::ALL.iter().copied().map(Self::Strike).chain(broad).chain(plots);
@@ -70,6 +74,8 @@ pub(crate) struct Nemesis {
     retired: bool,
     /// Old messages, to be delivered again when they can do most harm.
     ghosts: Vec<Envelope>,
+    /// The life in which each replica last sent a message.
+    senders: BTreeMap<ReplicaId, Incarnation>,
 }
 
 impl Nemesis {
@@ -120,6 +126,7 @@ impl World {
             Mischief::Amnesia => self.plot_amnesia(),
             Mischief::MoveAndReturn => self.plot_move_and_return(victim),
             Mischief::StaleTail => self.plot_stale_tail(),
+            Mischief::WrongClocks => self.plot_wrong_clocks(victim),
         }
     }
 
@@ -138,6 +145,7 @@ impl World {
 
     /// Keeps a copy of a message that carries a promise, and of a few others.
     pub(crate) fn overhear(&mut self, envelope: &Envelope) {
+        self.forge(envelope);
         let weighty = match &envelope.message {
             Message::RollCall(_) | Message::Welcome(_) => true,
             Message::Raft(raft) => matches!(

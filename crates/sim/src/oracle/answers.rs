@@ -9,22 +9,17 @@ use crate::{
     violation::{Checked, ensure},
 };
 
+#[derive(Default)]
 pub(crate) struct Answers {
     /// The highest block that any client has been told of.
     revealed: Height,
     /// What that was at each review.
     revealed_by: Vec<(Moment, Height)>,
-    history_expires: bool,
     pub(crate) acknowledged: u64,
     pub(crate) reads: u64,
 }
 
 impl Answers {
-    pub(crate) fn new(history_expires: bool) -> Self {
-        let (revealed, revealed_by) = Default::default();
-        Self { revealed, revealed_by, history_expires, acknowledged: 0, reads: 0 }
-    }
-
     /// What a linearizable read that begins now must include.
     pub(crate) fn revealed(&self) -> Height {
         self.revealed
@@ -44,23 +39,24 @@ impl Answers {
         earlier.map_or(Height(0), |(_, height)| *height)
     }
 
+    /// The replica that answers has given up its history before `oldest`.
     pub(crate) fn check_batch(
         &mut self,
-        chain: &Chain,
+        (chain, oldest): (&Chain, Height),
         batch: &Batch,
         answers: &[Answer],
         marks: &mut Marks,
     ) -> Checked {
         ensure!(answers.len() == batch.requests.len(), NeverLost, "{answers:?} for {batch:?}");
         for (request, answer) in batch.requests.iter().zip(answers) {
-            self.check_answer(chain, (batch.client, request), *answer, marks)?;
+            self.check_answer((chain, oldest), (batch.client, request), *answer, marks)?;
         }
         Ok(())
     }
 
     fn check_answer(
         &mut self,
-        chain: &Chain,
+        (chain, oldest): (&Chain, Height),
         (client, request): (ClientId, &Request),
         answer: Answer,
         marks: &mut Marks,
@@ -68,6 +64,7 @@ impl Answers {
         let fate = chain.fate(client, request.seq);
         let first = fate.and_then(|fate| fate.first.as_ref());
         let repeated = fate.is_some_and(|fate| fate.repeated);
+        let is_forgotten = first.is_some_and(|(.., place)| place.height < oldest);
         let (right, mark) = match answer {
             Answer::Final(outcome, place) => {
                 self.acknowledged += 1;
@@ -78,11 +75,11 @@ impl Answers {
             Answer::Conflict => {
                 (first.is_some_and(|first| first.0 != request.operation), Some(Mark::Conflict))
             }
-            // A restored cluster has no history of what a client sent before.
-            Answer::TooOld if chain.is_retired(client) && chain.genesis() > Height(0) => {
-                (first.is_none() || self.history_expires, Some(Mark::TooOld))
+            // Only a whole history can show that a retired client never used a number.
+            Answer::TooOld if first.is_none() => {
+                (chain.is_retired(client) && oldest > Height(1), Some(Mark::TooOld))
             }
-            Answer::TooOld => (repeated && self.history_expires, Some(Mark::TooOld)),
+            Answer::TooOld => (repeated && is_forgotten, Some(Mark::TooOld)),
             Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
             Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
             Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),

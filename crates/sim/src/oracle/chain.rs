@@ -8,12 +8,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     slice,
     sync::Arc,
+    time::Duration,
 };
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
     Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
-    Operation, Outcome, Place, ReplicaId, Seq, Term, quorum,
+    Operation, Outcome, Place, ReplicaId, Seq, Term, Timestamp, quorum,
 };
 
 use crate::{
@@ -52,8 +53,12 @@ struct Candidate {
 }
 
 /// A final block.
-struct Link {
-    header: Header,
+pub(super) struct Link {
+    pub(super) header: Header,
+    /// False of a new leader's first block, which takes its parent's time.
+    pub(super) is_stamped: bool,
+    /// The lifetime and the end of each hold that it made and left open.
+    pub(super) holds: Vec<(Duration, Timestamp)>,
     hash: Digest,
     /// The earliest term of any certificate that makes it final, which may be later than its own.
     final_in: Term,
@@ -116,6 +121,11 @@ impl Chain {
 
     pub(crate) fn header(&self, height: Height) -> Option<&Header> {
         self.link(height).map(|link| &link.header)
+    }
+
+    /// The final block at this height.
+    pub(super) fn block(&self, height: Height) -> Option<&Arc<Executed>> {
+        self.candidate(height, self.link(height)?.hash).map(|found| &found.executed)
     }
 
     /// The header at this height, if it was made final in a term before `term`.
@@ -213,7 +223,8 @@ impl Chain {
             OneOrder,
             "the final result of {id:?} is not that of executing the log in order"
         );
-        let link = Link { final_in: term, ..Link::of(&self.reference) };
+        let (is_stamped, holds) = (!executed.block.bytes.is_empty(), self.holds_made(executed));
+        let link = Link { final_in: term, is_stamped, holds, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
         self.links.push(link);
@@ -223,6 +234,21 @@ impl Chain {
             marks.hit(Mark::FigureEight);
         }
         Ok(())
+    }
+
+    fn holds_made(&self, executed: &Executed) -> Vec<(Duration, Timestamp)> {
+        // One id may be held, released and held again. Only the last is still to be seen.
+        let mut lifetimes = BTreeMap::new();
+        for ((client, request), effect) in executed.body.requests().zip(&executed.effects) {
+            if let (Operation::Hold(hold), Effect::Recorded(Outcome::Settled)) =
+                (&request.operation, effect)
+            {
+                lifetimes.insert((client.member, hold.id), Duration::from_millis(hold.lifetime_ms));
+            }
+        }
+        let state = self.reference.final_state();
+        let with_end = |((member, id), lifetime)| Some((lifetime, state.hold(member, id)?.expires));
+        lifetimes.into_iter().filter_map(with_end).collect()
     }
 
     /// Notes the fate of each request, and returns the balances that its settled ones lead to.
@@ -280,7 +306,7 @@ impl Chain {
         self.links.last().expect("genesis is final")
     }
 
-    fn link(&self, height: Height) -> Option<&Link> {
+    pub(super) fn link(&self, height: Height) -> Option<&Link> {
         self.links.get(height.0.checked_sub(self.genesis().0)? as usize)
     }
 
@@ -293,7 +319,14 @@ impl Link {
     fn of(ledger: &Ledger) -> Self {
         let header = *ledger.final_header();
         let accounts = accounts(&ledger.final_state());
-        Self { header, hash: header.hash(), final_in: header.term, accounts }
+        Self {
+            header,
+            hash: header.hash(),
+            final_in: header.term,
+            is_stamped: false,
+            holds: Vec::new(),
+            accounts,
+        }
     }
 
     fn balances(&self) -> Vec<i64> {

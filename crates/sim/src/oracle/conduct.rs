@@ -1,9 +1,6 @@
 //! What replicas sign, promise and finalise.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
@@ -11,7 +8,7 @@ use kestrel_replica::{
     SnapshotJob, Standing, Status,
 };
 use kestrel_store::snapshot;
-use kestrel_types::{BlockId, Claim, Header, Height, Record, ReplicaId, Term, codec, quorum};
+use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
     Mark,
@@ -20,8 +17,6 @@ use crate::{
     violation::{Checked, Promise, ensure},
     world::World,
 };
-
-const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
 /// What a replica has told the others, and so must stand by.
 #[derive(Default)]
@@ -71,20 +66,21 @@ impl World {
             };
             let machine = &mut self.machines[replica.index()];
             let records = [Record::Block(executed.block.clone()), Record::Header(executed.header)];
-            let synced = records.iter().all(|it| machine.disk.holds_durably(&codec::encode(it)));
+            let synced = records.iter().all(|it| machine.has_synced(&codec::encode(it)));
             ensure!(
-                synced || machine.taint.damaged,
+                synced,
                 Durable,
                 "replica {replica} signed {block:?} before the block and its header were synced"
             );
             machine.word.votes.push(claim);
             self.chain.count_vote(replica, &claim, &mut self.marks)?;
         }
-        Ok(())
+        self.check_lifetimes()
     }
 
     /// Checks one thing that a replica or its worker hands on.
     pub(crate) fn observe(&mut self, replica: ReplicaId, work: &Work) -> Checked {
+        self.note_cuts(replica, work);
         match work {
             Work::Send(envelope) => self.check_message(replica, envelope)?,
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
@@ -150,19 +146,6 @@ impl World {
         let needed = quorum(self.scenario.replicas);
         let holders = self.machines.iter().filter(holds).take(needed).count();
         ensure!(holders == needed, Durable, "block {height} is acknowledged from {holders} disks");
-        Ok(())
-    }
-
-    /// The ledger's time never goes back, so a minority of wrong clocks must not carry it forward.
-    fn check_time(&self, header: &Header) -> Checked {
-        let wrong = self.machines.iter().filter(|it| !it.wall_offset.is_zero()).count();
-        let ahead = Duration::from_micros(header.time.0).saturating_sub(self.true_time());
-        ensure!(
-            ahead <= CLOCK_ERROR_MAX || wrong >= quorum(self.scenario.replicas),
-            OneOrder,
-            "{wrong} wrong clocks put block {} {ahead:?} into the future",
-            header.height
-        );
         Ok(())
     }
 
@@ -285,6 +268,7 @@ impl World {
                 "{replica} is at {has}, and not current: {told} is out"
             );
         }
+        self.note_who_knows_the_time(status);
         if status.drained {
             self.marks.hit(Mark::Drained);
         }

@@ -4,15 +4,21 @@
 //! - [`chain`] is the truth: the blocks that a majority has signed for, executed one by one.
 //! - [`conduct`] checks what replicas sign, promise and finalise, and [`coming_back`] what they
 //!   remember of it.
-//! - [`answers`] and [`reads`] check what clients are told.
+//! - [`answers`], [`reads`] and [`feeds`] check what clients are told, and [`retention`] when they
+//!   may be told that something is forgotten.
+//! - [`time`] checks the blocks' times and the holds' lifetimes.
 
 mod answers;
 mod chain;
 mod coming_back;
 mod conduct;
+mod feeds;
 mod reads;
+mod retention;
+mod time;
 
 pub(crate) use answers::Answers;
 pub(crate) use chain::Chain;
 pub(crate) use conduct::Word;
 pub(crate) use reads::Sighting;
+pub(crate) use time::{KnowsTime, Lifetimes};

@@ -2,11 +2,12 @@
 
 use kestrel_node::{ExecutionWork, Work};
 use kestrel_store::history::Unavailable;
-use kestrel_types::{ClientId, Finality, Header, Height, ReplicaId, Seq};
+use kestrel_types::{ClientId, Finality, Header, Height, MemberId, ReplicaId, Seq};
 
 use super::chain::{self, Accounts};
 use crate::{
     violation::{Checked, Promise, ensure},
+    workload::MEMBERS,
     world::World,
 };
 
@@ -41,6 +42,10 @@ impl World {
             OnlyFinal,
             "{floor} is readable, but the history ends at {newest}"
         );
+        self.follow_feed(replica, client.member, floor)?;
+        let earlier = Height(self.dice.within(0..=floor.0));
+        let height = self.dice.pick(&[floor, earlier]);
+        self.check_receipt(replica, height)?;
         let seq = Seq(self.dice.within(0..=self.clients.last_seq(client).0));
         self.check_status_read(replica, floor, client, seq)
     }
@@ -73,7 +78,6 @@ impl World {
     /// excuses it, or where the cluster is swamped and was not made to fill its gaps.
     pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
         let history = self.process(replica).node.history.clone();
-        let expires = self.scenario.history_expires();
         let damaged = self.machines[replica.index()].taint.damaged;
         let mut staying = history.gaps();
         staying.retain(|gap| self.scenario.is_swamped() || self.may_stay(&history, gap));
@@ -86,7 +90,9 @@ impl World {
                             || self.proves(&finality, &finality.header));
                     ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
                 }
-                Err(Unavailable::Expired { .. }) if expires => {}
+                Err(why @ Unavailable::Expired { .. }) => {
+                    self.check_excuse(replica, height, &why)?
+                }
                 Err(Unavailable::Missing(at))
                     if damaged || staying.iter().any(|it| it.contains(&at)) => {}
                 Err(error) => {
@@ -94,6 +100,8 @@ impl World {
                 }
             }
         }
+        let member = MemberId(self.dice.within(0..=MEMBERS));
+        self.check_whole_feed(replica, member)?;
         let numbers: Vec<_> = self.chain.fates().map(|(client, seq, _)| (client, seq)).collect();
         for (client, seq) in self.dice.shuffled(numbers).into_iter().take(20) {
             self.check_status_read(replica, history.newest(), client, seq)?;
@@ -101,7 +109,7 @@ impl World {
         Ok(())
     }
 
-    /// The history may say that it cannot tell, but never anything false.
+    /// The history may say that it cannot tell, if it has a reason, but never anything false.
     fn check_status_read(
         &mut self,
         replica: ReplicaId,
@@ -109,9 +117,16 @@ impl World {
         client: ClientId,
         seq: Seq,
     ) -> Checked {
-        let Ok(found) = self.process(replica).node.history.find(client, seq) else { return Ok(()) };
-        let found = found.map(|attempt| (attempt.operation, attempt.outcome, attempt.place));
+        let found = self.process(replica).node.history.find(client, seq);
         let first = self.chain.fate(client, seq).and_then(|fate| fate.first.as_ref());
+        let found = match found {
+            Ok(found) => found,
+            Err(why) => {
+                let held = first.map(|(.., place)| place.height).filter(|height| *height <= floor);
+                return self.check_excuse(replica, held.unwrap_or(Height(0)), &why);
+            }
+        };
+        let found = found.map(|attempt| (attempt.operation, attempt.outcome, attempt.place));
         let too_new = found.is_none() && first.is_some_and(|(.., place)| place.height > floor);
         ensure!(
             found.as_ref() == first || too_new,

@@ -36,6 +36,7 @@ struct State {
     boot: u64,
     operations: u64,
     bytes_read: u64,
+    bytes_written: u64,
     /// Every change fails once `operations` has reached this.
     fails_at: Option<u64>,
     syncs_fail: bool,
@@ -265,6 +266,11 @@ impl SimDisk {
         self.0.lock().bytes_read
     }
 
+    /// How much has been written to its files, whatever has become of that since.
+    pub fn bytes_written(&self) -> u64 {
+        self.0.lock().bytes_written
+    }
+
     /// The size of all files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
@@ -340,6 +346,7 @@ impl File for SimFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state()?;
         state.operate()?;
+        state.bytes_written += bytes.len() as u64;
         let free = state.capacity_bytes.map(|bytes| bytes.saturating_sub(state.used_bytes()));
         let mut contents = self.inode.lock();
         let end_max = free.map_or(u64::MAX, |free| contents.bytes.len() as u64 + free);
