@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -121,6 +122,28 @@ async fn a_restored_cluster_goes_on_from_the_backup_and_shuts_out_the_old_replic
     let refused = || async { old.log(ReplicaId(2)).contains("UnknownIssuer").then_some(()) };
     ensure!(eventually(refused).await.is_some(), "the old replica was not turned away");
     assert_eq!(balance(&bank).await?, left - 7);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_a_replica_that_is_behind_holds_all_that_was_acknowledged() -> Result<()> {
+    let (cluster, _) = used_cluster().await?;
+    let (behind, bank) = (ReplicaId(0), cluster.client(BANK)?);
+    balance(&bank.pinned(behind)).await?;
+    cluster.network().partition(&[behind]);
+    let missed = bank.pinned(ReplicaId(1)).submit(1, Seq(PAYMENTS + 1), payment(1)).await?;
+
+    // The operator can reach no other replica.
+    let mut profile = cluster.profile().clone();
+    profile.replicas[1..].iter_mut().for_each(|replica| replica.address = "127.0.0.1:1".into());
+    fs::write(cluster.dir().join("cluster.toml"), profile.to_toml())?;
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.network().heal();
+    };
+    let (backup, ()) = tokio::join!(back_up(&cluster, &[]), heal);
+    let audit = kestrel(&cluster, &["audit"], &backup?).await?;
+    assert!(audit["height"].as_u64() >= Some(missed.place.height.0), "{audit} lacks {missed:?}");
     Ok(())
 }
 

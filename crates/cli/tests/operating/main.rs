@@ -3,6 +3,8 @@
 mod abuse;
 mod deploy;
 mod dev;
+#[cfg(target_os = "linux")]
+mod power;
 mod recover;
 mod rotate;
 mod upgrade;

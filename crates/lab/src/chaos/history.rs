@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fmt};
 
 use kestrel_types::{
-    AccountId, Balance, ClientId, Header, Height, MemberId, Outcome, Place, ReplicaId, Seq,
+    AccountId, Balance, BlockTime, ClientId, Header, Height, MemberId, Outcome, Place, ReplicaId,
+    Seq,
 };
 
 use crate::model::{Opening, Payment};
@@ -15,6 +16,8 @@ pub(super) type Number = (ClientId, Seq);
 pub(super) struct History {
     pub(super) openings: Vec<Opening>,
     pub(super) calls: Vec<Call>,
+    /// The true time from which the calls' times count.
+    pub(super) start_us: u64,
     /// What each replica held once the faults had ended and the members were done.
     pub(super) endings: Vec<Ending>,
     /// The final headers at the heights that members asked about.
@@ -105,5 +108,6 @@ pub(super) struct Ending {
     pub(super) replica: ReplicaId,
     pub(super) header: Header,
     pub(super) log: Vec<Entry>,
+    pub(super) times: BTreeMap<Height, BlockTime>,
     pub(super) balances: Vec<(AccountId, Balance)>,
 }

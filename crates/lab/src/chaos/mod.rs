@@ -16,14 +16,14 @@ use std::{
     path::PathBuf,
     pin::pin,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kestrel_client::{Client, Options};
-use kestrel_types::{Effect, Height, MemberId, Place, ReplicaId};
+use kestrel_types::{BlockTime, Effect, Height, MemberId, Place, ReplicaId};
 use kestrel_wan::Conditions;
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
@@ -83,6 +83,7 @@ pub struct Report {
     faults: BTreeMap<Kind, u64>,
     /// What power cuts took from the disks.
     unsynced_bytes_lost: u64,
+    unsynced_names_lost: u64,
     /// Transfers that some attempt was told the outcome of.
     acknowledged: usize,
     attempts: usize,
@@ -108,6 +109,7 @@ async fn strike_and_check(args: &Args) -> Result<Report> {
     cluster.start_all()?;
     cluster.ready().await?;
     let (mut rng, start) = (StdRng::seed_from_u64(args.seed), Instant::now());
+    let start_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
     let phase = watch::Sender::new(Phase::Sending);
     let recorder = Arc::new(Recorder { start, calls: Default::default(), phase });
     let mut members = JoinSet::new();
@@ -140,7 +142,8 @@ async fn strike_and_check(args: &Args) -> Result<Report> {
 
     progress.say("checking the history");
     let calls = std::mem::take(&mut *recorder.calls.lock());
-    let mut history = History { openings: members::openings(), calls, ..History::default() };
+    let mut history =
+        History { openings: members::openings(), calls, start_us, ..History::default() };
     let unread = read_endings(&cluster, patience, &mut history).await;
     let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
     let troubles = cluster.crashes().into_iter().chain(nemesis.bad_exits.clone()).chain(errors);
@@ -191,8 +194,10 @@ async fn read_endings(
 
 async fn ending(operator: Client, replica: ReplicaId, height: Height) -> Result<Ending> {
     let read = async {
-        let mut log = Vec::new();
+        let (mut log, mut times) = (Vec::new(), BTreeMap::new());
         for block in readback::log(operator.clone(), Height(1), height).await? {
+            times
+                .insert(block.height, BlockTime { time: block.time, holds_from: block.holds_from });
             for (index, (client, request, effect)) in (0..).zip(block.entries) {
                 let payment = Payment::of(&request.operation).context("an unknown operation")?;
                 if let Effect::Recorded(outcome) = effect {
@@ -203,7 +208,7 @@ async fn ending(operator: Client, replica: ReplicaId, height: Height) -> Result<
         }
         let (header, _) = operator.header(Some(height)).await?;
         let balances = readback::balances(&operator, height).await?;
-        anyhow::Ok(Ending { replica, header, log, balances })
+        anyhow::Ok(Ending { replica, header, log, times, balances })
     };
     read.await.with_context(|| format!("reading replica {replica}"))
 }
@@ -231,7 +236,8 @@ impl Report {
                 .flat_map(|alike| alike.iter().take(EXAMPLES_MAX))
                 .cloned()
                 .collect(),
-            unsynced_bytes_lost: nemesis.unsynced_bytes_lost,
+            unsynced_bytes_lost: nemesis.lost.bytes,
+            unsynced_names_lost: nemesis.lost.names,
             faults: nemesis.counts,
             acknowledged: decided.map(|(number, _)| number).collect::<BTreeSet<_>>().len(),
             attempts: attempts.clone().count(),

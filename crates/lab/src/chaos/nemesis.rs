@@ -22,7 +22,7 @@ use rand::{
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, ReplicaView, eventually};
+use crate::cluster::{Cluster, Lost, ReplicaView, eventually};
 
 /// The longest that the nemesis waits for the cluster to be whole before it strikes again.
 const RECOVERY: Duration = Duration::from_secs(6);
@@ -58,8 +58,10 @@ pub(super) enum Kind {
     RestartAll,
     /// All are killed at once, and all witnesses lost
     Blackout,
-    /// Disks stop syncing, and then the power fails: unsynced writes are lost or torn
+    /// Disks stop syncing, and then the power fails: unsynced writes and names are lost or torn
     PowerCut,
+    /// Wall clocks jump ahead or back by up to two hours, and stay wrong
+    Clock,
 }
 
 pub(super) struct Nemesis<'a> {
@@ -71,8 +73,10 @@ pub(super) struct Nemesis<'a> {
     deck: Vec<Kind>,
     gone_back: BTreeSet<ReplicaId>,
     copied: BTreeSet<ReplicaId>,
+    /// Those whose clocks have ever been wrong. The promises hold for a minority.
+    wrong_clocks: BTreeSet<ReplicaId>,
     pub(super) counts: BTreeMap<Kind, u64>,
-    pub(super) unsynced_bytes_lost: u64,
+    pub(super) lost: Lost,
     /// What was done when, for whoever has to explain a violation.
     pub(super) diary: Vec<String>,
     /// Replicas that did not end well when asked to.
@@ -94,8 +98,9 @@ impl<'a> Nemesis<'a> {
             deck: Vec::new(),
             gone_back: BTreeSet::new(),
             copied: BTreeSet::new(),
+            wrong_clocks: BTreeSet::new(),
             counts: BTreeMap::new(),
-            unsynced_bytes_lost: 0,
+            lost: Lost::default(),
             diary: Vec::new(),
             bad_exits: Vec::new(),
         }
@@ -163,6 +168,7 @@ impl<'a> Nemesis<'a> {
                 Kind::Wipe => cluster.wipe(id)?,
                 Kind::Restore => cluster.restore_disk(id)?,
                 Kind::Corrupt => self.corrupt(id)?,
+                Kind::Clock => self.set_clock(id)?,
                 Kind::Amnesia | Kind::Hunt | Kind::PowerCut => {
                     unreachable!("{kind:?} has a schedule of its own")
                 }
@@ -243,7 +249,8 @@ impl<'a> Nemesis<'a> {
         victims.iter().for_each(|&id| self.cluster.pause(id));
         for id in victims {
             let kept = |bytes| if self.rng.random() { 0 } else { self.rng.random_range(0..=bytes) };
-            self.unsynced_bytes_lost += self.cluster.cut_power(id, kept)?;
+            let Lost { bytes, names } = self.cluster.cut_power(id, kept)?;
+            self.lost = Lost { bytes: self.lost.bytes + bytes, names: self.lost.names + names };
         }
         Ok(())
     }
@@ -265,11 +272,12 @@ impl<'a> Nemesis<'a> {
             _ if self.rng.random_ratio(1, 8) => minority + 1,
             _ => self.rng.random_range(1..=minority.max(1)),
         };
-        let mut gone_back = self.gone_back.clone();
+        let rationed = if kind == Kind::Clock { &self.wrong_clocks } else { &self.gone_back };
+        let mut struck = rationed.clone();
         ids.retain(|&id| match kind {
             Kind::Term => self.cluster.pid(id).is_some(),
-            _ if kind.loses_data() => {
-                gone_back.contains(&id) || gone_back.len() < minority && gone_back.insert(id)
+            _ if kind.loses_data() || kind == Kind::Clock => {
+                struck.contains(&id) || struck.len() < minority && struck.insert(id)
             }
             _ => true,
         });
@@ -296,6 +304,14 @@ impl<'a> Nemesis<'a> {
             self.bad_exits.push(format!("replica {id} answered SIGTERM with {status}"));
         }
         Ok(())
+    }
+
+    fn set_clock(&mut self, id: ReplicaId) -> Result<()> {
+        let range_ms = *[500, 60_000, 7_200_000].choose(&mut self.rng).expect("there are three");
+        let error_ms = self.rng.random_range(-range_ms..=range_ms);
+        self.note(format_args!("  replica {id}'s clock is off by {error_ms} ms"));
+        self.wrong_clocks.insert(id);
+        self.cluster.set_clock(id, error_ms)
     }
 
     fn corrupt(&mut self, id: ReplicaId) -> Result<()> {

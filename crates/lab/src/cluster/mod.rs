@@ -39,6 +39,7 @@ pub use self::{
     direct::Direct,
     network::Network,
     ports::{Addresses, Ports},
+    power::{Lost, Machine},
     process::kestrel_binary,
     spec::{Genesis, Spec, WriteCsv},
     status::{Counters, ReplicaView, Status, eventually},
@@ -193,7 +194,7 @@ impl Cluster {
         }
         self.kill(id);
         let mut command = self.command("start", id)?;
-        self.plug_in(id, &mut command);
+        self.plug_in(id, &mut command)?;
         let log = fs::File::options().create(true).append(true).open(self.log_path(id))?;
         self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
         let process = &mut self.replicas[id.index()].lock().process;

@@ -3,11 +3,16 @@
  * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
  * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
  * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
+ *
+ * For each directory that has been synced, names/INODE holds a link to each file that it had then,
+ * and an empty directory for each of its own.
  */
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -16,12 +21,16 @@
 static int notes;
 static ssize_t (*real_pwrite64)(int, const void *, size_t, off64_t);
 static int (*real_fdatasync)(int), (*real_fsync)(int);
+static int (*real_rename)(const char *, const char *);
+/* A listing could miss a file that is being renamed under both its names. */
+static pthread_mutex_t naming = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void start(void) {
     notes = open(getenv("KESTREL_LAB_POWER"), O_DIRECTORY | O_CLOEXEC);
     real_pwrite64 = dlsym(RTLD_NEXT, "pwrite64");
     real_fdatasync = dlsym(RTLD_NEXT, "fdatasync");
     real_fsync = dlsym(RTLD_NEXT, "fsync");
+    real_rename = dlsym(RTLD_NEXT, "rename");
 }
 
 struct note {
@@ -66,12 +75,56 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
     return real_pwrite64(descriptor, bytes, count, offset);
 }
 
+int rename(const char *from, const char *to) {
+    pthread_mutex_lock(&naming);
+    int result = real_rename(from, to);
+    pthread_mutex_unlock(&naming);
+    return result;
+}
+
+static void empty(const char *note) {
+    DIR *listing = fdopendir(openat(notes, note, O_DIRECTORY | O_CLOEXEC));
+    for (struct dirent *entry; listing && (entry = readdir(listing));) {
+        unlinkat(dirfd(listing), entry->d_name, entry->d_type == DT_DIR ? AT_REMOVEDIR : 0);
+    }
+    if (listing) closedir(listing);
+}
+
+/* The note is replaced in one step, since the process may be killed at any moment. */
+static void note_names(int directory, ino_t inode) {
+    char note[48];
+    sprintf(note, "names/%llu", (unsigned long long)inode);
+    pthread_mutex_lock(&naming);
+    mkdirat(notes, note, 0700);
+    mkdirat(notes, "names/draft", 0700);
+    int draft = openat(notes, "names/draft", O_DIRECTORY | O_CLOEXEC);
+    DIR *listing = fdopendir(openat(directory, ".", O_DIRECTORY | O_CLOEXEC));
+    for (struct dirent *entry; listing && (entry = readdir(listing));) {
+        if (entry->d_type == DT_DIR) {
+            mkdirat(draft, entry->d_name, 0700);
+        } else {
+            (void)!linkat(directory, entry->d_name, draft, entry->d_name, 0);
+        }
+    }
+    if (listing) closedir(listing);
+    close(draft);
+    if (renameat2(notes, "names/draft", notes, note, RENAME_EXCHANGE) != 0) {
+        perror("power.c cannot note a directory's names");
+        abort();
+    }
+    empty("names/draft");
+    pthread_mutex_unlock(&naming);
+}
+
 static int sync_with(int (*real_sync)(int), int descriptor) {
     while (faccessat(notes, "stuck", F_OK, 0) == 0) {
         usleep(1000);
     }
     int result = real_sync(descriptor);
-    if (result == 0) {
+    struct stat status;
+    if (result == 0 && fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) {
+        note_names(descriptor, status.st_ino);
+    } else if (result == 0) {
         struct note note = note_of(descriptor);
         unlinkat(notes, note.size, 0);
         unlinkat(notes, note.file, 0);

@@ -48,7 +48,7 @@ async fn nothing_unsynced_is_acknowledged_and_a_power_cut_loses_only_that() {
 
     cluster.ids().for_each(|id| cluster.jam_disk(id).unwrap());
     assert_no_answer(leader.submit(1, &[request(2, 7)])).await;
-    let lost: u64 = cluster.ids().map(|id| cluster.cut_power(id, |_| 0).unwrap()).sum();
+    let lost: u64 = cluster.ids().map(|id| cluster.cut_power(id, |_| 0).unwrap().bytes).sum();
     assert!(lost > 0, "the lab saw no unsynced write");
     cluster.start_all().unwrap();
     assert_paid(&cluster, &alice, 5).await;

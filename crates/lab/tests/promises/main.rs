@@ -1,6 +1,8 @@
 //! Each promise, shown on seven real processes by the schedule that comes closest to breaking it.
 
 mod answers;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod coming_back;
 mod privacy;
 mod speculation;

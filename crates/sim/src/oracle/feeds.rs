@@ -72,7 +72,11 @@ impl World {
         while from.height <= extent.newest
             && let Some(next) = self.check_feed_page(replica, member, from, extent.newest)?
         {
-            ensure!(next > from, NeverLost, "the feed of {member} is stuck at {from:?} on {replica}");
+            ensure!(
+                next > from,
+                NeverLost,
+                "the feed of {member} is stuck at {from:?} on {replica}"
+            );
             from = next;
         }
         Ok(())

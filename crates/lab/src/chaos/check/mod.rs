@@ -13,6 +13,9 @@ use kestrel_types::Height;
 use super::history::{Call, Ending, Entry, Exchange, History, Number, Reply, Seen};
 use crate::model::Books;
 
+/// How far ahead of the true time a block's may be.
+const AHEAD_US_MAX: u64 = 250_000;
+
 /// What a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +34,8 @@ pub(super) enum Promise {
     ComesBack,
     /// A member reads only what is its own.
     Private,
+    /// The ledger's time is never far ahead, and no hold could expire early.
+    OnTime,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -136,6 +141,15 @@ impl Checker<'_> {
             self.require(known < Some(entry.place.height), Promise::FinalReads, || {
                 format!("{entry:?} was first sent when {known:?} had been shown as final")
             });
+            // A later block could otherwise end a hold of this one before its time.
+            let from_min = sent_us.map(|sent_us| self.history.start_us + sent_us + AHEAD_US_MAX);
+            let times = self.ending.times.get(&entry.place.height);
+            let is_safe = times.is_none_or(|it| Some(it.holds_from.0) >= from_min);
+            self.require(is_safe, Promise::OnTime, || {
+                format!(
+                    "the holds beside {entry:?} must count from {from_min:?}, and have {times:?}"
+                )
+            });
         }
     }
 
@@ -165,6 +179,7 @@ impl Checker<'_> {
                         let reused = same_payment == Some(false);
                         let promise = if reused { Promise::AtMostOnce } else { Promise::Durable };
                         self.require(logged == Some(told), promise, what);
+                        self.the_time_was_not_ahead(call, place.height);
                     }
                     Reply::Conflict => {
                         self.require(same_payment == Some(false), Promise::AtMostOnce, what)
@@ -181,6 +196,14 @@ impl Checker<'_> {
                 self.the_log_explains_read(call, height, seen);
             }
         }
+    }
+
+    fn the_time_was_not_ahead(&mut self, call: &Call, height: Height) {
+        let told_us = self.history.start_us + call.ended_us;
+        let time_us = self.ending.times.get(&height).map_or(0, |it| it.time.0);
+        self.require(time_us <= told_us + AHEAD_US_MAX, Promise::OnTime, || {
+            format!("{call}, from a block whose time was {} µs ahead", time_us - told_us)
+        });
     }
 
     fn the_log_explains_read(&mut self, call: &Call, height: Height, seen: &Seen) {
@@ -239,7 +262,7 @@ impl Checker<'_> {
 
     fn the_replicas_agree(&mut self, books: &Books) {
         let first = self.ending;
-        for Ending { replica, header, log, balances } in &self.history.endings {
+        for Ending { replica, header, log, balances, .. } in &self.history.endings {
             self.require(*header == first.header && *log == first.log, Promise::OneOrder, || {
                 format!(
                     "replicas {} and {replica} end with different logs or headers",

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_types::{
-    AccountId, Amount, Balance, ClientId, Digest, Header, MemberId, Outcome, Place, Refusal,
-    ReplicaId, Seq,
+    AccountId, Amount, Balance, BlockTime, ClientId, Digest, Header, MemberId, Outcome, Place,
+    Refusal, ReplicaId, Seq, Timestamp,
 };
 
 use super::{Promise::*, *};
@@ -46,6 +46,10 @@ fn header(state: u8) -> Header {
     Header { height: Height(9), state: Digest([state; 32]), ..Header::default() }
 }
 
+fn times(time_us: u64, holds_from_us: u64) -> BlockTime {
+    BlockTime { time: Timestamp(time_us), holds_from: Timestamp(holds_from_us) }
+}
+
 fn paid() -> Entry {
     entry(1, 60, Outcome::Settled, 3)
 }
@@ -57,6 +61,7 @@ fn right() -> History {
         replica: ReplicaId(replica),
         header: header(1),
         log: vec![paid(), refused],
+        times: [(Height(3), times(250_110, 250_000))].into(),
         balances: vec![(AccountId(10), Balance(40)), (AccountId(20), Balance(60))],
     };
     let calls = vec![
@@ -74,6 +79,7 @@ fn right() -> History {
     History {
         openings: vec![(10, 1, 100).into(), (20, 2, 0).into()],
         calls,
+        start_us: 0,
         endings: vec![ending(0), ending(1)],
         headers: [(Height(9), header(1))].into(),
     }
@@ -136,8 +142,13 @@ fn each_wrong_ending_is_caught() {
     fn append(history: &mut History, entry: Entry) {
         history.endings.iter_mut().for_each(|ending| ending.log.push(entry));
     }
+    fn stamp(history: &mut History, times: BlockTime) {
+        history.endings[0].times.insert(Height(3), times);
+    }
     type Spoil = fn(&mut History);
-    let cases: [(&str, Spoil, Promise); 7] = [
+    let cases: [(&str, Spoil, Promise); 9] = [
+        ("a time that is ahead", |history| stamp(history, times(250_111, 250_000)), OnTime),
+        ("holds that end early", |history| stamp(history, times(0, 249_999)), OnTime),
         ("applied twice", |history| append(history, entry(2, 60, SHORT, 8)), AtMostOnce),
         ("never sent", |history| append(history, entry(3, 60, SHORT, 8)), OneOrder),
         ("against the rules", |history| history.openings[0].balance = Balance(200), OneOrder),
