@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Plants each bug of this directory in a scratch copy of HEAD, and reports who catches it.
+"""Plants each bug of this directory in a scratch copy of HEAD, and reports which tests catch it.
 
-The bugs exist only as patches, so no binary built from the repository can contain one.
-Exits non-zero if the simulator misses one that it should catch, or fails with none planted.
+The bugs exist only as patches, so no binary built from the repository can contain one. The simulator must catch each,
+unless the text above its diff has a line "Caught by: " with the arguments for a `cargo test --workspace` that must.
+Exits non-zero if a bug is missed, or if anything fails with none planted.
 """
 
 import argparse
@@ -10,26 +11,35 @@ import collections
 import json
 import os
 import pathlib
+import re
 import subprocess
 import sys
 import tempfile
 
 HERE = pathlib.Path(__file__).resolve().parent
-# Each bug is a build of its own, so none waits for link-time optimisation.
-QUIET = os.environ | {
-    "RUSTFLAGS": "-A warnings",
-    "CARGO_PROFILE_RELEASE_LTO": "off",
-    "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16",
-}
+CARGO_TEST = ["cargo", "test", "--workspace", "--target-dir", "target", "--no-fail-fast"]
+# Those of the whole suite are the simulator's column.
+WHOLE_SUITE = ["--", "--skip", "two_thousand_seeds"]
+NAMES_SHOWN = 4
 
 
-def run(*command, cwd, **options):
-    return subprocess.run(command, cwd=cwd, check=True, **options)
+def run(*command, cwd):
+    subprocess.run(command, cwd=cwd, check=True)
+
+
+def cargo_test(scratch, *arguments):
+    """The names of the tests that fail. A patch that does not compile is an error, and no catch."""
+    env = os.environ | {"RUSTFLAGS": "-A warnings"}
+    done = subprocess.run([*CARGO_TEST, *arguments], cwd=scratch, env=env, capture_output=True, text=True)
+    failed = re.findall(r"^test (\S+) \.\.\. FAILED$", done.stdout, re.MULTILINE)
+    if done.returncode and not failed:
+        sys.exit(done.stderr)
+    return failed
 
 
 def lab(scratch, *arguments):
     """What `kestrel-lab --json` reports, or None if it ended without a report."""
-    command = [scratch / "target/release/kestrel-lab", "--json", *map(str, arguments)]
+    command = [scratch / "target/debug/kestrel-lab", "--json", *map(str, arguments)]
     output = subprocess.run(command, cwd=scratch, capture_output=True, text=True).stdout
     return json.loads(output) if output else None
 
@@ -52,42 +62,57 @@ def chaos(scratch, runs, seconds):
     return f"{caught} of {runs}" + (f" ({unfinished} gave no report)" if unfinished else "")
 
 
+def named_tests(patch):
+    """The arguments on the patch's "Caught by" line, if it has one."""
+    found = re.search(r"^Caught by: (.+)$", patch.read_text().split("diff --git")[0], re.MULTILINE)
+    return found and found[1].split()
+
+
+def judge(scratch, patch, options):
+    """Whether the bug is caught by what should catch it, and the cells of its row."""
+    # Integration tests make Cargo build the two binaries, with the features that the other tests use.
+    cargo_test(scratch, "--no-run", "--test", "commands", "--test", "backup")
+    seeds, evidence = simulate(scratch, options.seeds)
+    named = patch and named_tests(patch)
+    arguments = WHOLE_SUITE if options.all_tests else named
+    failed = cargo_test(scratch, *arguments) if arguments else []
+    shown = ", ".join(f"`{name}`" for name in failed[:NAMES_SHOWN]) or ("-" if arguments else "not run")
+    if len(failed) > NAMES_SHOWN:
+        shown += f" and {len(failed) - NAMES_SHOWN} more"
+    real = chaos(scratch, options.chaos_runs, options.chaos_seconds) if options.chaos_runs else "not run"
+    return bool(failed or (seeds and not named)), [seeds, evidence, shown, real]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("bugs", nargs="*", help="names of patches (default: all, and none)")
-    parser.add_argument("--seeds", type=int, default=200)
+    parser.add_argument("bugs", nargs="*", help="names of patches here, or paths of others (default: none, then all)")
+    parser.add_argument("--seeds", type=int, default=2000, help="(default: those of the test suite)")
+    parser.add_argument("--all-tests", action="store_true", help="run every Rust test, and list those that fail")
     parser.add_argument("--chaos-runs", type=int, default=0)
     parser.add_argument("--chaos-seconds", type=int, default=30)
-    parser.add_argument(
-        "--outcomes-only", action="store_true", help="count only harm done: see outcomes-only.diff"
-    )
+    parser.add_argument("--outcomes-only", action="store_true", help="count only harm done: see outcomes-only.diff")
     parser.add_argument("--scratch", type=pathlib.Path, help="keep the copy and its build here")
     options = parser.parse_args()
-    names = sorted(str(patch.relative_to(HERE).with_suffix("")) for patch in HERE.rglob("*.patch"))
-    bugs = [name for name in ["none", *names] if not options.bugs or name in options.bugs]
+    here = {str(patch.relative_to(HERE).with_suffix("")): patch for patch in sorted(HERE.rglob("*.patch"))}
+    patches = {"none": None} | here
 
-    print(f"| Bug | Seeds that fail, of {options.seeds} | Typical evidence | Chaos runs that fail |")
-    print("|---|---|---|---|", flush=True)
-    surprises = 0
+    print(f"| Bug | Seeds that fail, of {options.seeds} | Typical evidence | Tests that fail | Chaos runs that fail |")
+    print("|---|---|---|---|---|", flush=True)
+    surprises = []
     with tempfile.TemporaryDirectory(prefix="kestrel-planted-") as directory:
         scratch = (options.scratch or pathlib.Path(directory)).resolve()
         run("git", "init", "--quiet", scratch, cwd=HERE)
         run("git", "fetch", "--quiet", HERE.parents[1], "HEAD", cwd=scratch)
-        for bug in bugs:
+        for bug in options.bugs or patches:
+            patch = patches[bug] if bug in patches else pathlib.Path(bug).resolve()
             run("git", "checkout", "--quiet", "--force", "FETCH_HEAD", cwd=scratch)
-            if options.outcomes_only:
-                run("git", "apply", HERE / "outcomes-only.diff", cwd=scratch)
-            if bug != "none":
-                run("git", "apply", HERE / f"{bug}.patch", cwd=scratch)
-            packages = ["kestrel-lab", "kestrel-cli"] if options.chaos_runs else ["kestrel-lab"]
-            build = ["cargo", "build", "--quiet", "--release", "--target-dir", "target"]
-            run(*build, *(f"--package={name}" for name in packages), cwd=scratch, env=QUIET)
-            failed, evidence = simulate(scratch, options.seeds)
-            runs = options.chaos_runs
-            real = chaos(scratch, runs, options.chaos_seconds) if runs else "not run"
-            print(f"| {bug} | {failed} | {evidence} | {real} |", flush=True)
-            surprises += failed > 0 if bug == "none" else failed == 0
-    return min(surprises, 1)
+            for change in filter(None, [options.outcomes_only and HERE / "outcomes-only.diff", patch]):
+                run("git", "apply", change, cwd=scratch)
+            is_caught, cells = judge(scratch, patch, options)
+            print("|", " | ".join(map(str, [bug, *cells])), "|", flush=True)
+            if is_caught != bool(patch):
+                surprises.append(bug)
+    return f"Not as expected: {', '.join(surprises)}" if surprises else 0
 
 
 if __name__ == "__main__":

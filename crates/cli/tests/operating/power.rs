@@ -28,7 +28,7 @@ fn a_new_cluster_survives_a_power_cut_and_does_not_take_the_time_from_its_maker(
     run_and_cut(&disk, &["init", "--genesis=accounts.csv", "--dir=a/b/cluster"])?;
 
     let home = RealDisk::new(disk.join("a/b/cluster/replica-0"))?;
-    let genesis = SnapshotFile::open(&home, kestrel_server::GENESIS_FILE)?.expect("it is sound");
+    let genesis = SnapshotFile::open(&home, "genesis.snapshot")?.expect("it is sound");
     let time_us = genesis.summary().anchor.header().time.0;
     assert!(u128::from(time_us) <= SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
     Ok(())
