@@ -9,11 +9,11 @@
 //! ```
 
 use std::{
-    fs, io,
-    os::unix::fs::DirBuilderExt,
+    io,
     path::{Path, PathBuf},
 };
 
+use kestrel_store::RealDisk;
 use kestrel_types::{MemberId, REPLICAS_MAX, ReplicaId};
 
 /// Where `kestrel dev` keeps its cluster, and where other commands look if they are told nothing.
@@ -63,7 +63,8 @@ impl Layout {
     }
 }
 
-/// Makes a directory that only its owner can enter.
+/// Durably makes a directory that only its owner can enter, and any parents that it lacks.
 pub(crate) fn create_private_dir(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+    // The parent of a bare file name is the empty path.
+    RealDisk::new(Path::new(".").join(path)).map(drop)
 }
