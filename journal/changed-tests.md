@@ -145,3 +145,6 @@ bounded, a refusal of any other member fails the test too.
 | The scenarios' replicas start on bootstrapped disks (`Provenance::Unknown`), and the outsider's check and the lab run `kestrel bootstrap` | Seven empty disks now refuse to serve. | Only the set-up changed. | not yet reviewed |
 | A quarter of the simulator's seeds also upgrade: replicas restart on another release, the operator activates rules, some parcels are cut short, and there are at least four clients | It had no mixed versions | It only adds faults and checks, drawn from dice of their own, so the other seeds are as they were. A stop for an upgrade is allowed only to an old release, after an activation was sent | not yet reviewed |
 | `both_ends_learn_of_an_unknown_wire_version` sends a range of versions, and the hashes in the two `the_format_is_pinned` are new | The greeting and the header have new fields | The same refusal is demanded of both ends, and the same bytes are pinned | not yet reviewed |
+| The simulator's clocks also go back, start up to 100 ms off, and go wrong in a minority only in four seeds of five; one plot and forged votes are added, so every seed's schedule moves | Clocks only went ahead, and nothing is promised of time once most are wrong | A block may be 250 ms ahead, and no longer 1 s. A clock counts as wrong only beyond 100 ms, and no longer from 1 ms. One seed in five still lets all go wrong | not yet reviewed |
+| The simulator's `too old`, failed lookups and sync-before-sign | They passed for any repeat under retention, for any error, and for any replica with a damaged file | Each now needs its own reason: the block is below that replica's floor, and the floor is right; the block is in a gap; the very bytes were durable before damage in this life | not yet reviewed |
+| Chaos has one more kind of fault, `clock`, so seed 1 deals another order; a power cut also loses unsynced names | It had neither | Nothing was removed, and it checks the blocks' times too | not yet reviewed |
