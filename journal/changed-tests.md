@@ -148,3 +148,4 @@ bounded, a refusal of any other member fails the test too.
 | The simulator's clocks also go back, start up to 100 ms off, and go wrong in a minority only in four seeds of five; one plot and forged votes are added, so every seed's schedule moves | Clocks only went ahead, and nothing is promised of time once most are wrong | A block may be 250 ms ahead, and no longer 1 s. A clock counts as wrong only beyond 100 ms, and no longer from 1 ms. One seed in five still lets all go wrong | not yet reviewed |
 | The simulator's `too old`, failed lookups and sync-before-sign | They passed for any repeat under retention, for any error, and for any replica with a damaged file | Each now needs its own reason: the block is below that replica's floor, and the floor is right; the block is in a gap; the very bytes were durable before damage in this life | not yet reviewed |
 | Chaos has one more kind of fault, `clock`, so seed 1 deals another order; a power cut also loses unsynced names | It had neither | Nothing was removed, and it checks the blocks' times too | not yet reviewed |
+| Once the rules are active, the simulated operator rebuilds replicas with the old release. It still upgrades those that ask | With the schedules moved, 200 seeds missed `NewerRulesInSnapshot`, which only 12 in 1,000 reached | The same 200 seeds must reach every mark. A fault was added to reach that one more often | not yet reviewed |

@@ -65,7 +65,14 @@ impl World {
         let ids = (0..installed.len() as u8).map(ReplicaId);
         let old = dice.shuffled(ids.clone().filter(|id| installed[id.index()] == OLD));
         let any = ReplicaId(dice.index(ids.len()) as u8);
+        let is_active =
+            self.chain.header(self.chain.height()).is_some_and(|it| it.next_rules > OLD);
         match dice.within(0..=9) {
+            // On an empty disk the old release may meet the new rules in a peer's snapshot.
+            0..4 if is_active => {
+                self.install(any, OLD);
+                self.strike(any, Fault::Wipe);
+            }
             0..4 => old.first().into_iter().for_each(|replica| self.install(*replica, NEW)),
             4..6 => self.install(any, OLD),
             step => {
