@@ -68,7 +68,11 @@ impl Host {
         let options = Options {
             log: LogOptions { segment_bytes: 2000 },
             schedule: Schedule::every_blocks(8),
-            history: HistoryOptions { segment_blocks_max: 8, ..HistoryOptions::default() },
+            history: HistoryOptions {
+                segment_blocks_max: 8,
+                skip_fanout: 2,
+                ..HistoryOptions::default()
+            },
             ..Options::default()
         };
         let (clock, genesis) = (Clock::default(), || Ok(genesis()));

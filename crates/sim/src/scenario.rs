@@ -224,6 +224,7 @@ fn draw_options(dice: &mut Dice) -> Options {
         },
         history: HistoryOptions {
             segment_blocks_max: dice.pick(&[8, 50, 1000]),
+            skip_fanout: 2,
             cache_bytes_max: dice.pick(&[0, 1 << 20]),
             message_bytes_max: dice.pick(&[1024, 8192, 1 << 20]),
             retention,

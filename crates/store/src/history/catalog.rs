@@ -1,14 +1,16 @@
 //! Which heights the history holds, and in which segments.
 
-use std::ops::RangeInclusive;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-use kestrel_types::{Executed, Header, Height};
+use kestrel_types::{Executed, Header, Height, Timestamp};
 
 use super::{
     Unavailable,
     files::Serial,
-    index::{Index, Tables},
+    index::Index,
     segment::{Placement, Summary},
+    skip::Skips,
+    table::Tables,
 };
 
 /// How much history a replica holds.
@@ -68,7 +70,11 @@ impl Segment {
 #[derive(Default)]
 pub(super) struct Catalog {
     /// By height. They do not overlap, and all lie above the floor.
-    pub(super) segments: Vec<Segment>,
+    segments: VecDeque<Segment>,
+    /// Sums over the segments, kept so that no question takes a step for each.
+    held_blocks: u64,
+    segment_bytes: u64,
+    pub(super) skips: Skips,
     /// This height and all below it are given up. It never falls.
     pub(super) floor: Height,
     /// The highest header that the history was shown since it was opened, with or without a block.
@@ -77,7 +83,7 @@ pub(super) struct Catalog {
 
 impl Catalog {
     pub(super) fn newest(&self) -> Height {
-        let held = self.segments.last().map_or(self.floor, |segment| segment.summary.last);
+        let held = self.segments.back().map_or(self.floor, |segment| segment.summary.last);
         self.tip.map_or(held, |tip| tip.height.max(held))
     }
 
@@ -86,7 +92,7 @@ impl Catalog {
     }
 
     /// Where the segment that holds this height is, or would be.
-    pub(super) fn position(&self, height: Height) -> usize {
+    fn position(&self, height: Height) -> usize {
         self.segments.partition_point(|segment| segment.summary.last < height)
     }
 
@@ -98,10 +104,29 @@ impl Catalog {
         }
     }
 
-    /// The segment that is known to hold this height.
-    pub(super) fn segment_mut(&mut self, height: Height) -> &mut Segment {
+    /// The segments that do not end before this height, lowest first.
+    pub(super) fn segments_from(&self, height: Height) -> impl Iterator<Item = &Segment> {
+        self.segments.range(self.position(height)..)
+    }
+
+    /// The first segment that does not end before this time.
+    pub(super) fn segment_at(&self, time: Timestamp) -> Option<&Segment> {
+        self.segments.get(self.segments.partition_point(|one| one.summary.last_time < time))
+    }
+
+    /// Changes the segment that is known to hold this height.
+    pub(super) fn change<T>(
+        &mut self,
+        height: Height,
+        change: impl FnOnce(&mut Segment) -> T,
+    ) -> T {
         let position = self.position(height);
-        &mut self.segments[position]
+        let segment = &mut self.segments[position];
+        let (blocks, bytes) = (segment.summary.blocks(), segment.bytes());
+        let result = change(segment);
+        self.held_blocks = self.held_blocks - blocks + segment.summary.blocks();
+        self.segment_bytes = self.segment_bytes - bytes + segment.bytes();
+        result
     }
 
     /// Whether all these heights are wanted and none is held.
@@ -112,13 +137,38 @@ impl Catalog {
 
     /// The highest height below this one that is held, or else the floor.
     pub(super) fn held_below(&self, missing: Height) -> Height {
-        let below = self.segments[..self.position(missing)].last();
+        let below = self.segments.range(..self.position(missing)).next_back();
         below.map_or(self.floor, |segment| segment.summary.last)
     }
 
     /// Adds a segment whose heights the catalog [lacks](Self::lacks).
     pub(super) fn insert(&mut self, segment: Segment) {
+        self.held_blocks += segment.summary.blocks();
+        self.segment_bytes += segment.bytes();
         self.segments.insert(self.position(segment.summary.first), segment);
+    }
+
+    /// Takes out the segment that has this serial, and says whether there was one.
+    pub(super) fn remove(&mut self, serial: Serial) -> bool {
+        let position = self.segments.iter().position(|one| one.summary.serial == serial);
+        let Some(segment) = position.and_then(|it| self.segments.remove(it)) else { return false };
+        self.held_blocks -= segment.summary.blocks();
+        self.segment_bytes -= segment.bytes();
+        true
+    }
+
+    /// Raises the floor, and names the segments and skip indexes that it has taken out for that.
+    pub(super) fn give_up_through(&mut self, height: Height) -> Vec<Serial> {
+        let expired = self.segments.range(..self.position(height.next()));
+        let mut serials: Vec<_> = expired.map(|one| one.summary.serial).collect();
+        serials.iter().for_each(|serial| _ = self.remove(*serial));
+        serials.extend(self.skips.remove(|skip| skip.last() <= height));
+        self.floor = height;
+        serials
+    }
+
+    fn missing_blocks(&self) -> u64 {
+        self.newest().above(self.floor).saturating_sub(self.held_blocks)
     }
 
     /// The runs of missing heights, lowest first.
@@ -126,15 +176,20 @@ impl Catalog {
         let summaries = || self.segments.iter().map(|segment| &segment.summary);
         let starts = [self.floor].into_iter().chain(summaries().map(|summary| summary.last));
         let ends = summaries().map(|summary| summary.first.previous()).chain([self.newest()]);
-        starts.zip(ends).filter(|(held, end)| held < end).map(|(held, end)| held.next()..=end)
+        let searched = if self.missing_blocks() == 0 { 0 } else { usize::MAX };
+        starts
+            .zip(ends)
+            .take(searched)
+            .filter(|(held, end)| held < end)
+            .map(|(held, end)| held.next()..=end)
     }
 
     pub(super) fn extent(&self) -> Extent {
         Extent {
             oldest: self.floor.next(),
             newest: self.newest(),
-            missing_blocks: self.gaps().map(|gap| gap.end().above(*gap.start()) + 1).sum(),
-            bytes: self.segments.iter().map(Segment::bytes).sum(),
+            missing_blocks: self.missing_blocks(),
+            bytes: self.segment_bytes + self.skips.bytes(),
         }
     }
 }

@@ -67,9 +67,9 @@ impl<D: Disk> HistoryReader<D> {
     /// transfers, where an entry that shows none counts as one.
     pub fn feed(&self, member: MemberId, from: Place, limit: usize) -> Result<Feed, Unavailable> {
         let newest = self.newest();
-        let (mut page, mut scanned) = (Feed { entries: Vec::new(), next: from, more: true }, 0);
-        let mut transfers = 0;
-        for decoded in self.mentions(Key::Member(member), from.height.max(Height(1)), newest) {
+        let (mut page, mut transfers) = (Feed { entries: Vec::new(), next: from, more: true }, 0);
+        let mut blocks = self.mentions(Key::Member(member), from.height.max(Height(1)), newest);
+        while let Some(decoded) = blocks.next() {
             let decoded = match decoded {
                 Ok(decoded) => decoded,
                 Err(_) if page.next > from => return Ok(page),
@@ -85,8 +85,7 @@ impl<D: Disk> HistoryReader<D> {
                 page.entries.push(entry);
             }
             page.next = Place { height: decoded.block.executed.header.height.next(), index: 0 };
-            scanned += decoded.requests();
-            if scanned >= self.shared.options.page_scan_requests_max {
+            if blocks.is_page_spent() {
                 return Ok(page);
             }
         }

@@ -41,7 +41,11 @@ impl<D: Disk> Finder<'_, D> {
     fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
         let catalog = &self.visit.shared.catalog;
         let (mut next, mut doubt) = (catalog.read().newest(), None);
-        while next > Height(0) {
+        loop {
+            next = self.visit.skip_down(client, seq, next);
+            if next == Height(0) {
+                return doubt.map_or(Ok(None), Err);
+            }
             next = match self.visit.piece_of(client, seq, next) {
                 Ok((summary, Some(place))) => {
                     return self.visit.attempts(&summary, place).map(Some);
@@ -54,7 +58,6 @@ impl<D: Disk> Finder<'_, D> {
                 }
             };
         }
-        doubt.map_or(Ok(None), Err)
     }
 }
 

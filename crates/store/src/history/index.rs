@@ -24,18 +24,20 @@ use super::{
     piece::Piece,
     runs::{Run, Runs},
     segment::{Placement, Summary},
-    table::{Root, TableWriter},
+    skip::SkipIndex,
+    table::{TableWriter, Tables},
 };
 use crate::{Disk, File, frame};
 
-/// How many rows are written between two looks at the writer's queue: about a millisecond's work.
-pub(super) const SLICE_ROWS: usize = 32 << 10;
+/// How many rows are written between two looks at the writer's queue: under a millisecond's work.
+const SLICE_ROWS: usize = 16 << 10;
 
-/// The two tables of an index file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Tables {
-    pub(super) runs: Root,
-    pub(super) postings: Root,
+/// What an index file is.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Head {
+    Segment(Summary, Tables),
+    /// Such a file holds only the two tables.
+    Skip(SkipIndex),
 }
 
 /// The index of a segment that is not sealed yet.
@@ -159,6 +161,6 @@ impl<F: File> IndexWriter<F> {
     ) -> io::Result<(Tables, u64)> {
         let runs = self.runs.finish(&mut self.draft);
         let tables = Tables { runs, postings: self.postings.finish(&mut self.draft) };
-        Ok((tables, self.draft.publish(disk, &(summary, tables))?))
+        Ok((tables, self.draft.publish(disk, &Head::Segment(*summary, tables))?))
     }
 }

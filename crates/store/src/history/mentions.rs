@@ -10,7 +10,7 @@ use std::ops::{Range, RangeInclusive};
 
 use kestrel_types::{AccountId, Executed, Height, MemberId};
 
-use super::table::Row;
+use super::table::{Coarsen, Row};
 
 const POSITION_BITS: u32 = 14;
 /// Leaves three bits of a word for the length of a posting's encoding.
@@ -53,7 +53,8 @@ impl Key {
 }
 
 /// 47 bits of a key's hash, and then a position. In a table that is the block's among those of its
-/// segment. In memory it is the low bits of its height, because a segment may still grow downwards.
+/// segment, or the child's among those of a skip index.
+/// In memory it is the low bits of its height, because a segment may still grow downwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Posting(u64);
 
@@ -103,6 +104,16 @@ impl Row for Posting {
         *bytes = bytes.get(1 + more as usize..)?;
         let posting = previous.0 + ((word & u64::MAX >> (56 - 8 * more)) >> 3);
         (posting >> POSTING_BITS == 0).then_some(Self(posting))
+    }
+}
+
+impl Coarsen for Posting {
+    fn coarsen(self, child: u32) -> Self {
+        self.at(child)
+    }
+
+    fn absorb(&mut self, next: Self) -> bool {
+        *self == next
     }
 }
 

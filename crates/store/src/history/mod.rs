@@ -2,6 +2,7 @@
 //!
 //! One [`History`] writes; any number of [`HistoryReader`]s read. The blocks lie in *segments*,
 //! each a run of consecutive heights with an index of the accounts, members and requests in it.
+//! A tree of *skip indexes* over the segments tells a lookup which of them to read.
 //!
 //! ```text
 //!            floor                                                          newest
@@ -12,6 +13,7 @@
 //! history-manifest     frame (version, floor)
 //! history-N.blocks     frame StoredBlock, ...      in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
+//! history-M.index      see `skip`                  a skip index has no blocks
 //! ```
 //!
 //! Nothing here is the only copy of anything: the log keeps a block until [`History::sync`] has
@@ -25,12 +27,14 @@ mod files;
 mod find;
 mod index;
 mod mentions;
+mod merge;
 mod piece;
 mod reader;
 mod results;
 mod runs;
 mod segment;
 mod shared;
+mod skip;
 mod statement;
 mod stored;
 mod table;
@@ -67,9 +71,12 @@ pub struct HistoryOptions {
     pub segment_bytes_max: u32,
     /// Nor once it has this many, or 16,384.
     pub segment_blocks_max: u32,
+    /// How many children a skip index has, from 2 to 16.
+    pub skip_fanout: usize,
     /// Roughly how much memory readers may keep decoded blocks in.
     pub cache_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
+    /// Each further segment that it reads counts for 4,096, because a cold disk makes it as slow.
     pub page_scan_requests_max: usize,
     /// How much one message to a peer holds, give or take a block.
     pub message_bytes_max: usize,
@@ -82,6 +89,7 @@ impl Default for HistoryOptions {
         Self {
             segment_bytes_max: 32 << 20,
             segment_blocks_max: mentions::BLOCKS_MAX,
+            skip_fanout: 8,
             cache_bytes_max: 48 << 20,
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,

@@ -9,6 +9,9 @@ use super::{
 };
 use crate::Disk;
 
+/// What finding a block in another segment counts for, in requests scanned.
+const SEGMENT_REQUESTS: usize = 4096;
+
 /// A reading end of the history, for any thread. Its methods may wait for the disk.
 #[derive(Clone)]
 pub struct HistoryReader<D: Disk> {
@@ -68,8 +71,7 @@ impl<D: Disk> HistoryReader<D> {
     /// The first height whose time is not before `time`, or else the height after the newest.
     pub fn height_at(&self, time: Timestamp) -> Result<Height, Unavailable> {
         let catalog = self.shared.catalog.read();
-        let position = catalog.segments.partition_point(|one| one.summary.last_time < time);
-        let (mut low, mut high) = match catalog.segments.get(position).map(|one| one.summary) {
+        let (mut low, mut high) = match catalog.segment_at(time).map(|one| one.summary) {
             Some(summary) if summary.first_time < time => (summary.first.next(), summary.last),
             found => {
                 // The answer is a boundary, and only the block before it can show that.
@@ -97,27 +99,59 @@ impl<D: Disk> HistoryReader<D> {
         Visit::new(&self.shared)
     }
 
-    /// The blocks between two heights that may mention `key`, in order. It ends at an error.
-    pub(super) fn mentions(
-        &self,
-        key: Key,
-        mut from: Height,
-        through: Height,
-    ) -> impl Iterator<Item = Result<Arc<Decoded>, Unavailable>> {
-        let (mut visit, mut heights) = (self.visit(), Vec::new());
-        std::iter::from_fn(move || {
-            while heights.is_empty() && from <= through {
-                let (summary, found) = match visit.mentions(key, from) {
-                    Ok(found) => found,
-                    Err(error) => {
-                        from = through.next();
-                        return Some(Err(error));
-                    }
-                };
-                heights.extend(found.into_iter().rev().filter(|height| *height <= through));
-                from = summary.last.next();
+    /// The blocks between two heights that may mention `key`.
+    pub(super) fn mentions(&self, key: Key, from: Height, through: Height) -> Mentions<'_, D> {
+        let (visit, heights) = (self.visit(), Vec::new());
+        Mentions { visit, key, from, through, heights, segments: 0, requests: 0 }
+    }
+}
+
+/// Blocks that may mention a key, in order. It ends at an error.
+pub(super) struct Mentions<'a, D: Disk> {
+    visit: Visit<'a, D>,
+    key: Key,
+    /// What has not been looked up yet.
+    from: Height,
+    through: Height,
+    /// What is left of the last segment's, in reverse.
+    heights: Vec<Height>,
+    /// How many segments it has looked in, and how many requests its blocks have held.
+    segments: usize,
+    requests: usize,
+}
+
+impl<D: Disk> Mentions<'_, D> {
+    /// Whether it has done as much work as one page may take.
+    pub(super) fn is_page_spent(&self) -> bool {
+        let scanned = self.requests + SEGMENT_REQUESTS * self.segments.saturating_sub(1);
+        scanned >= self.visit.shared.options.page_scan_requests_max
+    }
+
+    fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
+        while self.heights.is_empty() {
+            self.from = self.visit.skip_up(self.key, self.from, self.through);
+            if self.from > self.through {
+                return Ok(None);
             }
-            heights.pop().map(|height| visit.decoded(height))
-        })
+            let (summary, found) = self.visit.mentions(self.key, self.from)?;
+            self.heights.extend(found.into_iter().rev().filter(|height| *height <= self.through));
+            self.from = summary.last.next();
+            self.segments += 1;
+        }
+        let decoded = self.heights.pop().map(|height| self.visit.decoded(height)).transpose()?;
+        self.requests += decoded.as_deref().map_or(0, Decoded::requests);
+        Ok(decoded)
+    }
+}
+
+impl<D: Disk> Iterator for Mentions<'_, D> {
+    type Item = Result<Arc<Decoded>, Unavailable>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let next = self.advance();
+        if next.is_err() {
+            (self.from, self.heights) = (self.through.next(), Vec::new());
+        }
+        next.transpose()
     }
 }

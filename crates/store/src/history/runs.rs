@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 use hashbrown::HashMap;
 use kestrel_types::{ClientId, MemberId, Seq};
 
-use super::{table::Row, varint};
+use super::{
+    table::{Coarsen, Row},
+    varint,
+};
 
 /// Consecutive numbers that a client used up in one place. A client's runs never overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +26,8 @@ pub(super) struct Run {
 struct Span {
     first: u64,
     last: u64,
-    /// The offset of a [`Piece`](super::piece::Piece) among those of the segment.
+    /// The offset of a [`Piece`](super::piece::Piece) among those of the segment, or in a skip
+    /// index the number of a child.
     place: u32,
 }
 
@@ -93,6 +97,16 @@ impl Row for Run {
         let span =
             Span { first, last: first.checked_add(head >> 2)?, place: place.try_into().ok()? };
         Some(Self { span, ..run })
+    }
+}
+
+impl Coarsen for Run {
+    fn coarsen(self, child: u32) -> Self {
+        Self { span: Span { place: child, ..self.span }, ..self }
+    }
+
+    fn absorb(&mut self, next: Self) -> bool {
+        self.client() == next.client() && self.span.absorb(next.span)
     }
 }
 

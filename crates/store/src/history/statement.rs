@@ -134,12 +134,12 @@ impl<D: Disk> HistoryReader<D> {
     pub fn statement(&self, query: &StatementQuery) -> Result<Statement, Unavailable> {
         let (key, (known_height, known_balance)) = (Key::Account(query.account), query.known);
         let (from, through) = (query.from.height.max(Height(1)), query.through.min(known_height));
-        let (mut page, mut scanned) = (None, 0);
-        for decoded in self.mentions(key, from, through) {
-            let decoded = decoded?;
+        let (mut page, mut is_spent) = (None, false);
+        let mut blocks = self.mentions(key, from, through);
+        while let Some(decoded) = blocks.next().transpose()? {
             let Some(balance) = opening(&decoded, query.account) else { continue };
             let page = page.get_or_insert_with(|| Statement::starting_at(balance));
-            if scanned >= self.shared.options.page_scan_requests_max.max(1) {
+            if is_spent {
                 page.next = Some(Place { height: decoded.block.executed.header.height, index: 0 });
             } else {
                 page.add(&decoded, query);
@@ -147,7 +147,7 @@ impl<D: Disk> HistoryReader<D> {
             if page.next.is_some() {
                 break;
             }
-            scanned += decoded.requests();
+            is_spent = blocks.is_page_spent();
         }
         if let Some(page) = page {
             return Ok(page);

@@ -25,6 +25,22 @@ pub(super) trait Row: Copy + Default + Ord {
     fn take(previous: Self, bytes: &mut &[u8]) -> Option<Self>;
 }
 
+/// A row that a [skip index](super::skip) repeats with less detail.
+pub(super) trait Coarsen: Row {
+    /// The row that says only which child has this one. It keeps the order of a table's rows.
+    fn coarsen(self, child: u32) -> Self;
+
+    /// Takes in the next row if one row can say what both do, and says whether it did.
+    fn absorb(&mut self, next: Self) -> bool;
+}
+
+/// The two tables of an index file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Tables {
+    pub(super) runs: Root,
+    pub(super) postings: Root,
+}
+
 /// Where a table starts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Root {

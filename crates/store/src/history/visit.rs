@@ -10,12 +10,13 @@ use super::{
     catalog::Stage,
     files::{IndexFile, Page, Serial, is_damage},
     index,
-    mentions::Key,
+    mentions::{Key, Posting},
     piece::Attempts,
     runs::Run,
     segment::{self, Summary},
     shared::Shared,
-    table::Cursor,
+    skip::SkipIndex,
+    table::{Cursor, Root},
 };
 use crate::Disk;
 
@@ -28,6 +29,8 @@ pub(super) struct Visit<'a, D: Disk> {
     files: Files<'a, D>,
     /// The pages that it last read in each table of runs.
     runs: BTreeMap<Serial, Cursor<Run>>,
+    /// Likewise in the postings of each skip index.
+    postings: BTreeMap<Serial, Cursor<Posting>>,
 }
 
 struct Files<'a, D: Disk> {
@@ -61,12 +64,64 @@ impl<D: Disk> Files<'_, D> {
 impl<'a, D: Disk> Visit<'a, D> {
     pub(super) fn new(shared: &'a Shared<D>) -> Self {
         let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
-        Self { shared, files, runs: BTreeMap::new() }
+        Self { shared, files, runs: BTreeMap::new(), postings: BTreeMap::new() }
     }
 
     /// The work that it has done, in bytes read.
     pub(super) fn cost(&self) -> usize {
         self.files.cost
+    }
+
+    /// The first height from `from` on at which no skip index rules out a mention of `key`, or
+    /// some height above `through`.
+    pub(super) fn skip_up(&mut self, key: Key, mut from: Height, through: Height) -> Height {
+        while from <= through {
+            let Some(further) = self.spanning(from).iter().find_map(|skip| {
+                let new = || Cursor::new(skip.tables.postings);
+                let cursor = self.postings.entry(skip.serial).or_insert_with(new);
+                let found = cursor.range(key.postings_from(0), &mut self.files.pages(skip.serial));
+                let found = found.map_err(|error| self.report(skip.serial, from, &error)).ok()?;
+                let mut children = found.iter().filter_map(|one| skip.child(one.position()));
+                let next = children.find(|child| *child.end() >= from);
+                Some(next.map_or(skip.last().next(), |it| *it.start())).filter(|it| *it > from)
+            }) else {
+                break;
+            };
+            from = further;
+        }
+        from
+    }
+
+    /// The last height up to `through` at which no skip index rules out the use of this number.
+    pub(super) fn skip_down(&mut self, client: ClientId, seq: Seq, mut through: Height) -> Height {
+        while let Some(further) = self.spanning(through).iter().find_map(|skip| {
+            let child = self.place_of(skip.serial, skip.tables.runs, client, seq);
+            let child = child.map_err(|error| self.report(skip.serial, through, &error)).ok()?;
+            let next = child.and_then(|nth| skip.child(nth)).filter(|it| *it.start() <= through);
+            Some(next.map_or(skip.first().previous(), |it| *it.end())).filter(|it| *it < through)
+        }) {
+            through = further;
+        }
+        through
+    }
+
+    /// The skip indexes over a height. Past retention there are none, so that the answer is that
+    /// the height has expired, however long one of them outlives it.
+    fn spanning(&self, height: Height) -> Vec<Arc<SkipIndex>> {
+        let catalog = self.shared.catalog.read();
+        if height > catalog.floor { catalog.skips.spanning(height) } else { Vec::new() }
+    }
+
+    fn place_of(
+        &mut self,
+        serial: Serial,
+        runs: Root,
+        client: ClientId,
+        seq: Seq,
+    ) -> io::Result<Option<u32>> {
+        let cursor = self.runs.entry(serial).or_insert_with(|| Cursor::new(runs));
+        let run = cursor.floor(Run::ceiling(client, seq), &mut self.files.pages(serial))?;
+        Ok(run.and_then(|run| run.place_of(client, seq)))
     }
 
     /// The segment that holds `from`, and its blocks from there on that may mention `key`.
@@ -107,10 +162,8 @@ impl<'a, D: Disk> Visit<'a, D> {
             Stage::Sealed { tables, .. } => tables.runs,
         };
         drop(catalog);
-        let cursor = self.runs.entry(serial).or_insert_with(|| Cursor::new(root));
-        let run = cursor.floor(Run::ceiling(client, seq), &mut self.files.pages(serial));
-        let run = run.map_err(|error| self.report(serial, height, &error))?;
-        Ok((summary, run.and_then(|run| run.place_of(client, seq))))
+        let place = self.place_of(serial, root, client, seq);
+        Ok((summary, place.map_err(|error| self.report(serial, height, &error))?))
     }
 
     /// The attempts in a piece that [`Visit::piece_of`] named.

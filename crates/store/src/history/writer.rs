@@ -1,7 +1,7 @@
 //! Opening the history, adding to it, and keeping it sound and within bounds.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
 };
@@ -12,10 +12,12 @@ use super::{
     HistoryOptions, HistoryReader, StoredBlock,
     catalog::{Segment, Stage},
     files::{Appender, IndexFile, Serial, damaged, is_damage},
-    index::IndexWriter,
+    index::{Head, IndexWriter},
     mentions::BLOCKS_MAX,
+    merge::{self, Failure, Merge},
     segment::{self, Placement, Summary},
     shared::Shared,
+    skip::{CHILDREN_MAX, SkipIndex},
 };
 use crate::{Disk, File, version::Format};
 
@@ -26,7 +28,7 @@ const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
 const GROWING_MAX: usize = 2;
 /// Leaves room below 4 GiB for the last block, since offsets have 32 bits.
 const SEGMENT_BYTES_MAX: u32 = 1 << 30;
-/// A slice of a full segment's index is written each time that this much has been appended. All at
+/// A slice of an index is written each time that this much has been appended. All at
 /// once it would hold up the log's syncs, and at a fixed pace it would fall behind some load.
 const SEAL_EVERY_BYTES: usize = 64 << 10;
 
@@ -51,6 +53,11 @@ pub struct History<D: Disk> {
     growing: VecDeque<Unsealed<D::File>>,
     /// The segments that take no more, in the order in which they are sealed.
     full: VecDeque<Unsealed<D::File>>,
+    /// The skip indexes that are being written, by level. One of a high level takes long, so each
+    /// level has its own.
+    merges: BTreeMap<u8, Merge<D::File>>,
+    /// Whether every merge that is due has been begun.
+    is_planned: bool,
     /// What has been appended that no slice has been written for.
     unmatched_bytes: usize,
     next_serial: Serial,
@@ -66,6 +73,8 @@ impl<D: Disk> History<D> {
             shared: Arc::new(Shared::new(disk, options)),
             growing: VecDeque::new(),
             full: VecDeque::new(),
+            merges: BTreeMap::new(),
+            is_planned: false,
             unmatched_bytes: 0,
             next_serial: Serial(serials.last().map_or(0, |last| last.0 + 1)),
             buffer: Vec::new(),
@@ -73,11 +82,8 @@ impl<D: Disk> History<D> {
         history.read_manifest()?;
         let mut unsealed = Vec::new();
         for serial in serials {
-            match history.read_sealed(serial) {
-                Ok(segment) if history.lacks(&segment.summary) => {
-                    history.shared.catalog.write().insert(segment);
-                }
-                Ok(_) => history.remove_files(serial)?,
+            match history.open_index(serial) {
+                Ok(()) => {}
                 Err(error) if is_damage(&error) => unsealed.push(serial),
                 Err(error) => return Err(error),
             }
@@ -132,9 +138,21 @@ impl<D: Disk> History<D> {
         self.shared.disk.sync()
     }
 
-    /// Does a slice of the sealing that is due, and says whether there is more.
+    /// Writes a slice of the index that is most urgent, and says whether any was due.
     pub fn seal_slice(&mut self) -> io::Result<bool> {
-        let Some(mut unsealed) = self.full.pop_front() else { return Ok(false) };
+        if let Some(unsealed) = self.full.pop_front() {
+            return self.seal_segment_slice(unsealed).map(|()| true);
+        }
+        match self.merge_slice() {
+            Err((child, error)) if is_damage(&error) => {
+                self.shared.damaged.lock().insert(child);
+                Ok(true)
+            }
+            result => result.map_err(|(_, error)| error),
+        }
+    }
+
+    fn seal_segment_slice(&mut self, mut unsealed: Unsealed<D::File>) -> io::Result<()> {
         let (disk, summary) = (&self.shared.disk, unsealed.summary);
         let catalog = self.shared.catalog.read();
         let index = catalog.segment(summary.first).ok().and_then(Segment::index);
@@ -146,25 +164,71 @@ impl<D: Disk> History<D> {
         if is_written {
             unsealed.blocks.sync()?;
             let (tables, index_bytes) = writer.publish(disk, &summary)?;
-            let mut catalog = self.shared.catalog.write();
-            let stage = &mut catalog.segment_mut(summary.first).stage;
-            let index = std::mem::replace(stage, Stage::Sealed { tables, index_bytes });
+            let sealed = Stage::Sealed { tables, index_bytes };
+            let seal = |segment: &mut Segment| std::mem::replace(&mut segment.stage, sealed);
             // Readers need not wait while its memory is freed.
-            drop((catalog, index));
+            let _index = self.shared.catalog.write().change(summary.first, seal);
+            self.is_planned = false;
         } else {
             self.full.push_front(Unsealed { index: Some(writer), ..unsealed });
         }
-        Ok(!self.full.is_empty())
+        Ok(())
     }
 
-    /// Saves what can be saved of one segment that a reader found damaged, and says whether there
-    /// was one. Its other blocks become a gap.
+    /// Goes on with the lowest skip index that is due, and says whether there was one.
+    fn merge_slice(&mut self) -> Result<bool, Failure> {
+        if !std::mem::replace(&mut self.is_planned, true) {
+            let top = self.shared.catalog.read().skips.top();
+            (1..=top.saturating_add(1)).try_for_each(|level| self.begin_merge(level))?;
+        }
+        let Some((level, mut merge)) = self.merges.pop_first() else { return Ok(false) };
+        let serial = merge.serial;
+        let own = |error| (serial, error);
+        match merge.write_slice() {
+            Ok(false) => _ = self.merges.insert(level, merge),
+            Ok(true) => {
+                let (skip, bytes) = merge.publish(&self.shared.disk).map_err(own)?;
+                self.adopt(skip, bytes).map_err(own)?;
+            }
+            Err(failure) => return self.remove_files(serial).map_err(own).and(Err(failure)),
+        }
+        Ok(true)
+    }
+
+    fn begin_merge(&mut self, level: u8) -> Result<(), Failure> {
+        let fanout = self.shared.options.skip_fanout.clamp(2, CHILDREN_MAX);
+        if !self.merges.contains_key(&level)
+            && let Some(children) = { merge::plan(&self.shared.catalog.read(), level, fanout) }
+        {
+            let serial = self.take_serial();
+            self.merges.insert(level, Merge::new(&self.shared.disk, serial, level, &children)?);
+        }
+        Ok(())
+    }
+
+    /// Shows a skip index to readers, or removes it if it is of no use.
+    fn adopt(&mut self, skip: SkipIndex, bytes: u64) -> io::Result<()> {
+        let (serial, mut catalog) = (skip.serial, self.shared.catalog.write());
+        let is_used = skip.is_well_formed()
+            && skip.last() > catalog.floor
+            && catalog.skips.insert(skip, bytes);
+        drop(catalog);
+        self.is_planned = false;
+        if is_used { Ok(()) } else { self.remove_files(serial) }
+    }
+
+    /// Mends one file that was found damaged, and says whether there was one. What cannot be saved
+    /// of a segment becomes a gap, and a skip index is made again.
     pub fn repair(&mut self) -> io::Result<bool> {
         let Some(serial) = self.shared.damaged.lock().pop_first() else { return Ok(false) };
-        if !self.withdraw(serial) {
-            return Ok(false);
+        self.is_planned = false;
+        self.forget_unsealed(serial);
+        if self.shared.catalog.write().remove(serial) {
+            self.salvage(serial)?;
+        } else if !self.shared.catalog.write().skips.remove(|it| it.serial == serial).is_empty() {
+            self.remove_files(serial)?;
         }
-        self.salvage(serial).map(|()| true)
+        Ok(true)
     }
 
     /// Gives up the oldest segment, or the gap before it, if that is past retention. Blocks above
@@ -172,7 +236,8 @@ impl<D: Disk> History<D> {
     pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
         let retention = self.shared.options.retention;
         let catalog = self.shared.catalog.read();
-        let (Some(oldest), Some(tip)) = (catalog.segments.first(), catalog.tip) else {
+        let (Some(oldest), Some(tip)) = (catalog.segments_from(Height(0)).next(), catalog.tip)
+        else {
             return Ok(());
         };
         let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
@@ -196,14 +261,9 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         self.write_manifest(height)?;
-        let mut catalog = self.shared.catalog.write();
-        catalog.floor = height;
-        let expired = catalog.position(height.next());
-        let serials: Vec<_> =
-            catalog.segments[..expired].iter().map(|one| one.summary.serial).collect();
-        drop(catalog);
+        let serials = self.shared.catalog.write().give_up_through(height);
         serials.into_iter().try_for_each(|serial| {
-            self.withdraw(serial);
+            self.forget_unsealed(serial);
             self.remove_files(serial)
         })
     }
@@ -220,13 +280,23 @@ impl<D: Disk> History<D> {
         self.shared.disk.replace(MANIFEST, &FORMAT.encode(&floor))
     }
 
-    fn read_sealed(&self, serial: Serial) -> io::Result<Segment> {
+    /// Lists a sealed segment or a skip index in the catalog, or removes it if it is of no use.
+    fn open_index(&mut self, serial: Serial) -> io::Result<()> {
         let index = IndexFile::open(&self.shared.disk, serial)?;
-        let (summary, tables): (Summary, _) = index.head()?;
+        let index_bytes = index.file.size()?;
+        let (summary, tables) = match index.head()? {
+            Head::Segment(summary, tables) => (summary, tables),
+            Head::Skip(skip) => return self.adopt(SkipIndex { serial, ..skip }, index_bytes),
+        };
         if self.shared.disk.open(&serial.blocks_file())?.size()? != summary.bytes.into() {
             return Err(damaged());
         }
-        Ok(Segment { summary, stage: Stage::Sealed { tables, index_bytes: index.file.size()? } })
+        if !self.shared.catalog.read().lacks(summary.first, summary.last) {
+            return self.remove_files(serial);
+        }
+        let stage = Stage::Sealed { tables, index_bytes };
+        self.shared.catalog.write().insert(Segment { summary, stage });
+        Ok(())
     }
 
     /// Reads through a segment that the catalog does not list. The sound blocks at the start of its
@@ -299,10 +369,10 @@ impl<D: Disk> History<D> {
         at: Placement,
     ) -> io::Result<Unsealed<D::File>> {
         unsealed.blocks.append(&self.buffer)?;
-        let mut catalog = self.shared.catalog.write();
-        let segment = catalog.segment_mut(unsealed.summary.first);
-        segment.extend(&block.executed, at);
-        unsealed.summary = segment.summary;
+        unsealed.summary = self.shared.catalog.write().change(unsealed.summary.first, |segment| {
+            segment.extend(&block.executed, at);
+            segment.summary
+        });
         Ok(unsealed)
     }
 
@@ -322,13 +392,9 @@ impl<D: Disk> History<D> {
         Ok(())
     }
 
-    /// Takes a segment away from readers and writer, and says whether they had it.
-    fn withdraw(&mut self, serial: Serial) -> bool {
+    fn forget_unsealed(&mut self, serial: Serial) {
         self.growing.retain(|one| one.summary.serial != serial);
         self.full.retain(|one| one.summary.serial != serial);
-        let segments = &mut self.shared.catalog.write().segments;
-        let position = segments.iter().position(|one| one.summary.serial == serial);
-        position.map(|position| segments.remove(position)).is_some()
     }
 
     /// Durably, or a later segment of the same serial might come back with this one's index.
@@ -336,10 +402,6 @@ impl<D: Disk> History<D> {
         let names = [serial.index_file(), serial.draft_file(), serial.blocks_file()];
         names.iter().try_for_each(|name| self.shared.disk.remove(name))?;
         self.shared.disk.sync()
-    }
-
-    fn lacks(&self, summary: &Summary) -> bool {
-        self.shared.catalog.read().lacks(summary.first, summary.last)
     }
 
     fn take_serial(&mut self) -> Serial {

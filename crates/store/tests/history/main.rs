@@ -17,6 +17,7 @@ fn options(seed: u64) -> HistoryOptions {
     HistoryOptions {
         segment_bytes_max: [2 << 10, 64 << 10][seed as usize % 2],
         segment_blocks_max: 16,
+        skip_fanout: [2, 3, 8][seed as usize / 4 % 3],
         cache_bytes_max: [0, 0, 16 << 10][seed as usize % 3],
         page_scan_requests_max: [1, 1000][seed as usize / 2 % 2],
         ..HistoryOptions::default()
