@@ -12,8 +12,8 @@ use kestrel_types::{
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
-const MEMBERS: u64 = 900;
-const ACCOUNTS_PER_MEMBER: u64 = 3333;
+pub(super) const MEMBERS: u64 = 900;
+pub(super) const ACCOUNTS_PER_MEMBER: u64 = 3333;
 const START_BALANCE: Balance = Balance(10_000_000_000);
 const BLOCK_INTERVAL_US: u64 = 2000;
 /// Seven gateways send a parcel each millisecond.
@@ -136,7 +136,8 @@ impl Blocks {
         Batch { client: ClientId { member, number: 1 }, key: KeyId(1), requests: vec![request] }
     }
 
-    fn slot(&mut self) -> Slot {
+    /// An account, drawn as those of transfers are.
+    pub(super) fn slot(&mut self) -> Slot {
         Slot::of(self.zipf(MEMBERS), self.zipf(ACCOUNTS_PER_MEMBER))
     }
 

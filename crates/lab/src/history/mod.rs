@@ -1,10 +1,13 @@
 //! `kestrel-lab history`: what one replica's history costs to write, and how fast it answers.
 
 pub mod blocks;
+mod cold;
 
 use std::{
     fmt,
     path::PathBuf,
+    sync::mpsc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -34,6 +37,9 @@ pub struct Args {
     /// Entries on a page of a statement
     #[arg(long, default_value_t = 1000)]
     page: usize,
+    /// How often to ask each question from a cold cache
+    #[arg(long, default_value_t = 300)]
+    samples: usize,
     /// Where to put the files, which are removed afterwards
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -47,7 +53,7 @@ pub struct Report {
     bytes_per_transfer: f64,
     /// The writer's processor time, in the kernel too, sealing included.
     append_ns_per_transfer: f64,
-    /// The longest that one block took, with its slice of sealing.
+    /// The longest that one block took, with its slices of sealing.
     append_ms_max: f64,
     /// Processor time to keep all feeds up to date, as a share of one core.
     feeds_cores: f64,
@@ -57,6 +63,7 @@ pub struct Report {
     /// Finding that a request is nowhere.
     absent_ms: f64,
     statements: Vec<Pages>,
+    cold: cold::Cold,
 }
 
 /// The pages of one account's statement.
@@ -83,17 +90,12 @@ pub fn run(args: &Args) -> Result<Report> {
     let (mut history, mut blocks) = (open()?, Blocks::new(args.block as usize));
     let count = args.transfers.div_ceil(args.block).max(1);
     let mut report = Report { transfers: count * args.block, ..Report::default() };
-    let mut spent = Duration::ZERO;
-    for _ in 0..count {
-        let (block, start) = (blocks.cut(), processor_time());
-        let (result, ms) = timed(|| history.append(&block).and_then(|()| history.seal_slice()));
-        result?;
-        spent += processor_time() - start;
-        report.append_ms_max = report.append_ms_max.max(ms);
-    }
+    let spent;
+    (spent, report.append_ms_max) = write(&mut history, &mut blocks, count)?;
     report.append_ns_per_transfer = spent.as_nanos() as f64 / report.transfers as f64;
     report.bytes_per_transfer = history.reader().extent().bytes as f64 / report.transfers as f64;
     report.feeds_cores = tail_feeds(&mut history, &mut blocks)?;
+    while history.seal_slice()? {}
     history.sync()?;
 
     let (history, open_ms) = timed(open);
@@ -109,7 +111,29 @@ pub fn run(args: &Args) -> Result<Report> {
     for (account, slot) in accounts {
         report.statements.push(statements(&reader, &blocks, account, slot, args.page)?);
     }
+    report.cold = cold::measure(dir.path(), &mut blocks, args.samples, args.page)?;
     Ok(report)
+}
+
+/// Appends blocks that another thread makes, as in a replica. Returns the processor time that it
+/// took, and the longest that one block did.
+fn write(
+    history: &mut History<RealDisk>,
+    blocks: &mut Blocks,
+    count: u64,
+) -> Result<(Duration, f64)> {
+    let (sender, receiver) = mpsc::sync_channel(64);
+    thread::scope(|scope| {
+        scope.spawn(move || (0..count).all(|_| sender.send(blocks.cut()).is_ok()));
+        let (mut spent, mut ms_max) = (Duration::ZERO, 0f64);
+        for block in receiver {
+            let start = processor_time();
+            let (result, ms) = timed(|| history.append(&block));
+            result?;
+            (spent, ms_max) = (spent + (processor_time() - start), ms_max.max(ms));
+        }
+        Ok((spent, ms_max))
+    })
 }
 
 fn tail_feeds(history: &mut History<RealDisk>, blocks: &mut Blocks) -> Result<f64> {
@@ -188,7 +212,8 @@ impl fmt::Display for Report {
         self.statements.iter().try_for_each(|Pages { account, entries_max, page_ms_max }| {
             let what = format!("{account} account, up to {entries_max} entries");
             writeln!(f, "  slowest page  {page_ms_max:8.1} ms ({what})")
-        })
+        })?;
+        self.cold.fmt(f)
     }
 }
 

@@ -78,6 +78,9 @@ pub trait File: Send + Sync + 'static {
     /// promises nothing.
     fn start_sync(&self, _bytes: Range<u64>) {}
 
+    /// Starts these bytes on their way from the disk, so that a later read has less to wait for.
+    fn prefetch(&self, _bytes: Range<u64>) {}
+
     /// Reads exactly `length` bytes.
     fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];

@@ -133,4 +133,13 @@ impl File for RealFile {
         // alone it leaves any write error for the next sync to report.
         unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
     }
+
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "std does not wrap posix_fadvise")]
+    fn prefetch(&self, bytes: std::ops::Range<u64>) {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+        let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+    }
 }

@@ -35,6 +35,7 @@ struct State {
     unsynced: Vec<Relink>,
     boot: u64,
     operations: u64,
+    reads: u64,
     bytes_read: u64,
     bytes_written: u64,
     /// Every change fails once `operations` has reached this.
@@ -266,6 +267,11 @@ impl SimDisk {
         self.0.lock().bytes_read
     }
 
+    /// In how many reads.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
+    }
+
     /// How much has been written to its files, whatever has become of that since.
     pub fn bytes_written(&self) -> u64 {
         self.0.lock().bytes_written
@@ -336,6 +342,7 @@ impl File for SimFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state()?;
+        state.reads += 1;
         state.bytes_read += buffer.len() as u64;
         let contents = self.inode.lock();
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

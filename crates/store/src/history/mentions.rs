@@ -19,7 +19,7 @@ const POSTING_BITS: u32 = 61;
 pub(super) const BLOCKS_MAX: u32 = 1 << POSITION_BITS;
 /// The values of a digit of the radix sort.
 const BUCKETS: usize = 256;
-const CHUNK_POSTINGS: usize = 8192;
+const CHUNK_POSTINGS: usize = 4096;
 
 /// What can be looked up. Another kind needs only a variant here and a line in [`Postings::add`].
 /// If members can choose its values, hash it with a secret, or they could crowd one bucket.
@@ -186,7 +186,11 @@ impl Postings {
         let chunks = &self.chunks[self.chunks.partition_point(|(last, _)| last.0 < from)..];
         let buckets = chunks.iter().map(|(_, chunk)| &chunk.postings[chunk.bucket(key.digit(0))]);
         let mut found = Vec::new();
-        for postings in buckets.chain([&self.newest[..]]) {
+        // Every open feed scans the newest, so they are first sifted in a way that vectorises.
+        let top = |posting: &Posting| (posting.0 >> (POSTING_BITS - 32)) as u32;
+        let may_hold =
+            |some: &&[_]| some.iter().fold(false, |any, one| any | (top(one) == top(&key)));
+        for postings in buckets.chain(self.newest.chunks(64).filter(may_hold)) {
             let own = postings.iter().filter(|one| one.at(0) == key);
             found.extend(own.map(|one| one.counted_from(first)).filter(|one| range.contains(one)));
         }

@@ -12,6 +12,9 @@ use crate::Disk;
 /// What finding a block in another segment counts for, in requests scanned.
 const SEGMENT_REQUESTS: usize = 4096;
 
+/// How many blocks a page asks the disk for at once.
+const PREFETCH_BLOCKS: usize = 32;
+
 /// A reading end of the history, for any thread. Its methods may wait for the disk.
 #[derive(Clone)]
 pub struct HistoryReader<D: Disk> {
@@ -102,7 +105,7 @@ impl<D: Disk> HistoryReader<D> {
     /// The blocks between two heights that may mention `key`.
     pub(super) fn mentions(&self, key: Key, from: Height, through: Height) -> Mentions<'_, D> {
         let (visit, heights) = (self.visit(), Vec::new());
-        Mentions { visit, key, from, through, heights, segments: 0, requests: 0 }
+        Mentions { visit, key, from, through, heights, prefetched: 0, segments: 0, requests: 0 }
     }
 }
 
@@ -115,6 +118,8 @@ pub(super) struct Mentions<'a, D: Disk> {
     through: Height,
     /// What is left of the last segment's, in reverse.
     heights: Vec<Height>,
+    /// How many of those the disk has been asked for.
+    prefetched: usize,
     /// How many segments it has looked in, and how many requests its blocks have held.
     segments: usize,
     requests: usize,
@@ -138,6 +143,11 @@ impl<D: Disk> Mentions<'_, D> {
             self.from = summary.last.next();
             self.segments += 1;
         }
+        if self.prefetched == 0 {
+            self.prefetched = self.heights.len().min(PREFETCH_BLOCKS);
+            self.visit.prefetch(&self.heights[self.heights.len() - self.prefetched..]);
+        }
+        self.prefetched -= 1;
         let decoded = self.heights.pop().map(|height| self.visit.decoded(height)).transpose()?;
         self.requests += decoded.as_deref().map_or(0, Decoded::requests);
         Ok(decoded)

@@ -18,10 +18,12 @@ use super::{
     skip::SkipIndex,
     table::{Cursor, Root},
 };
-use crate::Disk;
+use crate::{Disk, File};
 
 /// What one read counts for besides its bytes, since the disk fetches at least this much.
 const READ_BYTES: usize = 4096;
+/// Large blocks gain little from being fetched early, and a page may end before it needs them.
+const PREFETCH_BYTES_MAX: u64 = 512 << 10;
 
 /// It keeps the files that it last read open, and no lock while it reads them.
 pub(super) struct Visit<'a, D: Disk> {
@@ -183,6 +185,25 @@ impl<'a, D: Disk> Visit<'a, D> {
             piece.read(self.files.blocks(of.serial)?, summary.bytes)
         };
         read().map_err(|error| self.report(of.serial, of.last, &error))
+    }
+
+    /// Asks the disk for these blocks of one segment all at once, the last first. Errors are left for the reads.
+    pub(super) fn prefetch(&mut self, heights: &[Height]) -> Option<()> {
+        let catalog = self.shared.catalog.read();
+        let sealed = catalog.segment(*heights.first()?).ok().filter(|it| it.index().is_none());
+        let summary @ Summary { serial, first, last, .. } = sealed?.summary;
+        drop(catalog);
+        let usual_bytes = u64::from(summary.bytes) / summary.blocks();
+        let few = (PREFETCH_BYTES_MAX / usual_bytes.max(1)) as usize;
+        for &height in heights.iter().rev().take(few).filter(|it| (first..=last).contains(it)) {
+            let offset = index::read_offset(self.files.index(serial).ok()?, &summary, height);
+            let offset = u64::from(offset.ok()?);
+            self.files
+                .blocks(serial)
+                .ok()?
+                .prefetch(offset..offset + usual_bytes + usual_bytes / 4);
+        }
+        Some(())
     }
 
     pub(super) fn decoded(&mut self, height: Height) -> Result<Arc<Decoded>, Unavailable> {

@@ -7,10 +7,13 @@ use std::{io, ops::RangeInclusive, time::Duration};
 
 use check::unanswered;
 use kestrel_store::{
-    Disk, History, HistoryOptions, Retention, SimDisk, frame, history::Unavailable,
+    Disk, History, HistoryOptions, Retention, SimDisk, frame,
+    history::{StatementQuery, Unavailable},
 };
-use kestrel_types::{Height, MemberId, Place};
-use model::Chain;
+use kestrel_types::{AccountId, Height, MemberId, Place};
+use model::{ACCOUNTS, Chain, START_BALANCE};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Small segments, and a cache and pages that vary with the seed.
 fn options(seed: u64) -> HistoryOptions {
@@ -82,6 +85,70 @@ fn a_full_segment_tells_all_its_heights_apart() {
     append(&mut history, &chain, (9000..=17_000).chain((1..9000).rev())).unwrap();
     for (&(client, seq), attempt) in &chain.attempts {
         assert_eq!(history.reader().find(client, seq).unwrap().as_ref(), Some(attempt));
+    }
+}
+
+/// The reads that it takes to find the oldest request, and that an unused account never moved.
+fn reading(disk: &SimDisk, history: &mut History<SimDisk>, chain: &Chain) -> [u64; 2] {
+    while history.seal_slice().unwrap() {}
+    let (reader, before) = (history.reader(), disk.reads());
+    let (&(client, seq), oldest) = chain.attempts.iter().min_by_key(|one| one.1.place).unwrap();
+    assert_eq!(reader.find(client, seq), Ok(Some(oldest.clone())));
+    let between = disk.reads();
+    let (account, from, through) = (AccountId(ACCOUNTS), Place::default(), reader.newest());
+    let known = (through, START_BALANCE);
+    let page =
+        reader.statement(&StatementQuery { account, from, through, limit: 9, known }).unwrap();
+    assert_eq!((page.entries.len(), page.next), (0, None));
+    [between - before, disk.reads() - between]
+}
+
+/// With 4 children each, 1,024 segments have five levels above them, and a lookup reads up to three
+/// tables at the top of each, and one more on its way down. A table is read in three pages at most.
+const LOOKUP_READS_MAX: u64 = 6 * 4 * 3;
+
+#[test]
+fn a_lookup_in_a_long_history_reads_few_tables_however_it_was_filled() {
+    let chain = Chain::random(9, 16_380);
+    let options = HistoryOptions { skip_fanout: 4, ..options(1) };
+    let upwards = Vec::from_iter(1..=16_380);
+    let gaps = [1..=1000, 9001..=9500, 16_001..=16_380].into_iter().flatten();
+    let gaps = gaps.chain((9501..=16_000).rev()).chain((1001..=9000).rev()).collect();
+    for heights in [upwards, gaps] {
+        let disk = SimDisk::new();
+        let mut history = History::open(disk.clone(), options).unwrap();
+        append(&mut history, &chain, heights).unwrap();
+        let [request, statement] = reading(&disk, &mut history, &chain);
+        assert!(
+            request <= LOOKUP_READS_MAX && statement <= LOOKUP_READS_MAX,
+            "{request}, {statement}"
+        );
+        let reader = history.reader();
+        for (&(client, seq), attempt) in &chain.attempts {
+            assert_eq!(reader.find(client, seq).unwrap().as_ref(), Some(attempt));
+        }
+    }
+}
+
+/// Segments that are lost and filled in again end elsewhere than the skip indexes over them say.
+#[test]
+fn skip_indexes_stay_true_while_any_files_under_them_are_lost_and_made_again() {
+    let chain = Chain::random(10, 150);
+    for seed in 0..40 {
+        let (disk, mut rng) = (SimDisk::new(), ChaCha8Rng::seed_from_u64(seed));
+        for newest in [50, 100, 150, 150] {
+            let mut names = disk.list().unwrap();
+            names.retain(|_| rng.random_ratio(1, 4));
+            names.iter().for_each(|name| disk.remove(name).unwrap());
+            let (segment_blocks_max, skip_fanout) =
+                (rng.random_range(2..9), rng.random_range(2..5));
+            let options = HistoryOptions { segment_blocks_max, skip_fanout, ..options(seed) };
+            let mut history = History::open(disk.clone(), options).unwrap();
+            history.skip_to(chain.header(newest));
+            fill_gaps(&mut history, &chain);
+            while history.seal_slice().unwrap() {}
+            assert!(newest < 150 || unanswered(&history.reader(), &chain) == 0, "seed {seed}");
+        }
     }
 }
 
