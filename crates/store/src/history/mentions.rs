@@ -10,15 +10,22 @@ use std::ops::{Range, RangeInclusive};
 
 use kestrel_types::{AccountId, Executed, Height, MemberId};
 
-use super::table::{Coarsen, Row};
+use super::{
+    table::{Coarsen, Row},
+    varint,
+};
 
 const POSITION_BITS: u32 = 14;
 /// Leaves three bits of a word for the length of a posting's encoding.
 const POSTING_BITS: u32 = 61;
 /// The most blocks in a segment, so that the low bits of a height tell them apart.
 pub(super) const BLOCKS_MAX: u32 = 1 << POSITION_BITS;
-/// The values of a digit of the radix sort.
-const BUCKETS: usize = 256;
+/// The two digits of the radix sort. A chunk has few buckets, so that each is a few lines of the
+/// cache long. The second digit is long enough that few keys share one.
+const BUCKETS: usize = 64;
+const GROUPS: usize = 4096;
+/// How many members a block's repeats are told apart for.
+const SEEN_MEMBERS: usize = 512;
 const CHUNK_POSTINGS: usize = 4096;
 
 /// What can be looked up. Another kind needs only a variant here and a line in [`Postings::add`].
@@ -70,10 +77,10 @@ impl Posting {
         Self(self.0 >> POSITION_BITS << POSITION_BITS | u64::from(position % BLOCKS_MAX))
     }
 
-    /// A digit of its hash, counted from the most significant.
+    /// Which of this many equal ranges of hashes it lies in.
     #[inline]
-    fn digit(self, nth: u32) -> usize {
-        (self.0 >> (POSTING_BITS - (nth + 1) * BUCKETS.ilog2())) as usize % BUCKETS
+    fn share_of(self, ranges: usize) -> usize {
+        (self.0 >> (POSTING_BITS - ranges.ilog2())) as usize
     }
 
     /// Turns the low bits of a height into a position in the segment that starts at `first`.
@@ -83,16 +90,14 @@ impl Posting {
     }
 }
 
-/// The difference takes one to eight bytes, of which the lowest three bits say how many. Lengths
-/// alternate unpredictably, and unlike LEB128 this needs no branch on them.
+/// The difference takes one to eight bytes, of which the lowest three bits say how many. Unlike
+/// LEB128, that can be read with no branch on the length.
 impl Row for Posting {
     #[inline]
     fn put(self, previous: Self, bytes: &mut Vec<u8>) {
         let word = (self.0 - previous.0) << 3;
         let more = (word | 1).ilog2() / 8;
-        let end = bytes.len() + 1 + more as usize;
-        bytes.extend_from_slice(&(word | u64::from(more)).to_le_bytes());
-        bytes.truncate(end);
+        varint::put_word(word | u64::from(more), 1 + more, bytes);
     }
 
     #[inline]
@@ -118,29 +123,35 @@ impl Coarsen for Posting {
 }
 
 /// Postings, grouped by one digit of their hashes.
-struct Chunk {
+struct Chunk<const DIGITS: usize> {
     postings: Vec<Posting>,
-    /// Where each bucket starts, and where the last ends.
-    starts: [u32; BUCKETS + 1],
+    /// Where each digit's postings end.
+    ends: [u32; DIGITS],
 }
 
-impl Chunk {
-    /// A counting sort, which keeps the order within each bucket.
-    fn new(unsorted: &[Posting], digit: u32) -> Self {
-        let mut starts = [0u32; BUCKETS + 1];
-        unsorted.iter().for_each(|one| starts[one.digit(digit) + 1] += 1);
-        (1..=BUCKETS).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        let (mut postings, mut next) = (vec![Posting(0); unsorted.len()], starts);
-        for &one in unsorted {
-            let next = &mut next[one.digit(digit)];
-            postings[*next as usize] = one;
+impl<const DIGITS: usize> Chunk<DIGITS> {
+    /// A counting sort by the digit that follows a first one of `above` values.
+    fn new(unsorted: &[Posting], above: usize) -> Self {
+        let digit = |posting: &Posting| posting.share_of(above * DIGITS) % DIGITS;
+        let (mut next, mut start) = ([0u32; DIGITS], 0);
+        unsorted.iter().for_each(|one| next[digit(one)] += 1);
+        next.iter_mut().for_each(|count| start += std::mem::replace(count, start));
+        let mut postings = vec![Posting(0); unsorted.len()];
+        for one in unsorted {
+            let next = &mut next[digit(one)];
+            postings[*next as usize] = *one;
             *next += 1;
         }
-        Self { postings, starts }
+        Self { postings, ends: next }
     }
 
-    fn bucket(&self, bucket: usize) -> Range<usize> {
-        self.starts[bucket] as usize..self.starts[bucket + 1] as usize
+    fn span(&self, digit: usize) -> Range<usize> {
+        digit.checked_sub(1).map_or(0, |before| self.ends[before] as usize)
+            ..self.ends[digit] as usize
+    }
+
+    fn get(&self, digit: usize) -> &[Posting] {
+        &self.postings[self.span(digit)]
     }
 }
 
@@ -148,7 +159,7 @@ impl Chunk {
 #[derive(Default)]
 pub(super) struct Postings {
     /// Each with the greatest height that had been added by its end.
-    chunks: Vec<(Height, Chunk)>,
+    chunks: Vec<(Height, Chunk<BUCKETS>)>,
     /// Those that are in no chunk yet, and the greatest height so far.
     newest: Vec<Posting>,
     last: Height,
@@ -162,20 +173,20 @@ impl Postings {
 
         // Members come many times in a block. Most of those repeats are caught here, with no branch
         // to mispredict, and the rest at the seal.
-        let (mut seen, mut end) = ([Posting(u64::MAX); 2 * BUCKETS], self.newest.len());
+        let (mut seen, mut end) = ([Posting(u64::MAX); SEEN_MEMBERS], self.newest.len());
         self.newest.resize(end + body.batches.len() + openings.len(), Posting(0));
         let senders = body.batches.iter().map(|batch| batch.client.member);
         senders.chain(openings.iter().map(|opening| opening.owner)).for_each(|member| {
             let posting = posting(Key::Member(member));
             self.newest[end] = posting;
-            let seen = &mut seen[member.0 as usize % (2 * BUCKETS)];
+            let seen = &mut seen[member.0 as usize % SEEN_MEMBERS];
             end += usize::from(std::mem::replace(seen, posting) != posting);
         });
         self.newest.truncate(end);
 
         self.last = self.last.max(header.height);
         if self.newest.len() >= CHUNK_POSTINGS {
-            self.chunks.push((self.last, Chunk::new(&self.newest, 0)));
+            self.chunks.push((self.last, Chunk::new(&self.newest, 1)));
             self.newest.clear();
         }
     }
@@ -184,10 +195,10 @@ impl Postings {
     pub(super) fn range(&self, first: Height, range: RangeInclusive<Posting>) -> Vec<Posting> {
         let (key, from) = (range.start().at(0), first.0 + u64::from(range.start().position()));
         let chunks = &self.chunks[self.chunks.partition_point(|(last, _)| last.0 < from)..];
-        let buckets = chunks.iter().map(|(_, chunk)| &chunk.postings[chunk.bucket(key.digit(0))]);
+        let buckets = chunks.iter().map(|(_, chunk)| chunk.get(key.share_of(BUCKETS)));
         let mut found = Vec::new();
         // Every open feed scans the newest, so they are first sifted in a way that vectorises.
-        let top = |posting: &Posting| (posting.0 >> (POSTING_BITS - 32)) as u32;
+        let top = |posting: &Posting| posting.share_of(1 << 31) as u32;
         let may_hold =
             |some: &&[_]| some.iter().fold(false, |any, one| any | (top(one) == top(&key)));
         for postings in buckets.chain(self.newest.chunks(64).filter(may_hold)) {
@@ -201,14 +212,14 @@ impl Postings {
 
     /// That table, a bucket at a time.
     pub(super) fn sorter(&self) -> Sorter {
-        Sorter { last: Chunk::new(&self.newest, 0), bucket: 0 }
+        Sorter { last: Chunk::new(&self.newest, 1), bucket: 0 }
     }
 }
 
 /// Goes through the [`Postings`] of a segment that grows no more.
 pub(super) struct Sorter {
     /// Those that were in no chunk.
-    last: Chunk,
+    last: Chunk<BUCKETS>,
     bucket: usize,
 }
 
@@ -218,23 +229,21 @@ impl Sorter {
         let bucket = Some(self.bucket).filter(|bucket| *bucket < BUCKETS)?;
         self.bucket += 1;
         let chunks = || postings.chunks.iter().map(|(_, chunk)| chunk).chain([&self.last]);
-        let mut all = Vec::with_capacity(chunks().map(|chunk| chunk.bucket(bucket).len()).sum());
+        let mut all = Vec::with_capacity(chunks().map(|chunk| chunk.span(bucket).len()).sum());
         for chunk in chunks() {
-            all.extend(
-                chunk.postings[chunk.bucket(bucket)].iter().map(|one| one.counted_from(first)),
-            );
+            all.extend(chunk.get(bucket).iter().map(|one| one.counted_from(first)));
         }
-        if all.len() <= BUCKETS {
+        if all.len() < GROUPS {
             all.sort_unstable();
-            all.dedup();
-            return Some(all);
+        } else {
+            let mut groups = Chunk::<GROUPS>::new(&all, BUCKETS);
+            for group in 0..GROUPS {
+                let span = groups.span(group);
+                groups.postings[span].sort_unstable();
+            }
+            all = groups.postings;
         }
-        let mut chunk = Chunk::new(&all, 1);
-        for bucket in 0..BUCKETS {
-            let bucket = chunk.bucket(bucket);
-            chunk.postings[bucket].sort_unstable();
-        }
-        chunk.postings.dedup();
-        Some(chunk.postings)
+        all.dedup();
+        Some(all)
     }
 }

@@ -129,16 +129,25 @@ impl Numbers {
         Self { highest, ordered: VecDeque::new(), strays: BTreeMap::new() }
     }
 
+    /// Takes a span field by field. Copying one that was just made waits for every store before it
+    /// to reach the cache, which was a fifth of the cost of appending.
     #[inline]
-    fn add(&mut self, span: Span) {
-        if span.first > self.highest.last {
-            if !self.highest.absorb(span) {
-                self.ordered.push_back(std::mem::replace(&mut self.highest, span));
-            }
-        } else if self.ordered.front().is_none_or(|front| span.last < front.first) {
-            self.ordered.push_front(span);
+    fn add(&mut self, first: u64, last: u64, place: u32) {
+        let highest = &mut self.highest;
+        if first <= highest.last {
+            self.add_below(first, last, place);
+        } else if !highest.absorb(Span { first, last, place }) {
+            self.ordered.push_back(*highest);
+            (highest.first, highest.last, highest.place) = (first, last, place);
+        }
+    }
+
+    #[cold]
+    fn add_below(&mut self, first: u64, last: u64, place: u32) {
+        if self.ordered.front().is_none_or(|front| last < front.first) {
+            self.ordered.push_front(Span { first, last, place });
         } else {
-            self.strays.insert(span.first, span);
+            self.strays.insert(first, Span { first, last, place });
         }
     }
 }
@@ -147,20 +156,17 @@ impl Runs {
     /// Notes that a client used up these numbers in one place.
     #[inline]
     pub(super) fn add(&mut self, client: ClientId, seqs: impl Iterator<Item = Seq>, place: u32) {
-        let mut spans = seqs.map(|Seq(seq)| Span { first: seq, last: seq, place });
-        let Some(mut span) = spans.next() else { return };
-        let mut add = |span| {
-            self.0
-                .entry(client)
-                .and_modify(|it| it.add(span))
-                .or_insert_with(|| Numbers::new(span));
-        };
-        for next in spans {
-            if !span.absorb(next) {
-                add(std::mem::replace(&mut span, next));
+        let mut seqs = seqs.map(|seq| seq.0).peekable();
+        while let Some(first) = seqs.next() {
+            let mut last = first;
+            while let Some(next) = seqs.next_if(|next| last.checked_add(1) == Some(*next)) {
+                last = next;
+            }
+            match self.0.get_mut(&client) {
+                Some(numbers) => numbers.add(first, last, place),
+                None => _ = self.0.insert(client, Numbers::new(Span { first, last, place })),
             }
         }
-        add(span);
     }
 
     pub(super) fn place_of(&self, client: ClientId, seq: Seq) -> Option<u32> {
