@@ -73,10 +73,9 @@ pub(super) fn measure(
         };
         let (receipt, receipt_ms) = from_cold(dir, || {
             let (block, finality) = (reader.block(height)?.executed, reader.finality(height)?);
-            Receipt::build(&block.body, &block.effects, index, finality, |_| true)
-                .context("no receipt")
+            Receipt::build(&block, index, finality).context("no receipt")
         })?;
-        ensure!((receipt.client, receipt.seq) == (client, Seq(1)), "the wrong request was found");
+        ensure!(receipt.member == client.member, "the wrong request was found");
 
         let even = Slot::of(member, rng.random_range(1..=ACCOUNTS_PER_MEMBER));
         let slot = if sample % 2 == 0 { blocks.slot() } else { even };
