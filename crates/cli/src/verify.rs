@@ -4,6 +4,9 @@
 //! has been followed to its end, every header is proven, and with them every request, effect and
 //! snapshot. From the chosen snapshot on the blocks are executed again too, which shows that the
 //! replicas kept the ledger's rules, and proves the opening balances that statements start from.
+//!
+//! An increment is a backup like any other, whose blocks reach back to the end of the one before.
+//! Several are checked as one, with each chain of headers passing through that end.
 
 use std::{collections::BTreeMap, io, path::Path};
 
@@ -21,12 +24,22 @@ use crate::progress;
 /// How much of the history is checked at once.
 const BATCH_BYTES: usize = 4 << 20;
 
-/// A finished backup whose last header is certified. Nothing else in it has been checked.
+/// A finished backup and its increments, whose last headers are certified. Nothing else in them has
+/// been checked.
 pub struct Backup<D = RealDisk> {
-    disk: D,
+    /// The oldest first.
+    parts: Vec<Part<D>>,
     verifier: Box<dyn Verifier>,
-    /// What it says that it holds.
+    /// What they say that they hold together.
     pub manifest: Manifest,
+}
+
+/// One directory.
+struct Part<D> {
+    disk: D,
+    manifest: Manifest,
+    /// The last header of the backup that it is an increment to.
+    follows: Option<Header>,
 }
 
 /// What a sound backup comes to.
@@ -40,26 +53,66 @@ pub struct Verified {
 }
 
 impl Backup {
-    /// The backup in this directory, of the cluster with these keys.
-    pub fn open(dir: &Path, keys: ClusterKeys) -> Result<Self> {
-        ensure!(dir.is_dir(), "there is no backup in {}", dir.display());
-        Self::on(RealDisk::new(dir)?, keys.cluster, keys)
+    /// The backups in these directories, in any order, of the cluster with these keys.
+    pub fn open(dirs: &[impl AsRef<Path>], keys: ClusterKeys) -> Result<Self> {
+        let mut parts = Vec::new();
+        for dir in dirs.iter().map(AsRef::as_ref) {
+            ensure!(dir.is_dir(), "there is no backup in {}", dir.display());
+            let part = Part::open(RealDisk::new(dir)?, keys.cluster, &keys);
+            parts.push(part.with_context(|| format!("in {}", dir.display()))?);
+        }
+        parts.sort_by_key(|part| (part.manifest.end.header.height, part.manifest.first));
+        let mut parts = parts.into_iter();
+        let mut backup = Self::of(parts.next().context("no backup was named")?, keys);
+        for mut part in parts {
+            part.follow(backup.manifest.end.header)?;
+            backup.manifest.snapshots.extend(&part.manifest.snapshots);
+            backup.manifest.end = part.manifest.end.clone();
+            backup.parts.push(part);
+        }
+        Ok(backup)
     }
 }
 
-impl<D: Disk> Backup<D> {
-    /// The backup on any disk.
-    pub fn on(disk: D, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
+impl<D: Disk> Part<D> {
+    fn open(disk: D, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
         let manifest = Manifest::read(&disk).context("the backup is not sound")?;
         let (found, expected) = (manifest.end.header.cluster.0, cluster.0);
         ensure!(
             found == expected,
             "the backup is of cluster {found:.12}, and the profile of {expected:.12}"
         );
-        manifest.end.verify(&verifier).context("the backup's last header is not certified")?;
+        manifest.end.verify(verifier).context("the backup's last header is not certified")?;
         manifest.end.header.require_rules(RulesVersion::KNOWN_MAX)?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        Ok(Self { disk, verifier: Box::new(verifier), manifest })
+        Ok(Self { disk, manifest, follows: None })
+    }
+
+    fn follow(&mut self, earlier: Header) -> Result<()> {
+        let (missing, first) = (earlier.height.next(), self.manifest.first);
+        ensure!(first <= missing, "no backup holds blocks {missing} to {}", first.previous());
+        ensure!(
+            earlier.height <= self.manifest.end.header.height,
+            "it ends before the last backup"
+        );
+        self.follows = Some(earlier);
+        Ok(())
+    }
+}
+
+impl<D: Disk> Backup<D> {
+    /// The backup on any disk.
+    pub fn on(disk: D, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
+        Ok(Self::of(Part::open(disk, cluster, &verifier)?, verifier))
+    }
+
+    fn of(part: Part<D>, verifier: impl Verifier + 'static) -> Self {
+        Self { manifest: part.manifest.clone(), parts: vec![part], verifier: Box::new(verifier) }
+    }
+
+    /// Makes verifying also show that this is an increment to a backup that ended at `earlier`.
+    pub fn follow(&mut self, earlier: Header) -> Result<()> {
+        self.parts[0].follow(earlier)
     }
 
     /// Verifying from here executes the most.
@@ -87,50 +140,58 @@ impl<D: Disk> Backup<D> {
         start: Height,
         mut keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        let Manifest { first, end, .. } = &self.manifest;
-        let mut chain = Chain { next: *first, pinned: BTreeMap::new() };
-        let ledger = self.load_snapshots(start, &mut chain)?;
-        chain.pin(end.header.height, end.header.hash())?;
+        let (Manifest { first, end, .. }, mut ledger) = (&self.manifest, None);
+        let chains = self.parts.iter().map(|part| self.pin(part, start, &mut ledger));
+        let chains: Vec<_> = chains.collect::<Result<_>>()?;
+        let ledger = ledger.context("it has no such snapshot")?;
         let mut verified = Verified { ledger, requests: 0, certificates: 0 };
         let bar = progress("verifying", end.header.height.next().above(*first));
-        let mut blocks = self.manifest.blocks(&self.disk)?;
-        loop {
-            let batch = take_batch(&mut blocks)?;
-            if batch.is_empty() {
-                break;
+        let mut next = *first;
+        for (part, mut chain) in self.parts.iter().zip(chains) {
+            let mut blocks = part.manifest.blocks(&part.disk)?;
+            while let Some(batch) = take_batch(&mut blocks)? {
+                batch.iter().try_for_each(|block| chain.follow(&block.header))?;
+                let mut batch: Vec<_> =
+                    batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
+                // An increment may begin with blocks that the backup before it ends with.
+                batch.retain(|block| block.executed.header.height >= next);
+                replay(&mut verified.ledger, &batch)?;
+                for block in &batch {
+                    verified.requests += block.executed.effects.len() as u64;
+                    verified.certificates += u64::from(block.certificate.is_some());
+                }
+                bar.inc(batch.len() as u64);
+                keep(batch)?;
             }
-            batch.iter().try_for_each(|block| chain.follow(&block.header))?;
-            let batch: Vec<_> =
-                batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
-            replay(&mut verified.ledger, &batch)?;
-            for block in &batch {
-                verified.requests += block.executed.effects.len() as u64;
-                verified.certificates += u64::from(block.certificate.is_some());
-            }
-            bar.inc(batch.len() as u64);
-            keep(batch)?;
+            next = part.manifest.end.header.height.next();
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
         Ok(verified)
     }
 
-    /// Checks every snapshot against its header, which the chain must then pass through.
-    fn load_snapshots(&self, start: Height, chain: &mut Chain) -> Result<Ledger> {
+    /// The headers that a part's chain must pass through. Those of its snapshots are checked
+    /// against their contents, and the one at `start` is kept in `chosen`.
+    fn pin(&self, part: &Part<D>, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
+        let Manifest { snapshots, first, end } = &part.manifest;
         let options = Options { threads: rayon::current_num_threads().min(8) };
-        let mut chosen = None;
-        for &height in &self.manifest.snapshots {
+        let mut chain = Chain { next: *first, pinned: BTreeMap::new() };
+        for &height in snapshots {
             let (ledger, finality) =
-                kestrel_node::load_snapshot(&self.disk, &snapshot::name(height), options)?;
-            let is_in_reach = (self.manifest.first.previous()..=self.manifest.end.header.height)
-                .contains(&height);
+                kestrel_node::load_snapshot(&part.disk, &snapshot::name(height), options)?;
+            let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
                 finality.verify(&*self.verifier).with_context(|| format!("snapshot {height}"))?;
             }
             chain.pin(height, ledger.final_header().hash())?;
-            chosen = (height == start).then_some(ledger).or(chosen);
+            if height == start {
+                *chosen = Some(ledger);
+            }
         }
-        chosen.context("it has no such snapshot")
+        for header in part.follows.iter().chain([&end.header]) {
+            chain.pin(header.height, header.hash())?;
+        }
+        Ok(chain)
     }
 
     fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {
@@ -168,7 +229,7 @@ impl Chain {
 
 fn take_batch(
     blocks: &mut impl Iterator<Item = io::Result<StoredBlock>>,
-) -> io::Result<Vec<StoredBlock>> {
+) -> io::Result<Option<Vec<StoredBlock>>> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < BATCH_BYTES
         && let Some(block) = blocks.next().transpose()?
@@ -176,7 +237,7 @@ fn take_batch(
         bytes += block.size();
         batch.push(block);
     }
-    Ok(batch)
+    Ok(Some(batch).filter(|batch| !batch.is_empty()))
 }
 
 /// Executes those of the blocks that lie above the ledger, and demands the results they record.

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Arc,
@@ -70,7 +71,7 @@ async fn back_up(cluster: &Cluster, flags: &[&str]) -> Result<PathBuf> {
 }
 
 async fn restore(old: &Cluster, backup: PathBuf) -> Result<Cluster> {
-    Cluster::launch(Spec { genesis: Genesis::Backup(backup, old.dir()), ..spec() }).await
+    Cluster::launch(Spec { genesis: Genesis::Backup(vec![backup], old.dir()), ..spec() }).await
 }
 
 async fn balance(client: &Client) -> Result<i64> {
@@ -225,6 +226,88 @@ async fn a_recent_backup_keeps_balances_and_used_numbers() -> Result<()> {
         let bank = new.client(BANK)?.pinned(id);
         assert_eq!(bank.submit(1, Seq(1), payment(1)).await, Err(Error::TooOld));
         assert_eq!(balance(&bank).await?, FUNDS - (1..=PAYMENTS as i64).sum::<i64>());
+    }
+    Ok(())
+}
+
+/// Pays under these numbers as [`used_cluster`] does, and takes an increment to `earlier`.
+async fn increment(cluster: &Cluster, earlier: &Path, seqs: Range<u64>) -> Result<PathBuf> {
+    let (bank, out) = (cluster.client(BANK)?, cluster.dir().join(format!("{seqs:?}")));
+    for seq in seqs {
+        assert_eq!(bank.submit(1, Seq(seq), payment(seq)).await?.outcome, Outcome::Settled);
+    }
+    let earlier = earlier.to_string_lossy();
+    kestrel(cluster, &["backup", "--deadline-ms=120000", "--after", &earlier, "--out"], &out)
+        .await?;
+    Ok(out)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn increments_hold_only_what_is_new_and_are_audited_and_restored_together() -> Result<()> {
+    let (old, decisions) = used_cluster().await?;
+    let whole = back_up(&old, &[]).await?;
+    // The second increment is too short to have a new snapshot, and the third holds no payment.
+    let first = increment(&old, &whole, PAYMENTS + 1..131).await?;
+    let second = increment(&old, &first, 131..133).await?;
+    let third = increment(&old, &second, 133..133).await?;
+    let last = increment(&old, &third, 133..201).await?;
+    let manifest = |dir| anyhow::Ok(Manifest::read(&RealDisk::new(dir)?)?);
+    let Manifest { first: start, snapshots, .. } = manifest(&first)?;
+    assert_eq!(start.previous(), manifest(&whole)?.end.header.height.min(snapshots[0]));
+    assert!(start > Height(1));
+
+    let [whole, first, second, third] =
+        [whole, first, second, third].map(|it| it.display().to_string());
+    let audit = kestrel(&old, &["audit", &third, &whole, &second, &first], &last).await?;
+    assert_eq!((&audit["first_height"], &audit["executed_after"]), (&1.into(), &0.into()));
+    assert_eq!(audit["state"], kestrel(&old, &["audit"], &last).await?["state"]);
+    let error = kestrel(&old, &["audit", &whole], &last).await.expect_err("one is left out");
+    assert!(error.to_string().contains("no backup holds blocks"), "{error}");
+
+    let backups = [whole, first, second, third].map(PathBuf::from).into_iter().chain([last]);
+    let genesis = Genesis::Backup(backups.collect(), old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec() }).await?;
+    let bank = new.client(BANK)?;
+    assert_eq!(bank.submit(1, Seq(1), payment(1)).await?, decisions[0]);
+    let period = Period { limit: Some(1000), ..Period::default() };
+    let statement = bank.statement(PAYER, period, Freshness::Linearizable).await?.value;
+    let left = FUNDS - (1..=200).sum::<i64>();
+    assert_eq!((statement.entries.len(), statement.closing_balance.0), (200, left));
+    Ok(())
+}
+
+/// A cluster that was restored from a recent backup lacks the older blocks, as after retention.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_increment_is_refused_if_it_would_leave_a_hole_or_join_another_log() -> Result<()> {
+    let (old, _) = used_cluster().await?;
+    let of_old = back_up(&old, &["--recent"]).await?;
+    let new = restore(&old, of_old.clone()).await?;
+    let refusal = async |earlier: &Path, seq| {
+        increment(&new, earlier, seq..seq + 1).await.expect_err("it was taken").to_string()
+    };
+    assert!(refusal(&of_old, 70).await.contains("is of cluster"));
+
+    // The replicas' own keys certify a header that is not in their log.
+    let forked = back_up(&new, &[]).await?;
+    let key = |id| {
+        let seed = fs::read_to_string(new.replica_dir(id).join("signing.key"))?;
+        Ok(SigningKey::from_bytes(&hex::FromHex::from_hex(seed.trim())?))
+    };
+    let (disk, keys) = (RealDisk::new(&forked)?, new.ids().map(key).collect::<Result<Vec<_>>>()?);
+    let sound = Manifest::read(&disk)?;
+    let cases = [
+        (sound.end.header.height, "chain of headers breaks"),
+        (Height(1), "retention has dropped"),
+    ];
+    for (seq, (height, why)) in (71..).zip(cases) {
+        let header = Header { height, state: Digest([1; 32]), ..sound.end.header };
+        let claim = Claim::of(&header);
+        let signers = new.ids().zip(&keys).map(|(id, key)| (id, claim.sign(header.cluster, key)));
+        let certificate = Certificate { claim, signatures: signers.collect() };
+        let end = Finality { header, descendants: Vec::new(), certificate };
+        Manifest { end, ..sound.clone() }.write(&disk)?;
+        let said = refusal(&forked, seq).await;
+        assert!(said.contains(why), "{said}");
     }
     Ok(())
 }

@@ -10,8 +10,9 @@ use crate::{member::session::Cluster, output::show};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What `kestrel backup` wrote.
-    backup: PathBuf,
+    /// What `kestrel backup` wrote, and any increments to it.
+    #[arg(required = true)]
+    backups: Vec<PathBuf>,
     /// Execute from the newest snapshot, even if the history reaches back to the genesis.
     #[arg(long)]
     from_snapshot: bool,
@@ -20,7 +21,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let backup = Backup::open(&args.backup, args.cluster.load()?.keys())?;
+    let backup = Backup::open(&args.backups, args.cluster.load()?.keys())?;
     let start =
         if args.from_snapshot { backup.newest_snapshot() } else { backup.oldest_snapshot() };
     let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;

@@ -34,8 +34,10 @@ use crate::{
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What `kestrel backup` wrote. It is checked against the old cluster's --profile.
-    backup: PathBuf,
+    /// What `kestrel backup` wrote, and any increments to it. They are checked against the old
+    /// cluster's --profile.
+    #[arg(required = true)]
+    backups: Vec<PathBuf>,
     /// Where to write the new cluster. It must be empty or absent.
     #[arg(long)]
     dir: PathBuf,
@@ -48,7 +50,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
-    let backup = Backup::open(&args.backup, args.cluster.load()?.keys())?;
+    let backup = Backup::open(&args.backups, args.cluster.load()?.keys())?;
     let data_dir = |id: usize| layout.replica(ReplicaId(id as u8)).join("data");
     let first = RealDisk::new(data_dir(0))?;
     let (cluster, keys) = (ClusterId(Digest(rand::random())), signing_keys(&sites));

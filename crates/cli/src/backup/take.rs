@@ -29,12 +29,19 @@ pub(crate) struct Args {
     /// and to stop any request from being applied twice.
     #[arg(long)]
     recent: bool,
+    /// Take an increment to this backup: leave out the history that it and those before it hold.
+    /// Only its manifest is read.
+    #[arg(long, value_name = "BACKUP", conflicts_with = "recent")]
+    after: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     ensure_empty(&args.out)?;
+    let keys = || anyhow::Ok(args.connection.cluster.load()?.keys());
+    let earlier = args.after.as_ref().map(|dir| Backup::open(&[dir], keys()?)).transpose()?;
+    let earlier = earlier.map(|backup| backup.manifest.end.header);
     let session = args.connection.open(MemberId::OPERATOR, json)?;
     let (client, disk) = (&session.client, RealDisk::new(&args.out)?);
     let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
@@ -42,11 +49,20 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let end = end.context("the cluster has certified no block yet")?;
     end.header.require_rules(RulesVersion::KNOWN_MAX)?;
 
-    let from = if args.recent { newest.next() } else { Height(1) };
+    // Every backup reaches back to its own snapshot, so that it can be restored alone.
+    let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
+    let from = held.min(newest).next();
     let first = copy_blocks(client, &disk, from, end.header.height).await?;
     ensure!(
         first <= newest.next(),
         "retention has dropped blocks that follow the newest snapshot: keep more history"
+    );
+    ensure!(
+        earlier.is_none() || first <= held.next(),
+        "retention has dropped blocks {} to {}, which no backup holds: take a backup without \
+         --after now, and from then on back up more often or keep more history",
+        held.next(),
+        first.previous()
     );
     let mut snapshots = vec![newest];
     let genesis = summary(client, Height(0)).await?;
@@ -57,7 +73,8 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     Manifest { snapshots, first, end }.write(&disk)?;
 
-    let backup = Backup::open(&args.out, args.connection.cluster.load()?.keys())?;
+    let mut backup = Backup::open(&[&args.out], keys()?)?;
+    earlier.map(|end| backup.follow(end)).transpose()?;
     let height = backup.verify(backup.newest_snapshot(), |_| Ok(()))?.ledger.final_header().height;
     let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest });
     let text = format!(

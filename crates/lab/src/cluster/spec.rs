@@ -46,8 +46,8 @@ pub enum Genesis {
     File(PathBuf),
     /// What writes the file's lines, header included.
     Written(WriteCsv),
-    /// What `kestrel backup` wrote, and the [`dir`](super::Cluster::dir) of its cluster.
-    Backup(PathBuf, PathBuf),
+    /// What `kestrel backup` wrote with any increments, and the [`dir`](super::Cluster::dir) of its cluster.
+    Backup(Vec<PathBuf>, PathBuf),
 }
 
 /// Writes a CSV file.
@@ -97,9 +97,9 @@ pub(super) fn run_init(
             file.into_inner()?;
             command.args(init).arg(&written)
         }
-        Genesis::Backup(backup, old) => {
+        Genesis::Backup(backups, old) => {
             old_keys = Some(old.join("keys"));
-            command.arg("restore").arg(backup).arg("--profile").arg(old.join("cluster.toml"))
+            command.arg("restore").args(backups).arg("--profile").arg(old.join("cluster.toml"))
         }
     };
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
