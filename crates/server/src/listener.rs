@@ -2,8 +2,12 @@
 //!
 //! A connection that has sent nothing costs only its file descriptor, so anyone can open tens of
 //! thousands a second. Those wait apart, where they can evict only each other. One that has spoken
-//! gets a handshake, and the CPU budget bounds how many of those begin in a second. So a flood of
-//! either kind leaves a genuine caller the few round trips that it needs to show who it is.
+//! waits there too until the CPU budget can afford its handshake. Handshakes begin a few at a time,
+//! between the steps of those that have begun, so a flood of either kind leaves a genuine caller the
+//! few round trips that it needs to show who it is.
+//!
+//! Accepting never waits for handshakes. If it did, the queue would stand in the kernel, which
+//! cannot tell one address from another, and whose dropped SYNs are retried only after seconds.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,31 +15,38 @@ use socket2::SockRef;
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
 };
 
 use crate::{
-    budget::{CpuBudget, Occupant, Slots},
+    budget::{CpuBudget, Occupant, Slot, Slots},
     tcp,
     usage::{Party, Resource, Usage},
 };
 
 /// Enough for all the clients of a replica that has failed to connect to this one at once.
 const HANDSHAKE_BURST: Duration = Duration::from_millis(250);
+/// New connections that may queue for the CPU budget at once. A handshake that has begun waits behind
+/// no more of them, which is some milliseconds.
+const GATE_PLACES: usize = 64;
+const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
 pub(crate) struct Listener {
     pub(crate) socket: std::net::TcpListener,
     pub(crate) limits: Limits,
+    /// For handshakes.
     pub(crate) cpu: Arc<CpuBudget>,
+    accepting: CpuBudget,
     pub(crate) usage: Usage,
 }
 
 /// How many connections of strangers a port keeps.
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
-    /// Those that have sent nothing.
+    /// Those that have sent nothing, or whose handshake has yet to begin.
     pub(crate) silent: usize,
-    /// Those that have. It is for the port to apply this, since only it can tell who they are.
+    /// The others. It is for the port to apply this, since only it can tell who they are.
     pub(crate) strangers: usize,
 }
 
@@ -55,7 +66,8 @@ impl Listener {
     ) -> Self {
         tcp::prefer_cubic(&SockRef::from(&socket));
         socket.set_nonblocking(true).expect("a listening socket can be made non-blocking");
-        Self { socket, limits, cpu: Arc::new(CpuBudget::new(cores, HANDSHAKE_BURST)), usage }
+        let budget = || CpuBudget::new(cores, HANDSHAKE_BURST);
+        Self { socket, limits, cpu: Arc::new(budget()), accepting: budget(), usage }
     }
 
     /// Calls `serve` for each connection once it has sent something, in a task of its own.
@@ -63,11 +75,17 @@ impl Listener {
         self,
         serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
     ) {
-        let Self { socket, limits, cpu, usage } = self;
+        let Self { socket, limits, cpu, accepting, usage } = self;
         let socket = TcpListener::from_std(socket).expect("the runtime has an IO driver");
-        let (silent, shared) = (Slots::new(limits.silent), Arc::new((serve, usage)));
+        let gate = Arc::new(Gate { cpu, usage, places: Semaphore::new(GATE_PLACES) });
+        let serve = Arc::new(serve);
+        // An evicted connection keeps its file until its task has run, and accepting can be faster.
+        // So evicting begins before the files run out, and then accepting waits for it.
+        let files = Arc::new(Semaphore::new(limits.silent));
+        let silent = Slots::new(limits.silent - limits.silent.div_ceil(8));
         loop {
-            let (stream, address) = match cpu.meter(socket.accept()).await {
+            let file = files.clone().acquire_owned().await.expect("it is never closed");
+            let (stream, address) = match accepting.meter(socket.accept()).await {
                 Ok((stream, address)) => (stream, address.ip()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -75,30 +93,47 @@ impl Listener {
                     continue;
                 }
             };
-            let (occupant, shared) = (Occupant::new(address), shared.clone());
+            let (occupant, gate, serve) = (Occupant::new(address), gate.clone(), serve.clone());
             let slot = silent.take(&occupant);
             tokio::spawn(async move {
-                let (serve, usage) = &*shared;
-                usage.charge(Party::Address(address), Resource::Connections, 1);
-                let spoke = occupant.unless_evicted(has_spoken(&stream)).await;
-                drop(slot);
-                match spoke {
+                gate.usage.charge(Party::Address(address), Resource::Connections, 1);
+                let passed = gate.pass(&stream, &occupant, slot).await;
+                drop(file);
+                match passed {
                     // Boxed only now, so that a silent connection does not pay for its size.
-                    Ok(true) => Box::pin(serve(stream, occupant)).await,
-                    Ok(false) => usage.refuse(Party::Address(address), "hung_up_early"),
-                    Err(reason) => usage.refuse(Party::Address(address), reason),
+                    Ok(()) => Box::pin(serve(stream, Occupant::new(address))).await,
+                    Err(reason) => gate.usage.refuse(Party::Address(address), reason),
                 }
             });
         }
     }
 }
 
-/// Whether it has sent something, and has not hung up while it waited in the kernel's backlog. So a
-/// handshake costs whoever asks for it at least a socket for that long.
-async fn has_spoken(stream: &TcpStream) -> bool {
-    if !matches!(stream.peek(&mut [0]).await, Ok(1)) {
-        return false;
+/// Lets connections begin their handshakes, in the order in which they spoke.
+struct Gate {
+    cpu: Arc<CpuBudget>,
+    usage: Usage,
+    places: Semaphore,
+}
+
+impl Gate {
+    /// Fails if the connection is evicted or hangs up first. So a handshake costs whoever asks for
+    /// it at least a socket for as long as the queue lasts.
+    async fn pass(
+        &self,
+        stream: &TcpStream,
+        occupant: &Occupant,
+        slot: Slot,
+    ) -> Result<(), &'static str> {
+        let queue = async {
+            stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
+            self.places.acquire().await.ok()
+        };
+        let _place = occupant.unless_evicted(queue).await?.ok_or(HUNG_UP)?;
+        // The head of the queue is the oldest, and would be evicted before its turn came.
+        drop(slot);
+        drop(self.cpu.turn().await);
+        let is_open = stream.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed());
+        (is_open && stream.set_nodelay(true).is_ok()).then_some(()).ok_or(HUNG_UP)
     }
-    let ready = stream.ready(Interest::READABLE).await;
-    ready.is_ok_and(|ready| !ready.is_read_closed()) && stream.set_nodelay(true).is_ok()
 }

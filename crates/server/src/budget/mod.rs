@@ -2,7 +2,7 @@
 //!
 //! Every connection to the client port has one *payer*. Until it shows a good key that is the
 //! *strangers*, who share one small budget. From then on it is the key's member. So whatever a
-//! caller does, it can use up only its own budget, and no defence depends on its address.
+//! caller does, it can use up only its own budget, whatever its address.
 //!
 //! | Resource | Charged by | Over the budget |
 //! |---|---|---|

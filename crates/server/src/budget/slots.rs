@@ -2,10 +2,13 @@
 //!
 //! A full set closes its oldest connection, and never refuses the newest. Otherwise anyone could
 //! keep every member and peer out by opening sockets and saying nothing.
+//!
+//! While an address has more than its share, the one that has most loses its oldest instead. So a
+//! flood from a few addresses evicts nobody else.
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet, HashMap},
     net::IpAddr,
     sync::{
         Arc, OnceLock,
@@ -15,6 +18,11 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::usage::Party;
+
+/// An address's share is one slot in this many.
+const SHARES: usize = 64;
 
 /// What the budgets know of one connection.
 pub(crate) struct Occupant {
@@ -43,6 +51,10 @@ impl Occupant {
         }
     }
 
+    fn origin(&self) -> Party {
+        Party::Address(self.address).canonical()
+    }
+
     fn evict(&self, reason: &'static str) {
         self.eviction.get_or_init(|| reason);
         self.evicted.notify_one();
@@ -60,6 +72,46 @@ pub(crate) struct Slots {
 struct Taken {
     arrivals: u64,
     by_arrival: BTreeMap<u64, Arc<Occupant>>,
+    /// The keys of `by_arrival` again. No set is empty.
+    by_address: HashMap<Party, BTreeSet<u64>, foldhash::fast::RandomState>,
+    /// The size of each of those sets.
+    by_count: BTreeSet<(usize, Party)>,
+}
+
+impl Taken {
+    fn insert(&mut self, occupant: Arc<Occupant>) {
+        self.arrivals += 1;
+        let arrival = self.arrivals;
+        self.edit(occupant.origin(), |own| own.insert(arrival));
+        self.by_arrival.insert(arrival, occupant);
+    }
+
+    fn remove(&mut self, arrival: u64) -> Option<Arc<Occupant>> {
+        let occupant = self.by_arrival.remove(&arrival)?;
+        self.edit(occupant.origin(), |own| own.remove(&arrival));
+        Some(occupant)
+    }
+
+    fn edit(&mut self, origin: Party, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
+        let mut own = self.by_address.remove(&origin).unwrap_or_default();
+        self.by_count.remove(&(own.len(), origin));
+        assert!(change(&mut own), "an arrival is in every index or in none");
+        if !own.is_empty() {
+            self.by_count.insert((own.len(), origin));
+            self.by_address.insert(origin, own);
+        }
+    }
+
+    fn next_to_go(&self, share: usize) -> Option<u64> {
+        match self.by_count.last()? {
+            (count, origin) if *count > share => self.by_address[origin].first().copied(),
+            _ => self.by_arrival.keys().next().copied(),
+        }
+    }
+
+    fn evict(&mut self, arrival: Option<u64>, reason: &'static str) {
+        arrival.and_then(|arrival| self.remove(arrival)).inspect(|it| it.evict(reason));
+    }
 }
 
 /// A connection's place among some [`Slots`], which it gives up when this is dropped.
@@ -74,15 +126,13 @@ impl Slots {
     }
 
     pub(crate) fn take(&self, occupant: &Arc<Occupant>) -> Slot {
-        let Taken { arrivals, by_arrival } = &mut *self.taken.lock();
-        *arrivals += 1;
-        by_arrival.insert(*arrivals, occupant.clone());
-        if by_arrival.len() > self.max
-            && let Some((_, oldest)) = by_arrival.pop_first()
-        {
-            oldest.evict("too_many_connections");
+        let taken = &mut *self.taken.lock();
+        taken.insert(occupant.clone());
+        if taken.by_arrival.len() > self.max {
+            let oldest = taken.next_to_go(self.max.div_ceil(SHARES));
+            taken.evict(oldest, "too_many_connections");
         }
-        Slot { arrival: *arrivals, slots: self.clone() }
+        Slot { arrival: taken.arrivals, slots: self.clone() }
     }
 
     /// The memory that is leased to the connections that have not been evicted.
@@ -92,17 +142,17 @@ impl Slots {
 
     /// Evicts the connection that holds the most memory, or the oldest of several.
     pub(super) fn evict_largest(&self) {
-        let by_arrival = &mut self.taken.lock().by_arrival;
-        let largest = by_arrival.iter().min_by_key(|(_, it)| Reverse(it.held_bytes.load(Relaxed)));
-        if let Some(arrival) = largest.map(|(arrival, _)| *arrival) {
-            by_arrival.remove(&arrival).expect("it was just found").evict("holds_too_much_memory");
-        }
+        let mut taken = self.taken.lock();
+        let largest =
+            taken.by_arrival.iter().min_by_key(|(_, it)| Reverse(it.held_bytes.load(Relaxed)));
+        let largest = largest.map(|(arrival, _)| *arrival);
+        taken.evict(largest, "holds_too_much_memory");
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.slots.taken.lock().by_arrival.remove(&self.arrival);
+        self.slots.taken.lock().remove(self.arrival);
     }
 }
 
@@ -118,6 +168,20 @@ mod tests {
     use std::net::Ipv4Addr;
 
     use super::*;
+
+    #[test]
+    fn a_flood_from_one_address_evicts_only_its_own_and_leaves_nothing_behind() {
+        let slots = Slots::new(2 * SHARES);
+        let from = |host| Occupant::new(Ipv4Addr::new(192, 0, 2, host).into());
+        let (early, late) = (from(1), from(2));
+        let flood = || Vec::from_iter((0..1000).map(|_| slots.take(&from(66))));
+        let held = (flood(), slots.take(&early), flood(), slots.take(&late), flood());
+        assert!(!early.is_evicted() && !late.is_evicted());
+        assert_eq!(slots.taken.lock().by_arrival.len(), 2 * SHARES);
+        drop(held);
+        let taken = slots.taken.lock();
+        assert!(taken.by_address.is_empty() && taken.by_count.is_empty());
+    }
 
     #[test]
     fn a_full_set_evicts_the_oldest_that_is_still_in_it() {

@@ -45,7 +45,7 @@ pub enum Party {
 
 impl Party {
     /// One IPv6 host commands a whole /64, so that counts as one address.
-    fn canonical(self) -> Self {
+    pub(crate) fn canonical(self) -> Self {
         let Self::Address(address) = self else { return self };
         Self::Address(match address.to_canonical() {
             IpAddr::V6(six) if !six.is_loopback() => {
