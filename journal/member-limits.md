@@ -61,3 +61,17 @@ The defaults must leave alone 60,000 transfers a second with references, which i
 We considered a much smaller allowance for requests that do not settle. It would stop this attack, and not the attacker, who needs one
 cent and two accounts to make the same links settle. It would also punish a bank whose file meets an empty account. So the defaults only bound
 the damage, and the operator must set each member's limits near what it needs.
+
+## Measured
+
+At `a16bdb6`, with three replicas on loopback, on a busy shared machine, one run each. Add `--replicas 3 --wan none` to each command.
+
+| `kestrel-lab bench` | |
+|---|---|
+| `--members 1 --accounts 50000 --seconds 40`: one bank sends the whole peak, for twice its burst's length | 2,400,000 answered, and no batch turned away |
+| `--members 20 --rate 1000 --accounts 50000 --seconds 4 --burst 1:1000000` | the file took 1.6 s, and no batch was turned away |
+| `--members 20 --rate 1000 --accounts 5000 --seconds 34 --attack 1:30:refused-links`, with the limits lifted by `--clients 20` | 150 MB of history a second on each replica; called off after 3 s |
+| The same with the default limits | 11.7 MB a second over 30 s, which is the burst and then 7 |
+
+With a limit of 16 MB a day, a member that floods all seven gateways gets its burst of 2 MB and at most eight batches more. With the limit a thousand times higher,
+the same test wrote 120 MB and erased the other member's feed.
