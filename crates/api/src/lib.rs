@@ -12,10 +12,12 @@ mod problem;
 mod proof;
 mod receipt;
 mod statement;
+mod text;
 
 pub use operation::{currency, requests};
 pub use problem::{Invalid, Problem, ProblemCode};
 pub use statement::StatementCsv;
+pub use text::escape_controls;
 
 /// The generated messages, clients and servers.
 #[allow(missing_docs, unreachable_pub, clippy::all, reason = "generated code")]

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
-use crate::pb;
+use crate::{pb, text::inert_cell};
 
 /// Writes an `opening` row, an `entry` row for each change, and a `closing` row.
 pub struct StatementCsv<W: Write> {
@@ -45,7 +45,7 @@ impl<W: Write> StatementCsv<W> {
             counterparty: entry.counterparty,
             change: Some(entry.change),
             balance: entry.balance,
-            reference: inert(&entry.reference),
+            reference: inert_cell(&entry.reference),
             ..Row::default()
         })
     }
@@ -76,12 +76,6 @@ impl StatementCsv<Vec<u8>> {
 
 fn rfc3339(time_us: u64) -> Option<String> {
     Some(jiff::Timestamp::from_microsecond(time_us.try_into().ok()?).ok()?.to_string())
-}
-
-/// The payer chose the reference, and a spreadsheet would run it as a formula.
-fn inert(reference: &str) -> String {
-    let is_risky = reference.starts_with(['=', '+', '-', '@', '\'', '\t', '\r']);
-    if is_risky { format!("'{reference}") } else { reference.to_owned() }
 }
 
 #[cfg(test)]

@@ -7,11 +7,13 @@ use std::{
 };
 
 use anyhow::Result;
+use kestrel_api::escape_controls;
 use serde_json::Value;
 
 /// Writes a result in the form that was asked for. Unlike `println!` it does not panic when the
-/// reader of a pipe has gone.
+/// reader of a pipe has gone. A result may quote another member, who must not command the terminal.
 pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<ExitCode> {
-    writeln!(io::stdout(), "{}", if as_json { json } else { &text as &dyn Display })?;
+    let output = if as_json { json.to_string() } else { text.to_string() };
+    writeln!(io::stdout(), "{}", escape_controls(&output))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -153,3 +153,32 @@ async fn a_cluster_that_is_down_gives_unknown_and_the_reason() {
     let (exit, json) = kestrel(&cluster, pay);
     assert!(exit == 1 && json["error"].as_str().unwrap().starts_with("nothing was sent"), "{json}");
 }
+
+#[tokio::test]
+async fn no_output_passes_on_a_payers_terminal_escapes_or_formulas() {
+    let cluster = launch(1).await;
+    let reference = "\u{1b}[2J\u{9b}2J\u{7f}\u{202e};=1+1";
+    let paid = kestrel(
+        &cluster,
+        &format!("transfer --from 10 --to 20 --amount 1 --reference {reference}"),
+    )
+    .1;
+    let receipt = format!("receipt {}:{}", paid["height"], paid["index"]);
+    for words in [
+        "statement 20 --csv",
+        "statement 20",
+        "statement 20 --json",
+        "feed --json",
+        "feed",
+        &receipt,
+    ] {
+        let output = Command::new(env!("CARGO_BIN_EXE_kestrel"))
+            .args(words.split(' ').chain(["--as=2", "--deadline-ms=120000"]))
+            .env("KESTREL_PROFILE", cluster.dir().join("cluster.toml"))
+            .output();
+        let text = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(text.contains("1+1"), "{words}: {text:?}");
+        assert!(text.bytes().all(|byte| matches!(byte, b' '..=b'~' | b'\n')), "{words}: {text:?}");
+        assert!(!words.contains("csv") || text.contains(";'=1+1"), "{text}");
+    }
+}

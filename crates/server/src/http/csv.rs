@@ -17,8 +17,9 @@ pub(super) const DESCRIPTION: &str = "One page of an account's entries, as CSV.\
     The columns are `kind`, `height`, `index`, `leg`, `time`, `counterparty`, `change`, `balance`, \
     `currency` and `reference`. An `opening` row is followed by an `entry` row for each change, and \
     a `closing` row. The `Link` header leads to the next page. A reference comes from another bank, \
-    so one that starts with `=`, `+`, `-`, `@`, `'`, a tab or a carriage return gets a `'` in front, \
-    and no spreadsheet takes it for a formula.";
+    so it is disarmed. A control character is written as `\\u001b`, and a backslash is doubled. \
+    Where a spreadsheet could begin a cell (at the start, or after `,`, `;` or `|`), any of `=`, \
+    `+`, `-`, `@` and `'` gets a `'` in front. The JSON form holds the exact reference.";
 
 pub(super) async fn statement(
     State(service): State<Arc<Service>>,
