@@ -53,9 +53,10 @@ def _is_taken(port: int) -> bool:
 
 
 @contextmanager
-def dev(home: Path, replicas: int) -> Iterator[Dev]:
+def dev(home: Path, replicas: int, *flags: str) -> Iterator[Dev]:
     with _ports() as base:
         options = f"--json --replicas {replicas} --base-port {base} --console-port 0".split()
+        options += flags
         with subprocess.Popen([KESTREL, "dev", *options], cwd=home, stdout=subprocess.PIPE) as run:
             try:
                 assert run.stdout

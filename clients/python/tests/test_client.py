@@ -259,3 +259,18 @@ def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: 
         proofs.append(theirs.to_json())
     for proof in proofs:
         subprocess.run([KESTREL, "verify"], input=proof.encode(), cwd=cluster.home, check=True)
+
+
+def test_a_required_certificate_must_be_the_members_own(tmp_path: Path) -> None:
+    with dev(tmp_path, 1, "--member-certificates") as cluster:
+        key, own, other = (
+            (tmp_path / "kestrel-dev/keys" / name).read_text()
+            for name in ["member-1.key", "member-1.pem", "member-2.pem"]
+        )
+        with Client(cluster.profile, key, PATIENCE_S, certificate=own) as bank:
+            assert bank.submit(7, 1, Transfer(101, 201, 5)).settled
+        impostor = Client(cluster.profile, key, PATIENCE_S, certificate=other)
+        with impostor, pytest.raises(kestrel.Unauthenticated):
+            impostor.submit(7, 2, Transfer(101, 201, 5))
+        with cluster.client(1, deadline_s=1) as bare, pytest.raises(kestrel.Unknown):
+            bare.submit(7, 2, Transfer(101, 201, 5))

@@ -17,7 +17,7 @@ use kestrel_api::pb::{BootstrapRequest, BootstrapResponse};
 use kestrel_client::{Profile, bootstrap_replica};
 use kestrel_server::{BOOTSTRAP_HASH_FILE, write_secret};
 use kestrel_store::{Disk, RealDisk};
-use kestrel_types::{ReplicaId, quorum};
+use kestrel_types::{MemberId, ReplicaId, quorum};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,7 +71,9 @@ pub(crate) async fn bootstrap(layout: &Layout, profile: &Profile, wait: Duration
         ),
         key => key.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let replicas = Replicas { profile, key: key.trim(), deadline: Instant::now() + wait };
+    let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
+    let replicas =
+        Replicas { profile, certificate, key: key.trim(), deadline: Instant::now() + wait };
     let dir = RealDisk::new(&layout.0)?;
     if dir.read(DISKS_FILE)?.is_none() {
         dir.replace(DISKS_FILE, replicas.empty_disks().await?.join("\n").as_bytes())?;
@@ -87,6 +89,7 @@ pub(crate) async fn bootstrap(layout: &Layout, profile: &Profile, wait: Duration
 
 struct Replicas<'a> {
     profile: &'a Profile,
+    certificate: Option<String>,
     key: &'a str,
     deadline: Instant,
 }
@@ -136,7 +139,11 @@ impl Replicas<'_> {
         let call = async |id: ReplicaId| {
             let disk = disks.get(id.index()).copied().unwrap_or_default().into();
             let request = BootstrapRequest { key: self.key.into(), disk };
-            let answer = timeout(CALL_TIMEOUT, bootstrap_replica(self.profile, id, request)).await;
+            let answer = timeout(
+                CALL_TIMEOUT,
+                bootstrap_replica(self.profile, self.certificate.as_deref(), id, request),
+            )
+            .await;
             answer.context("it does not answer")?.map_err(|it| anyhow::anyhow!("{}", it.message()))
         };
         join_all(ids(self.profile.replicas.len()).map(call)).await

@@ -1,13 +1,13 @@
-//! `kestrel certificate`: renews replicas' TLS certificates and replaces their authority.
+//! `kestrel certificate`: issues TLS certificates to replicas and members, and replaces their authority.
 //!
-//! A replica reads its certificates when it starts, so each step ends in a rolling restart.
+//! A replica reads its certificates when it starts, so each step for the replicas ends in a rolling restart.
 
 use std::{fs, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
 use kestrel_server::Authority;
-use kestrel_types::ReplicaId;
+use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 
 use crate::{
@@ -39,9 +39,18 @@ enum Command {
         #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=7300))]
         days: u32,
     },
+    /// Write a member's client certificate to keys/member-N.pem, signed by the newest authority.
+    Member {
+        /// Whose. The operator is member 0.
+        #[arg(required = true)]
+        members: Vec<MemberId>,
+        /// How long the certificate is valid.
+        #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=7300))]
+        days: u32,
+    },
     /// Make a new authority, and trust it beside the old one in cluster.toml and each ca.pem.
     AddAuthority,
-    /// Trust only the newest authority, once it has certified every replica.
+    /// Trust only the newest authority, once it has certified every replica and member.
     RetireAuthorities,
 }
 
@@ -53,6 +62,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             renew(&layout, &profile, *replica, host, *days)?,
             "Copy both to the replica's machine and restart it.",
         ),
+        Command::Member { members, days } => {
+            let authority = newest_authority(&layout, &profile)?;
+            members
+                .iter()
+                .try_for_each(|it| init::certify_member(&authority, *it, *days, &layout))?;
+            let written = members.iter().map(|member| layout.certificate(*member)).collect();
+            (written, "Each holds a secret. Give it to its member, and keep no copy.")
+        }
         Command::AddAuthority => {
             let authority = Authority::generate(profile.cluster)?;
             let newest = init::save_authority(&authority, &layout.authority())?;
@@ -72,6 +89,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     show(json, &json!({ "written": written }), format_args!("{}\n\n{next}", list.join("\n")))
 }
 
+fn newest_authority(layout: &Layout, profile: &Profile) -> Result<Authority> {
+    let path = layout.authority().join("ca.key");
+    let key =
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Authority::from_key(profile.cluster, &key)?)
+}
+
 fn renew(
     layout: &Layout,
     profile: &Profile,
@@ -80,15 +104,12 @@ fn renew(
     days: u32,
 ) -> Result<Vec<PathBuf>> {
     ensure!(id.index() < profile.replicas.len(), "the cluster has no replica {id}");
-    let path = layout.authority().join("ca.key");
-    let key =
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let address = &profile.replicas[id.index()].address;
     let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
     let hosts = [hosts, &[host.trim_matches(['[', ']']).into()]].concat();
     let home = layout.replica(id);
     create_private_dir(&home)?;
-    init::certify(&Authority::from_key(profile.cluster, &key)?, id, &hosts, days, &home)?;
+    init::certify(&newest_authority(layout, profile)?, id, &hosts, days, &home)?;
     Ok(vec![home.join("tls.pem"), home.join("tls.key")])
 }
 

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
+use kestrel_server::{Authority, CLUSTER_SIZES, Credentials, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
     ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, MemberLimits, ReplicaId, SigningKey,
@@ -63,6 +63,9 @@ pub(crate) struct Sites {
     /// Instead of --base-port, each replica's three ports in turn.
     #[arg(long, value_delimiter = ',', conflicts_with = "base_port")]
     ports: Vec<u16>,
+    /// Have the replicas require a client certificate of each member, and write one for each.
+    #[arg(long)]
+    member_certificates: bool,
 }
 
 /// Where one replica will run.
@@ -71,6 +74,7 @@ pub(crate) struct Site {
     peer_port: u16,
     client_port: u16,
     admin_port: u16,
+    requires_member_certificates: bool,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
@@ -100,7 +104,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          {dir}/replica-N/     copy each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member\n  \
-         {dir}/keys/          give each member its own key, and keep no copy\n  \
+         {dir}/keys/          give each member its own files, and keep no copy\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Once every replica has started, run `kestrel bootstrap --dir {dir}`.",
         sites.len(),
@@ -193,6 +197,11 @@ pub(crate) fn found(
         fs::write(layout.config(id), settings(id, &profile, sites))?;
     }
     bootstrap::write_key(layout, sites.len())?;
+    if sites.iter().any(|site| site.requires_member_certificates) {
+        for member in ledger.final_state().members() {
+            certify_member(&authority, member, CERTIFICATE_DAYS, layout)?;
+        }
+    }
     fs::write(layout.profile(), profile.to_toml())?;
     sync_tree(&layout.0)?;
     Ok(profile)
@@ -232,6 +241,18 @@ pub(crate) fn certify(
     Ok(fs::write(dir.join("tls.pem"), credentials.certificate)?)
 }
 
+/// Writes a member's client certificate and its private key, in one file as `curl --cert` takes them.
+pub(crate) fn certify_member(
+    authority: &Authority,
+    member: MemberId,
+    valid_days: u32,
+    layout: &Layout,
+) -> Result<()> {
+    let Credentials { certificate, key } = authority.issue_member(member, valid_days)?;
+    create_private_dir(&layout.keys())?;
+    Ok(write_secret(&layout.certificate(member), &(certificate + &key))?)
+}
+
 fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {
     let list = |items: Vec<String>| {
         let lines = items.into_iter().map(|item| format!("    {},\n", toml::Value::from(item)));
@@ -245,6 +266,7 @@ fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {
         public_keys =
             list(profile.replicas.iter().map(|one| hex::encode(one.public_key)).collect()),
         peers = list(sites.iter().map(|site| site.address(site.peer_port)).collect()),
+        require_member_certificates = site.requires_member_certificates,
         listen_peers = SocketAddr::new(site.interface(), site.peer_port),
         listen_clients = SocketAddr::new(site.interface(), site.client_port),
         listen_admin = SocketAddr::new(Ipv4Addr::LOCALHOST.into(), site.admin_port),
@@ -272,6 +294,7 @@ impl Sites {
             peer_port,
             client_port,
             admin_port,
+            requires_member_certificates: self.member_certificates,
         };
         Ok(sites.map(site).collect())
     }

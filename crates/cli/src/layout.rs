@@ -3,8 +3,8 @@
 //! ```text
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
-//! keys/                operator.key and member-<m>.key: hand each to its owner
-//! authority/           ca.pem and ca.key, which certify replicas: keep them off the replicas
+//! keys/                operator.key and member-<m>.key: hand each to its owner, with its .pem if it has one
+//! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine
 //! ```
 
@@ -43,6 +43,11 @@ impl Layout {
             MemberId::OPERATOR => self.keys().join("operator.key"),
             _ => self.keys().join(format!("member-{member}.key")),
         }
+    }
+
+    /// A member's client certificate, with its private key.
+    pub(crate) fn certificate(&self, member: MemberId) -> PathBuf {
+        self.key(member).with_extension("pem")
     }
 
     pub(crate) fn authority(&self) -> PathBuf {

@@ -8,6 +8,7 @@ mod dev;
 mod init;
 mod layout;
 mod limits;
+mod logging;
 mod member;
 mod output;
 mod start;
@@ -52,7 +53,7 @@ enum Command {
     Status(status::Args),
     /// Tell a suspect replica on this machine that its disk never went back in time.
     Vouch(vouch::Args),
-    /// Renew replicas' TLS certificates, or replace the authority that signs them.
+    /// Issue TLS certificates to replicas and members, or replace the authority that signs them.
     Certificate(certificate::Args),
     /// Copy a certified snapshot and the history out of a live cluster, as the operator.
     Backup(backup::take::Args),
@@ -81,7 +82,7 @@ fn main() -> ExitCode {
         if json {
             _ = output::show(true, &json!({ "error": format!("{error:#}") }), "");
         }
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", kestrel_api::escape_controls(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

@@ -1,17 +1,10 @@
 //! `kestrel start`: one replica, in the foreground.
 
-use std::{
-    ffi::c_long,
-    io::{self, IsTerminal},
-    path::PathBuf,
-    process::ExitCode,
-    thread,
-};
+use std::{ffi::c_long, io, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::Result;
 use kestrel_server::{Config, ConfigError, Failure, LogFormat, Override};
 use rustix::process::{Signal, getpid, kill_process};
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 /// Names one replica's settings.
 #[derive(clap::Args)]
@@ -42,7 +35,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     keep_freed_memory();
     let config = args.settings.load();
-    start_logging(json || config.as_ref().is_ok_and(|config| config.log.format == LogFormat::Json));
+    crate::logging::start(
+        json || config.as_ref().is_ok_and(|config| config.log.format == LogFormat::Json),
+    );
     if args.until_stdin_closes {
         thread::spawn(|| {
             _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -61,16 +56,4 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 fn keep_freed_memory() {
     const PURGE_DELAY_MS: c_long = 150_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-}
-
-/// `RUST_LOG` chooses how much is logged.
-fn start_logging(json: bool) {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        .log_internal_errors(false);
-    if json { log.json().flatten_event(true).init() } else { log.init() }
 }

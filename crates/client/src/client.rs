@@ -61,9 +61,28 @@ impl Client {
     ///
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
-        let endpoints = Endpoint::all(profile)?;
+        Ok(Self::connect(profile, &key, Endpoint::all(profile, None)?, options))
+    }
+
+    /// Likewise, for a cluster that requires members' client certificates. `certificate` is the PEM
+    /// text that the operator issued: the certificate, and its private key.
+    pub fn with_certificate(
+        profile: &Profile,
+        key: MemberKey,
+        certificate: &str,
+        options: Options,
+    ) -> Result<Self, Error> {
+        Ok(Self::connect(profile, &key, Endpoint::all(profile, Some(certificate))?, options))
+    }
+
+    fn connect(
+        profile: &Profile,
+        key: &MemberKey,
+        endpoints: Vec<Endpoint>,
+        options: Options,
+    ) -> Self {
         let shared = Shared::new(options.bounded(), Arc::new(AtomicU64::new(0)));
-        Ok(Self::start(shared, Bearer::new(&key), profile.keys(), key.identity, endpoints, None))
+        Self::start(shared, Bearer::new(key), profile.keys(), key.identity, endpoints, None)
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It

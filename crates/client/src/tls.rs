@@ -5,9 +5,10 @@ use std::{error::Error as StdError, io, sync::Arc};
 use hyper_util::rt::TokioIo;
 use kestrel_types::ReplicaId;
 use rustls::{
-    ClientConfig, NamedGroup, RootCertStore,
+    ClientConfig, ConfigBuilder, NamedGroup, RootCertStore,
+    client::WantsClientCert,
     crypto::ring,
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
 };
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -30,11 +31,13 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// One for each replica of `profile`, by id.
-    pub(crate) fn all(profile: &Profile) -> Result<Vec<Self>, Error> {
+    /// One for each replica of `profile`, by id. `certificate` is the member's, with its key.
+    pub(crate) fn all(profile: &Profile, certificate: Option<&str>) -> Result<Vec<Self>, Error> {
         let invalid = |what: String, error| Error::Invalid(format!("{what}: {error}").into());
-        let tls = connector(&profile.ca_certificate)
+        let trusting = trust(&profile.ca_certificate)
             .map_err(|error| invalid("the profile's ca_certificate".into(), error))?;
+        let tls = connector(trusting, certificate)
+            .map_err(|error| invalid("the client certificate".into(), error))?;
         let all = (0..).map(ReplicaId).zip(&profile.replicas).map(|(id, replica)| {
             Self::new(id, &replica.address, tls.clone())
                 .map_err(|error| invalid(format!("the address of replica {id}"), error))
@@ -65,7 +68,9 @@ impl Endpoint {
     }
 }
 
-fn connector(authorities: &str) -> Result<TlsConnector, Box<dyn StdError>> {
+type Trusting = ConfigBuilder<ClientConfig, WantsClientCert>;
+
+fn trust(authorities: &str) -> Result<Trusting, Box<dyn StdError>> {
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
         roots.add(certificate?)?;
@@ -78,10 +83,22 @@ fn connector(authorities: &str) -> Result<TlsConnector, Box<dyn StdError>> {
     // When a replica fails, all its clients shake hands at once, and P-384 is many times as slow.
     // Putting it last is not enough: rustls makes a key share for more than the first group.
     provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
-    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let config = ClientConfig::builder_with_provider(Arc::new(provider));
+    Ok(config.with_protocol_versions(&[&rustls::version::TLS13])?.with_root_certificates(roots))
+}
+
+fn connector(
+    config: Trusting,
+    certificate: Option<&str>,
+) -> Result<TlsConnector, Box<dyn StdError>> {
+    let mut config = match certificate.map(str::as_bytes) {
+        None => config.with_no_client_auth(),
+        Some(pem) => {
+            let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(pem).map_err(|_| "it holds no private key")?;
+            config.with_client_auth_cert(chain, key)?
+        }
+    };
     config.alpn_protocols = vec![b"h2".to_vec()];
     Ok(Arc::new(config).into())
 }

@@ -57,15 +57,25 @@ class Client:
 
     Calls go to the nearest serving replica. When that fails they move to the next and are repeated
     there under the same numbers, until they have an answer or `deadline_s` has passed.
+
+    If the cluster requires client certificates, `certificate` is the PEM text that the operator
+    issued: the certificate, and its private key.
     """
 
-    def __init__(self, profile: Profile, key: str, deadline_s: float = 30.0) -> None:
+    def __init__(
+        self,
+        profile: Profile,
+        key: str,
+        deadline_s: float = 30.0,
+        *,
+        certificate: str | None = None,
+    ) -> None:
         parts = re.fullmatch(r"kestrel_(\d+)_\d+_[0-9a-fA-F]{64}", key.strip())
         if not parts:
             raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
-        self._route, self._pacer = Route(profile, parts[0]), Pacer()
+        self._route, self._pacer = Route(profile, parts[0], certificate), Pacer()
         self._token, self._token_lock = 0, threading.Lock()
 
     def __enter__(self) -> Self:

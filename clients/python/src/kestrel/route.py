@@ -66,8 +66,10 @@ class Link:
         )
         return call.future(request, timeout, (("authorization", f"Bearer {key}"),) if key else None)
 
-    def ping(self, timeout: float) -> "grpc._CallFuture[ledger_pb2.PingResponse]":
-        return self.start("Ledger/Ping", ledger_pb2.PingRequest(), ledger_pb2.PingResponse, timeout)
+    def ping(self, timeout: float, key: str) -> "grpc._CallFuture[ledger_pb2.PingResponse]":
+        """A ping needs no key, but without one the connection shares the budget of strangers."""
+        request = ledger_pb2.PingRequest()
+        return self.start("Ledger/Ping", request, ledger_pb2.PingResponse, timeout, key)
 
     def fail(self, trouble: str) -> None:
         self.trouble, self.survey_at = trouble, time.monotonic() + RECHECK_S
@@ -83,8 +85,9 @@ def _trouble(ping: "grpc._CallFuture[ledger_pb2.PingResponse]") -> str | None:
 class Route:
     """The links to all replicas of a cluster."""
 
-    def __init__(self, profile: Profile, key: str) -> None:
-        credentials = grpc.ssl_channel_credentials(profile.ca_certificate.encode())
+    def __init__(self, profile: Profile, key: str, certificate: str | None = None) -> None:
+        own = certificate.encode() if certificate else None
+        credentials = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._key, self._links = key, list[Link]()
         self._changed = threading.Condition()
         self._closed = False
@@ -124,7 +127,7 @@ class Route:
         """Holds the lock, so that no ping starts on a closed channel."""
         if self._closed:
             return
-        sent, ping = time.monotonic(), link.ping(ATTEMPT_MAX_S)
+        sent, ping = time.monotonic(), link.ping(ATTEMPT_MAX_S, self._key)
 
         def answered(_: object) -> None:
             elapsed = time.monotonic() - sent
@@ -183,7 +186,7 @@ class Route:
                 attempt.exception(DOUBT_AFTER_S)
                 return True
             except grpc.FutureTimeoutError:
-                trouble = _trouble(link.ping(PATIENCE_S + 2 * link.round_trip()))
+                trouble = _trouble(link.ping(PATIENCE_S + 2 * link.round_trip(), self._key))
             if trouble and not attempt.done():
                 link.fail(trouble)
                 return False

@@ -57,7 +57,10 @@ pub(super) fn start_traffic(layout: &Layout, network: &mut Network, rate: u32) -
             replica.address = address;
         }
         let key = fs::read_to_string(layout.key(MemberId(robot)))?.trim().parse()?;
-        let client = Client::new(&profile, key, Options::default())?;
+        let client = match fs::read_to_string(layout.certificate(MemberId(robot))) {
+            Ok(pem) => Client::with_certificate(&profile, key, &pem, Options::default())?,
+            Err(_) => Client::new(&profile, key, Options::default())?,
+        };
         tokio::spawn(pay(client, robot, f64::from(rate) / sites as f64));
     }
     Ok(())

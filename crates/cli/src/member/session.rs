@@ -51,6 +51,9 @@ pub(crate) struct Connection {
     /// The file that holds your key.
     #[arg(long, global = true, env = "KESTREL_KEY_FILE", value_name = "FILE")]
     key: Option<PathBuf>,
+    /// The file that holds your client certificate [default: the .pem beside your key, if any]
+    #[arg(long, global = true, env = "KESTREL_CERTIFICATE_FILE", value_name = "FILE")]
+    certificate: Option<PathBuf>,
     /// Use this member's key from keys/ beside the profile. With neither this nor --key, what is
     /// about payments uses member 1's, and what is about accounts the operator's.
     #[arg(long = "as", global = true, value_name = "MEMBER")]
@@ -75,7 +78,16 @@ impl Connection {
         };
         let key = read_key(&path).context("no key: name one with --key or --as")?;
         let deadline = Duration::from_millis(self.deadline_ms.into());
-        let client = Client::new(&profile, key, Options { deadline, ..Options::default() })?;
+        let options = Options { deadline, ..Options::default() };
+        let usual = [path.with_extension("pem"), self.layout().certificate(key.identity.member)];
+        let client = match self.certificate.clone().or(usual.into_iter().find(|path| path.exists()))
+        {
+            None => Client::new(&profile, key, options)?,
+            Some(path) => {
+                let pem = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+                Client::with_certificate(&profile, key, &pem, options)?
+            }
+        };
         Ok(Session { client, json })
     }
 }

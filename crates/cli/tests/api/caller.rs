@@ -51,6 +51,16 @@ impl Reply {
 
 impl Caller {
     pub(crate) fn new(cluster: &Cluster, replica: u8, member: u64) -> Self {
+        Self::with_window(cluster, replica, member, None)
+    }
+
+    /// One that takes only this much of each response until it is read.
+    pub(crate) fn with_window(
+        cluster: &Cluster,
+        replica: u8,
+        member: u64,
+        bytes: Option<u32>,
+    ) -> Self {
         let id = ReplicaId(replica);
         let tls = ClientTlsConfig::new()
             .ca_certificate(Certificate::from_pem(&cluster.profile().ca_certificate))
@@ -58,6 +68,7 @@ impl Caller {
         let endpoint = Channel::from_shared(format!("https://{}", cluster.addresses(id).clients));
         // With less, `h2` hangs up by itself on a stream whose small frames are left unread.
         let endpoint = endpoint.unwrap().initial_connection_window_size(256 << 20);
+        let endpoint = endpoint.initial_stream_window_size(bytes);
         let channel = endpoint.tls_config(tls).unwrap().connect_lazy();
         let key = cluster.key(MemberId(member)).unwrap().reveal();
         Self { channel, authorization: Some(format!("Bearer {key}")) }

@@ -2,6 +2,7 @@
 //! which would never send what these tests do.
 
 mod access;
+mod budgets;
 mod caller;
 mod history;
 mod hostile;

@@ -1,6 +1,7 @@
 //! Each procedure of `docs/operating.md`, followed on real processes.
 
 mod abuse;
+mod certificates;
 mod deploy;
 mod dev;
 #[cfg(target_os = "linux")]

@@ -94,3 +94,29 @@ async fn status_does_not_vouch_for_a_cluster_whose_port_another_has_taken() -> R
     assert!(!status.status.success() && text(&status).contains("another"), "{}", text(&status));
     Ok(())
 }
+
+#[tokio::test]
+async fn the_admin_port_answers_only_to_an_address_or_a_name_of_its_own() -> Result<()> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let spec = Spec::with_accounts(1, &[]).set("admin.hosts=['kestrel.example']");
+    let cluster = Cluster::launch(spec).await?;
+    for (host, status) in [
+        ("127.0.0.1:1", "200"),
+        ("[::1]", "200"),
+        ("localhost:80", "200"),
+        ("Kestrel.example:7402", "200"),
+        ("evil.example", "421"),
+        ("127.0.0.1.evil.example", "421"),
+    ] {
+        for path in ["/status", "/"] {
+            let admin = cluster.addresses(ReplicaId(0)).admin;
+            let (mut stream, mut line) = (tokio::net::TcpStream::connect(admin).await?, [0; 12]);
+            let request = format!("GET {path} HTTP/1.1\r\nhost: {host}\r\n\r\n");
+            stream.write_all(request.as_bytes()).await?;
+            stream.read_exact(&mut line).await?;
+            assert_eq!(str::from_utf8(&line)?, format!("HTTP/1.1 {status}"), "{host}{path}");
+        }
+    }
+    Ok(())
+}

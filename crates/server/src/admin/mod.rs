@@ -13,6 +13,7 @@
 
 mod console;
 mod gauges;
+mod hosts;
 mod traffic;
 
 use std::{
@@ -26,6 +27,7 @@ use axum::{
     Json, Router,
     extract::State,
     http::{HeaderMap, StatusCode, header},
+    middleware,
     response::IntoResponse,
     routing::{get, post},
 };
@@ -36,7 +38,7 @@ use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use self::gauges::Gauges;
+use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
     Config, Gateway, LinkDown, Report, budget::Slots, listener::Listener, port,
     switchboard::Switchboard, write_secret,
@@ -61,6 +63,7 @@ pub(crate) struct Admin {
     registry: Registry,
     /// A hash, because hashes are compared in constant time.
     token: blake3::Hash,
+    hosts: Hosts,
 }
 
 impl Admin {
@@ -80,7 +83,13 @@ impl Admin {
             data_dir: config.data_dir.clone(),
             certificate_expiry,
         }));
-        Ok(Self { board, gateway, registry, token: blake3::hash(token.as_bytes()) })
+        Ok(Self {
+            board,
+            gateway,
+            registry,
+            token: blake3::hash(token.as_bytes()),
+            hosts: Hosts::new(config),
+        })
     }
 
     pub(crate) async fn serve(self: Arc<Self>, listener: Listener, api: Router) {
@@ -90,6 +99,7 @@ impl Admin {
             .route("/metrics", get(metrics))
             .route("/status", get(status))
             .route("/vouch", post(vouch))
+            .layer(middleware::from_fn_with_state(self.hosts.clone(), hosts::check))
             .with_state(self);
         let (connections, cpu) = (Slots::new(listener.limits.strangers), listener.cpu.clone());
         let serve = move |stream, occupant| {

@@ -73,6 +73,8 @@ pub struct Config {
     /// What it proves itself with.
     pub tls: TlsFiles,
     #[serde(default)]
+    pub(crate) admin: AdminPort,
+    #[serde(default)]
     pub(crate) execution: Execution,
     #[serde(default)]
     pub(crate) storage: Storage,
@@ -95,16 +97,25 @@ pub struct Listen {
     pub admin: SocketAddr,
 }
 
-/// PEM files.
+/// PEM files, and what they are used for.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
-    /// The certificates of the authorities whose word is taken for a peer: two during a rotation.
+    /// The certificates of the authorities whose word is taken for a peer or a member: two during a rotation.
     pub authorities: PathBuf,
     /// This replica's certificate.
     pub certificate: PathBuf,
     /// Its secret.
     pub key: PathBuf,
+    /// Whether a member must show its certificate as well as its key.
+    #[serde(default)]
+    pub require_member_certificates: bool,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct AdminPort {
+    pub(crate) hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -202,7 +213,7 @@ impl Config {
         let home = path::absolute(path.with_file_name("."));
         let home = home.map_err(|error| ConfigError::new("--config", error, "give a full path"))?;
         let Self { signing_key, genesis, data_dir, witness_dir, tls, .. } = &mut config;
-        let TlsFiles { authorities, certificate, key } = tls;
+        let TlsFiles { authorities, certificate, key, .. } = tls;
         let paths = [signing_key, genesis, data_dir, authorities, certificate, key];
         paths.into_iter().chain(witness_dir).for_each(|path| *path = home.join(&path));
         config.home = home;
@@ -312,7 +323,8 @@ impl Config {
             certificate: read("tls.certificate", &self.tls.certificate)?,
             key: read_secret("tls.key", &self.tls.key)?,
         };
-        Tls::new(self.cluster, self.id, &read("tls.authorities", &self.tls.authorities)?, &own)
+        let authorities = read("tls.authorities", &self.tls.authorities)?;
+        Tls::new(self.cluster, self.id, &authorities, &own, self.tls.require_member_certificates)
     }
 }
 

@@ -34,7 +34,8 @@ impl Rig {
     fn replica(&self, id: u8, certified_as: u8, issuer: &Authority) -> Arc<Peers> {
         let trusted = [&self.authority, issuer].map(|one| one.credentials().unwrap().certificate);
         let own = issuer.issue(ReplicaId(certified_as), Vec::new(), 1).unwrap();
-        let tls = Tls::new(CLUSTER, ReplicaId(certified_as), &trusted.concat(), &own).unwrap();
+        let tls =
+            Tls::new(CLUSTER, ReplicaId(certified_as), &trusted.concat(), &own, false).unwrap();
         let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
         Arc::new(Peers::new(

@@ -128,7 +128,11 @@ impl Connection {
         {
             self.meter.refused("wrong_certificate");
             let detail = format!("the client certificate is not that of member {member}");
-            return Err(Problem::new(ProblemCode::Unauthenticated, detail));
+            return if is_needed {
+                Err(Problem::new(ProblemCode::Unauthenticated, detail))
+            } else {
+                Ok(())
+            };
         }
         if payer.is_some() {
             // Each handler checks the key for itself. Here it only decides who pays.

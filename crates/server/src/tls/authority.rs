@@ -2,18 +2,19 @@
 
 use std::time::{Duration, SystemTime};
 
-use kestrel_types::{ClusterId, ReplicaId};
+use kestrel_types::{ClusterId, MemberId, ReplicaId};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
+    IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
-use super::peer_name;
+use super::{member_name, peer_name};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
 
-/// Signs the TLS certificates of one cluster's replicas. Its key belongs on none of them.
+/// Signs the TLS certificates of one cluster's replicas and members. Its key belongs with none of them.
 pub struct Authority {
     cluster: ClusterId,
     key: KeyPair,
@@ -52,10 +53,28 @@ impl Authority {
         valid_days: u32,
     ) -> Result<Credentials, rcgen::Error> {
         names.push(peer_name(self.cluster, replica).to_str().into_owned());
-        let mut params = params(&format!("Kestrel replica {replica}"), names, valid_days)?;
+        let params = params(&format!("Kestrel replica {replica}"), names, valid_days)?;
+        self.certify(params, vec![ServerAuth, ClientAuth])
+    }
+
+    /// Certifies a fresh key as `member`'s, for the client port.
+    pub fn issue_member(
+        &self,
+        member: MemberId,
+        valid_days: u32,
+    ) -> Result<Credentials, rcgen::Error> {
+        let names = vec![member_name(self.cluster, member).to_str().into_owned()];
+        let params = params(&format!("Kestrel member {member}"), names, valid_days)?;
+        self.certify(params, vec![ClientAuth])
+    }
+
+    fn certify(
+        &self,
+        mut params: CertificateParams,
+        purposes: Vec<ExtendedKeyUsagePurpose>,
+    ) -> Result<Credentials, rcgen::Error> {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages = purposes;
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(self.own_params()?, &self.key))?;

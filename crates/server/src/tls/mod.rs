@@ -2,6 +2,9 @@
 //!
 //! Between peers both ends show a certificate, which must name the cluster and the replica (see
 //! [`peer_name`]). No name depends on an address, so a replica can move without a new certificate.
+//!
+//! Members can be required to show one too, which names the cluster and the member. The same
+//! authority signs it, and only its name keeps it from passing for a replica's.
 
 mod authority;
 
@@ -74,6 +77,7 @@ impl Tls {
         id: ReplicaId,
         authorities: &str,
         own: &Credentials,
+        require_member_certificates: bool,
     ) -> Result<Self, ConfigError> {
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let mut provider = ring::default_provider();
@@ -100,8 +104,12 @@ impl Tls {
                 ServerConfig::builder_with_provider(provider.clone())
                     .with_protocol_versions(&[&TLS13])
             };
+            let accept_client = match require_member_certificates {
+                true => server()?.with_client_cert_verifier(verifier.clone()),
+                false => server()?.with_no_client_auth(),
+            };
             let mut accept_client =
-                server()?.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+                accept_client.with_single_cert(chain.clone(), key.clone_key())?;
             accept_client.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
             let mut accept_peer = server()?
                 .with_client_cert_verifier(verifier)
