@@ -90,3 +90,10 @@ pub(crate) fn raise_file_limit() -> usize {
     });
     raised.or(current).unwrap_or(WANTED) as usize
 }
+
+/// Has the kernel make room for this many open files now. Once a process has threads, Linux stops
+/// whoever opens a file for tens of milliseconds each time that it doubles the table, and a stranger
+/// could bring that about at peak load.
+pub(crate) fn reserve_files(count: usize) {
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), count as i32 - 1);
+}

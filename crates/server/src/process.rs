@@ -55,6 +55,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     failure::exit_on_panic();
     let epoch = Epoch(Instant::now());
     let files_max = host::raise_file_limit();
+    host::reserve_files(files_max);
     let (signing_key, tls) = (config.read_signing_key()?, Arc::new(config.read_tls()?));
     let disk = RealDisk::new(&config.data_dir)?;
     let witness = host::open_witness_dir(&config.witness_dir())?;
@@ -117,7 +118,6 @@ pub fn run(config: &Config) -> Result<(), Failure> {
                 reading: reading.handle().clone(),
             },
             connections: board.metrics.connections.clone(),
-            files_max,
         };
         chores.spawn(port.serve(for_clients));
         chores.spawn(admin.clone().keep_reporting());

@@ -13,7 +13,8 @@ use kestrel_types::MemberId;
 use parking_lot::Mutex;
 
 use super::{
-    Budgets, CpuBudget, MEMBERS_BYTES_MAX, MemberBudget, Memory, Occupant, Slot, Turn, in_turns,
+    Budgets, CpuBudget, MEMBERS_BYTES_MAX, MemberBudget, Memory, Occupant, Slot, Slots, Turn,
+    in_turns,
 };
 use crate::usage::{Party, Usage};
 
@@ -33,8 +34,8 @@ pub(crate) enum Work {
 /// Charges all that one connection costs to its payer.
 ///
 /// Among strangers, a *newcomer* goes before those that *linger*, as a new flow goes first in
-/// FQ-CoDel. A connection lingers once it has been refused, or has used the CPU time that it takes
-/// to show a key. So a member that connects during an attack waits only for other handshakes.
+/// FQ-CoDel. A connection lingers once it has been refused, or has used the CPU time or sent the
+/// bytes that it takes to show a key. So a member that connects during an attack waits only for other handshakes.
 pub(crate) struct Meter {
     budgets: Arc<Budgets>,
     usage: Usage,
@@ -71,6 +72,10 @@ impl Meter {
         self.member.get_or_init(|| {
             let budget = self.budgets.of(member);
             *self.slot.lock() = Some(budget.memory.connections.take(&self.occupant));
+            let max = self.budgets.capacity.members_connections;
+            if self.budgets.members_connections.fetch_add(1, Relaxed) >= max {
+                self.budgets.relieve_members(max, Slots::len, Slots::evict_oldest);
+            }
             budget
         });
     }
@@ -85,8 +90,13 @@ impl Meter {
 
     /// Records a refusal for the operator to see. A stranger lingers from now on.
     pub(crate) fn refused(&self, reason: &'static str) {
-        self.newcomer_ns_left.store(0, Relaxed);
+        self.linger();
         self.usage.refuse(self.party(), reason);
+    }
+
+    /// Ends a stranger's time as a newcomer.
+    pub(crate) fn linger(&self) {
+        self.newcomer_ns_left.store(0, Relaxed);
     }
 
     /// Runs `future` on the CPU budget of whoever is the payer at each of its polls.
@@ -147,6 +157,14 @@ impl Meter {
     }
 }
 
+impl Drop for Meter {
+    fn drop(&mut self) {
+        if self.member().is_some() {
+            self.budgets.members_connections.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
 impl Lease {
     /// See [`Meter::lease`].
     pub(crate) fn resize(&mut self, bytes: usize) {
@@ -159,7 +177,11 @@ impl Lease {
             memory.add(more);
             if self.is_members && members_bytes.fetch_add(more, Relaxed) + more > MEMBERS_BYTES_MAX
             {
-                meter.budgets.relieve_members();
+                meter.budgets.relieve_members(
+                    MEMBERS_BYTES_MAX,
+                    Slots::held_bytes,
+                    Slots::evict_largest,
+                );
             }
         } else if bytes < before {
             let less = before - bytes;
@@ -202,7 +224,7 @@ mod tests {
 
     fn budgets() -> Arc<Budgets> {
         let capacity =
-            Capacity { strangers_connections: 4, member_connections: 4, settling_threads: 1 };
+            Capacity { strangers_connections: 4, members_connections: 5, settling_threads: 1 };
         Budgets::new(capacity, Arc::new(CpuBudget::new(1.0, Duration::ZERO)))
     }
 
@@ -242,6 +264,14 @@ mod tests {
         let _held = Vec::from_iter(leases.map(|(bytes, meter)| meter.lease(bytes)));
         let evicted = meters.map(|meter| meter.occupant.is_evicted());
         assert_eq!(evicted, [false, true, false, false, false]);
+    }
+
+    #[test]
+    fn a_full_port_lets_a_member_in_at_the_cost_of_the_one_with_the_most_connections() {
+        let budgets = budgets();
+        let meters = [1, 2, 2, 2, 1, 3].map(|member| connect(&budgets, Some(member)));
+        let evicted = meters.map(|meter| meter.occupant.is_evicted());
+        assert_eq!(evicted, [false, true, false, false, false, false]);
     }
 
     #[test]

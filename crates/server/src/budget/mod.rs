@@ -50,6 +50,8 @@ const MEMBER_BYTES: Limits = Limits { refuse_above: 128 << 20, close_above: 192 
 const OPERATOR_BYTES: Limits = Limits { refuse_above: 256 << 20, close_above: 384 << 20 };
 /// For all members together, so that a few of them cannot add up to a replica's memory.
 const MEMBERS_BYTES_MAX: usize = 512 << 20;
+/// Room for all the batches and streams that a member's quotas allow, over HTTP/1.1.
+const MEMBER_CONNECTIONS_MAX: usize = 1024;
 
 #[derive(Clone, Copy)]
 struct Limits {
@@ -63,7 +65,8 @@ struct Limits {
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     pub(crate) strangers_connections: usize,
-    pub(crate) member_connections: usize,
+    /// For all members together.
+    pub(crate) members_connections: usize,
     pub(crate) settling_threads: usize,
 }
 
@@ -76,7 +79,9 @@ pub(crate) struct Budgets {
     lingerers: CpuBudget,
     /// Only those that have shown a good key, so it is no larger than the ledger's own table.
     members: Mutex<HashMap<MemberId, Arc<MemberBudget>, foldhash::fast::RandomState>>,
+    /// Both include evicted connections that have yet to close.
     members_bytes: AtomicUsize,
+    members_connections: AtomicUsize,
 }
 
 /// One member's budget on one replica.
@@ -106,12 +111,13 @@ impl Budgets {
             lingerers: CpuBudget::new(LINGERERS_CORES, READING_BURST),
             members: Mutex::default(),
             members_bytes: AtomicUsize::new(0),
+            members_connections: AtomicUsize::new(0),
         })
     }
 
     /// The budget of a member that has shown a good key.
     pub(crate) fn of(&self, id: MemberId) -> Arc<MemberBudget> {
-        let Capacity { member_connections, settling_threads, .. } = self.capacity;
+        let settling_threads = self.capacity.settling_threads;
         let (cores, bytes) = match id {
             MemberId::OPERATOR => (OPERATOR_CORES, OPERATOR_BYTES),
             _ => (MEMBER_CORES, MEMBER_BYTES),
@@ -120,22 +126,21 @@ impl Budgets {
             id,
             settling: CpuBudget::new(cores * settling_threads as f64, SETTLING_BURST),
             reading: CpuBudget::new(cores, READING_BURST),
-            memory: Memory::new(bytes, member_connections),
+            memory: Memory::new(bytes, MEMBER_CONNECTIONS_MAX),
         };
         self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()
     }
 
-    /// Evicts from the member that holds the most, if what is left still adds up to too much.
-    fn relieve_members(&self) {
+    /// Has `evict` close a connection of the member that holds the most of something, if the
+    /// members together hold more than `max`.
+    fn relieve_members(&self, max: usize, held: fn(&Slots) -> usize, evict: fn(&Slots)) {
         let members = self.members.lock();
-        let holdings =
-            Vec::from_iter(members.values().map(|member| {
-                (member.memory.connections.held_bytes(), &member.memory.connections)
-            }));
-        if holdings.iter().map(|(bytes, _)| bytes).sum::<usize>() > MEMBERS_BYTES_MAX
-            && let Some((_, connections)) = holdings.iter().max_by_key(|(bytes, _)| bytes)
+        let connections = members.values().map(|member| &member.memory.connections);
+        let holdings = Vec::from_iter(connections.map(|slots| (held(slots), slots)));
+        if holdings.iter().map(|(held, _)| held).sum::<usize>() > max
+            && let Some((_, most)) = holdings.iter().max_by_key(|(held, _)| held)
         {
-            connections.evict_largest();
+            evict(most);
         }
     }
 }

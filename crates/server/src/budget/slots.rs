@@ -135,6 +135,16 @@ impl Slots {
         Slot { arrival: taken.arrivals, slots: self.clone() }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.taken.lock().by_arrival.len()
+    }
+
+    pub(super) fn evict_oldest(&self) {
+        if let Some((_, oldest)) = self.taken.lock().by_arrival.pop_first() {
+            oldest.evict("too_many_connections");
+        }
+    }
+
     /// The memory that is leased to the connections that have not been evicted.
     pub(super) fn held_bytes(&self) -> usize {
         self.taken.lock().by_arrival.values().map(|one| one.held_bytes.load(Relaxed)).sum()

@@ -31,6 +31,8 @@ const ENDED_CALL_BYTES: usize = 2 << 10;
 /// What a connection reads between two yields: up to some hundreds of frames, or a hundred.
 const MEMBER_QUANTUM_BYTES: usize = 4 << 10;
 const STRANGER_QUANTUM_BYTES: usize = 1 << 10;
+/// Several times what a first call and its response take.
+const NEWCOMER_BYTES_MAX: usize = 2 << 10;
 /// Traffic is recorded in lumps of this size, and at each check of the key.
 const RECORDED_BYTES_MIN: usize = 64 << 10;
 /// The longest that the holder of a revoked key can go on spending its member's budget.
@@ -87,7 +89,11 @@ impl Connection {
         if !self.valve.is_blocked.load(Relaxed) {
             self.unwritten.lock().clear();
         }
-        if self.valve.bytes.load(Relaxed) >= RECORDED_BYTES_MIN {
+        let bytes = self.valve.bytes.load(Relaxed);
+        if !is_members && bytes > NEWCOMER_BYTES_MAX {
+            self.meter.linger();
+        }
+        if bytes >= RECORDED_BYTES_MIN {
             self.record_bytes();
         }
     }

@@ -34,14 +34,11 @@ use tokio_rustls::TlsAcceptor;
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
-    budget::{Budgets, Capacity, Meter, Occupant, Work},
+    budget::{Capacity, Meter, Occupant, Work},
     listener::{Limits, Listener},
     service::Service,
-    usage::Party,
 };
 
-/// Room for all the batches and streams that a member's quotas allow, over HTTP/1.1.
-const MEMBER_CONNECTIONS_MAX: usize = 1024;
 /// Kept for the disk and the peers: a replica that cannot open a file must stop.
 const FILES_RESERVED: usize = 2048;
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
@@ -55,23 +52,15 @@ pub(crate) struct ClientPort {
     pub(crate) routes: Router,
     pub(crate) runtimes: Runtimes,
     pub(crate) connections: Gauge,
-    /// How many files the process may have open.
-    pub(crate) files_max: usize,
-}
-
-/// How many connections the port can have, beside the strangers of the peer port and its own silent ones.
-fn connections_max(files_max: usize) -> usize {
-    let Limits { silent, strangers } = Limits::public(files_max);
-    files_max - FILES_RESERVED.min(files_max / 4) - 2 * silent - strangers
 }
 
 /// What the port's budgets allow, in a process that may have this many files open.
 pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
-    Capacity {
-        strangers_connections: Limits::public(files_max).strangers,
-        member_connections: MEMBER_CONNECTIONS_MAX.min(connections_max(files_max) / 4),
-        settling_threads,
-    }
+    let Limits { silent, strangers } = Limits::public(files_max);
+    // The peer port has as many of both.
+    let for_others = FILES_RESERVED.min(files_max / 4) + 2 * (silent + strangers);
+    let members_connections = files_max - for_others;
+    Capacity { strangers_connections: strangers, members_connections, settling_threads }
 }
 
 impl ClientPort {
@@ -84,11 +73,7 @@ impl ClientPort {
     }
 
     async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
-        let (budgets, usage): (&Arc<Budgets>, _) = (self.service.budgets(), self.service.usage());
-        if self.connections.get() >= connections_max(self.files_max) as i64 {
-            return usage.refuse(Party::Address(occupant.address), "port_full");
-        }
-        let meter = Meter::open(budgets, usage.clone(), occupant);
+        let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
         let connection = Arc::new(Connection::new(self.service.clone(), self.cluster, meter));
         let settling = self.runtimes.settling.clone();
         let mut life = Box::pin(self.live(api, stream, connection.clone()));
