@@ -84,3 +84,4 @@ prototypes that came before the first commit.
 | [Ledger time](ledger-time.md) | bounds on the true time, held over on the monotonic clock |
 | [Answering a repeat](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Versions of the rules](versions.md) | named in each header, attested by the leader, activated through the log, and pinned by golden files |
+| [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates |

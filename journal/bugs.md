@@ -178,3 +178,9 @@ that failed first.
 | A release that changed a result called every replica diverged, and a good backup unsound. | Nothing named the rules under which a block had been executed. | [Versions of the rules](versions.md), and golden files that fail on such a change. |
 | An operation that a replica did not know vanished with the rest of its parcel. By reading, its gateway would then have answered with other requests' outcomes, or crashed. | `Block::open` did not say where it had stopped. | It does. The gateway answers the unread batch and forwards the rest again (the simulator's `batch_unread`). |
 | The HTTP API answered 400 to `"rules": 7871.0`, which its own OpenAPI document allows. Found by Schemathesis. | A 32-bit field was read only from a number without a point. | Any whole number that fits is taken. |
+| A stranger or one member took every replica past 4 GiB, and a few large reads or invalid batches held up everybody's transfers. | Calls were counted, but not their bytes or CPU time, and a stranger's calls not until its key had been looked at. | [Budgets](budgets.md) (`crates/cli/tests/api/budgets.rs`, and the lab's attacks). |
+| A made-up key added 200 KB/s to the history. | Its second look was a linearizable read. | It waits for the heartbeats instead (`a_made_up_key_adds_nothing_to_the_history`). |
+| Bare connects to the peer port kept a restarted replica out. | They evicted its handshakes from 256 shared slots in 45 ms. | Silent sockets wait apart. |
+| A reference could run as a formula after a space or a semicolon, and could command a terminal through CSV or JSON. | Only the first character was checked, and JSON escapes only the ASCII controls. | All output is escaped (`no_output_passes_on_a_payers_terminal_escapes_or_formulas`). |
+| Any web page could read the admin port by DNS rebinding. | It ignored `Host`. | It answers only to addresses and its own names (`the_admin_port_answers_only_to_an_address_or_a_name_of_its_own`). |
+| HTTP/2 resets wrote 100 KB/s of log. | `h2` warns of each. | Its warnings are off, and every statement that logs has a rate limit. |
