@@ -2,7 +2,7 @@
 //! returned, so it needs no trust in the replica that gave it.
 
 use kestrel_api::{Invalid, pb};
-use kestrel_types::{AccountId, BalanceProof, Fact, Place, Receipt};
+use kestrel_types::{AccountId, BalanceProof, ClusterKeys, Fact, Height, Place, Receipt};
 
 use crate::{Client, Error, Freshness, call::ledger};
 
@@ -13,11 +13,7 @@ impl Client {
         let request = pb::GetReceiptRequest { height: place.height.0, index: place.index };
         let receipt =
             self.call(request, |to, it| async { ledger(to).get_receipt(it).await }).await?;
-        let receipt = Receipt::try_from(receipt)?;
-        let fact = receipt.verify(&self.0.keys)?;
-        if receipt.place() != place {
-            return Err(Invalid("the receipt is of another request").into());
-        }
+        let (fact, receipt) = check_receipt(receipt, place, &self.0.keys)?;
         self.observe(place.height.0);
         Ok((fact, receipt))
     }
@@ -32,13 +28,72 @@ impl Client {
         let token = self.token_for(freshness);
         let request = pb::GetBalanceProofRequest { account: account.0, token };
         let proof = self.call(request, |to, it| async { ledger(to).get_balance_proof(it).await });
-        let proof = BalanceProof::try_from(proof.await?)?;
-        proof.verify(&self.0.keys)?;
-        let height = proof.finality.header.height.0;
-        if proof.account.id != account || Some(height) < token {
-            return Err(Invalid("the proof is of another account or an earlier height").into());
-        }
-        self.observe(height);
+        let proof = check_balance_proof(proof.await?, account, token.map(Height), &self.0.keys)?;
+        self.observe(proof.finality.header.height.0);
         Ok(proof)
+    }
+}
+
+/// A true receipt is of no use if it is another request's.
+fn check_receipt(
+    receipt: pb::Receipt,
+    place: Place,
+    keys: &ClusterKeys,
+) -> Result<(Fact, Receipt), Error> {
+    let receipt = Receipt::try_from(receipt)?;
+    let fact = receipt.verify(keys)?;
+    if receipt.place() != place {
+        return Err(Invalid("the receipt is of another request").into());
+    }
+    Ok((fact, receipt))
+}
+
+fn check_balance_proof(
+    proof: pb::BalanceProof,
+    account: AccountId,
+    height_min: Option<Height>,
+    keys: &ClusterKeys,
+) -> Result<BalanceProof, Error> {
+    let proof = BalanceProof::try_from(proof)?;
+    proof.verify(keys)?;
+    if proof.account.id != account || Some(proof.finality.header.height) < height_min {
+        return Err(Invalid("the proof is of another account or an earlier height").into());
+    }
+    Ok(proof)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_api::json;
+    use kestrel_types::{ClusterId, Digest, VerifyingKey};
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn a_true_proof_of_something_else_is_refused() {
+        let file = json::parse(include_bytes!("../../../docs/receipts.vectors.json")).unwrap();
+        let bytes = |it: &Value| hex::FromHex::from_hex(it.as_str().unwrap()).unwrap();
+        let keys = file["public_keys"].as_array().unwrap().iter();
+        let keys = keys.map(|key| VerifyingKey::from_bytes(&bytes(key)).unwrap()).collect();
+        let keys = ClusterKeys { cluster: ClusterId(Digest(bytes(&file["cluster"]))), keys };
+        let valid = file["vectors"].as_array().unwrap().iter().filter(|it| it["valid"] == true);
+        let mut proofs = valid.map(|vector| &vector["proof"]);
+
+        let receipt: pb::Receipt = json::decode(proofs.next().unwrap()).unwrap();
+        let Place { height, index } = Receipt::try_from(receipt.clone()).unwrap().place();
+        let takes =
+            |height, index| check_receipt(receipt.clone(), Place { height, index }, &keys).is_ok();
+        assert!(takes(height, index) && !takes(height, index + 1) && !takes(height.next(), index));
+
+        let proof = proofs.find(|proof| proof.get("account").is_some()).unwrap();
+        let proof: pb::BalanceProof = json::decode(proof).unwrap();
+        let BalanceProof { account, finality, .. } = proof.clone().try_into().unwrap();
+        let (id, height) = (account.id, finality.header.height);
+        let takes =
+            |id, height| check_balance_proof(proof.clone(), id, Some(height), &keys).is_ok();
+        assert!(
+            takes(id, height) && !takes(id, height.next()) && !takes(AccountId(id.0 + 1), height)
+        );
     }
 }

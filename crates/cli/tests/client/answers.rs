@@ -36,6 +36,15 @@ async fn each_submission_gets_its_own_kind_of_answer() {
     assert_eq!(bank.next_seq(7).await, Ok(Seq(3)));
 }
 
+/// Otherwise its next read, at a replica that is behind, could go back in time.
+#[tokio::test]
+async fn a_session_includes_what_it_has_read() {
+    let cluster = launch(1).await;
+    let reader = cluster.client(BANK).unwrap();
+    let read = reader.balance(PAYER, Freshness::Linearizable).await.unwrap();
+    assert!(read.height > Height(0) && reader.token() >= read.height);
+}
+
 #[tokio::test]
 async fn a_burst_beyond_every_window_settles_once_even_after_the_client_is_dropped() {
     const BURST: u64 = 200_000;

@@ -20,6 +20,7 @@
 
 static int notes;
 static ssize_t (*real_pwrite64)(int, const void *, size_t, off64_t);
+static ssize_t (*real_write)(int, const void *, size_t);
 static int (*real_fdatasync)(int), (*real_fsync)(int);
 static int (*real_rename)(const char *, const char *);
 /* A listing could miss a file that is being renamed under both its names. */
@@ -28,6 +29,7 @@ static pthread_mutex_t naming = PTHREAD_MUTEX_INITIALIZER;
 __attribute__((constructor)) static void start(void) {
     notes = open(getenv("KESTREL_LAB_POWER"), O_DIRECTORY | O_CLOEXEC);
     real_pwrite64 = dlsym(RTLD_NEXT, "pwrite64");
+    real_write = dlsym(RTLD_NEXT, "write");
     real_fdatasync = dlsym(RTLD_NEXT, "fdatasync");
     real_fsync = dlsym(RTLD_NEXT, "fsync");
     real_rename = dlsym(RTLD_NEXT, "rename");
@@ -59,7 +61,7 @@ static int holds_only_zeros(int descriptor, off64_t from, off64_t size) {
     return 1;
 }
 
-ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
+static void note_write(int descriptor, off64_t offset) {
     struct note note = note_of(descriptor);
     char path[32];
     sprintf(path, "/proc/self/fd/%d", descriptor);
@@ -72,7 +74,20 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
         sprintf(text, "%lld %lld", (long long)end, (long long)size);
         (void)!symlinkat(text, notes, note.size);
     }
+}
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
+    note_write(descriptor, offset);
     return real_pwrite64(descriptor, bytes, count, offset);
+}
+
+/* What the process prints is the lab's record, and is not on the disk that loses power. */
+ssize_t write(int descriptor, const void *bytes, size_t count) {
+    struct stat status;
+    if (descriptor > STDERR_FILENO && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) {
+        note_write(descriptor, status.st_size);
+    }
+    return real_write(descriptor, bytes, count);
 }
 
 int rename(const char *from, const char *to) {

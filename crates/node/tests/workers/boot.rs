@@ -1,6 +1,6 @@
 use kestrel_node::Fatal;
 use kestrel_replica::{Command, Divergence, Event};
-use kestrel_store::{Disk, File, snapshot};
+use kestrel_store::{Disk, File, History, snapshot};
 use kestrel_types::{Provenance::*, *};
 
 use crate::rig::*;
@@ -64,6 +64,16 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
             assert_eq!(archived.as_ref(), Ok(&chain(height).executed), "{context}");
         }
     }
+}
+
+/// The next snapshot removes the older one, and with it the means to replay them again.
+#[test]
+fn the_blocks_that_a_boot_replays_into_the_history_are_durable_at_once() {
+    let host = Host::settled(0, 17);
+    host.files("history-0").iter().for_each(|name| host.disk.remove(name).unwrap());
+    host.boot();
+    let durable = History::open(host.disk.durable(), host.options.history).unwrap().reader();
+    assert_eq!((durable.newest(), durable.gaps()), (Height(15), Vec::new()));
 }
 
 #[test]

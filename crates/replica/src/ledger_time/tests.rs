@@ -175,3 +175,13 @@ fn a_majority_of_wall_clocks_has_the_last_word() {
     cluster.run(1);
     assert!(cluster.cut(6).time.0.abs_diff(cluster.wall(0).0) < 300_000);
 }
+
+#[test]
+fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
+    let (start, day) = (1_800_000_000 * SECOND, 86_400 * SECOND);
+    for rate in [0.999_801, 1.000_199] {
+        let later = TimeBounds { earliest: start, latest: start }
+            .aged(day.mul_f64(rate), day.mul_f64(rate));
+        assert!((later.earliest..=later.latest).contains(&(start + day)), "{rate}");
+    }
+}
