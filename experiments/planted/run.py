@@ -9,7 +9,6 @@ Exits non-zero if a bug is missed, or if anything fails with none planted.
 import argparse
 import collections
 import json
-import os
 import pathlib
 import re
 import subprocess
@@ -29,8 +28,7 @@ def run(*command, cwd):
 
 def cargo_test(scratch, *arguments):
     """The names of the tests that fail. A patch that does not compile is an error, and no catch."""
-    env = os.environ | {"RUSTFLAGS": "-A warnings"}
-    done = subprocess.run([*CARGO_TEST, *arguments], cwd=scratch, env=env, capture_output=True, text=True)
+    done = subprocess.run([*CARGO_TEST, *arguments], cwd=scratch, capture_output=True, text=True)
     failed = re.findall(r"^test (\S+) \.\.\. FAILED$", done.stdout, re.MULTILINE)
     if done.returncode and not failed:
         sys.exit(done.stderr)
