@@ -16,7 +16,7 @@ that is spent before it is counted. So now the costs themselves are charged, to 
 | **Time each poll, and poll a payer's tasks only while its token bucket is out of debt** | It measures instead of guessing, and covers TLS, HTTP/2 frames, decoding and disk reads alike. A caller that ignores refusals is slowed by TCP. |
 
 Only the last was built. Debtors queue, and yield before each turn, so several that together want more than the thread has share what
-the others leave. The wall clock times a poll, because the thread's CPU clock is a system call. That clock is read only once a millisecond,
+the others leave. The wall clock times a poll, because the thread's CPU clock is a system call. That clock is read only every two milliseconds,
 to keep a preempted thread from charging a member for the wait.
 
 A budget acts only between polls, so polls must be short. A connection reads 4 KiB in one. A message over 32 KiB is announced one poll

@@ -7,7 +7,7 @@
 use std::{
     cell::Cell,
     pin::pin,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     task::Poll,
     time::{Duration, Instant},
 };
@@ -23,7 +23,7 @@ use tokio::{
 /// About what it costs to queue a task and wake it again, which its own poll does not show.
 const QUEUEING_COST: Duration = Duration::from_micros(5);
 /// A poll that took less than this is not worth a system call to see whether it was preempted.
-const PREEMPTION_MIN: Duration = Duration::from_millis(1);
+const PREEMPTION_MIN: Duration = Duration::from_millis(2);
 
 /// A share of the CPU, for any number of tasks.
 pub(crate) struct CpuBudget {
@@ -33,6 +33,8 @@ pub(crate) struct CpuBudget {
     epoch: Instant,
     /// When all that was spent will have been earned back: the generic cell rate algorithm.
     repaid_at_ns: AtomicU64,
+    /// Whether the last charge left a debt. It spares a budget that has none a look at the clock.
+    was_in_debt: AtomicBool,
     /// The tasks that hold `queue` or wait for it. While there are any, nobody may pass them.
     queued: AtomicUsize,
     queue: Mutex<()>,
@@ -61,6 +63,7 @@ impl CpuBudget {
             burst,
             epoch: Instant::now(),
             repaid_at_ns: AtomicU64::new(0),
+            was_in_debt: AtomicBool::new(false),
             queued: AtomicUsize::new(0),
             queue: Mutex::new(()),
         }
@@ -73,7 +76,8 @@ impl CpuBudget {
 
     /// Comes at once while the budget is out of debt.
     pub(crate) async fn turn(&self) -> Turn<'_> {
-        if self.queued.load(Relaxed) == 0 && self.debt().is_zero() {
+        let is_solvent = !self.was_in_debt.load(Relaxed) || self.debt().is_zero();
+        if is_solvent && self.queued.load(Relaxed) == 0 {
             return Turn { budget: self, place: None, was_throttled: false };
         }
         self.exclusive_turn().await
@@ -107,7 +111,9 @@ impl CpuBudget {
     fn charge(&self, at: Instant, spent: Duration) {
         let at_ns = (at - self.epoch).as_nanos() as u64;
         let cost_ns = (spent.as_nanos() as f64 / self.cores) as u64;
-        self.repaid_at_ns.update(Relaxed, Relaxed, |repaid_at| repaid_at.max(at_ns) + cost_ns);
+        let add = |repaid_at: u64| repaid_at.max(at_ns) + cost_ns;
+        let ahead_ns = add(self.repaid_at_ns.update(Relaxed, Relaxed, add)) - at_ns;
+        self.was_in_debt.store(Duration::from_nanos(ahead_ns) > self.burst, Relaxed);
     }
 
     fn debt(&self) -> Duration {

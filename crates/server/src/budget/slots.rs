@@ -55,7 +55,8 @@ impl Occupant {
         Party::Address(self.address).canonical()
     }
 
-    fn evict(&self, reason: &'static str) {
+    /// Has the connection closed.
+    pub(crate) fn evict(&self, reason: &'static str) {
         self.eviction.get_or_init(|| reason);
         self.evicted.notify_one();
     }
@@ -109,6 +110,10 @@ impl Taken {
         }
     }
 
+    fn evict_oldest(&mut self, max: usize) {
+        self.evict(self.next_to_go(max.div_ceil(SHARES)), "too_many_connections");
+    }
+
     fn evict(&mut self, arrival: Option<u64>, reason: &'static str) {
         arrival.and_then(|arrival| self.remove(arrival)).inspect(|it| it.evict(reason));
     }
@@ -129,8 +134,7 @@ impl Slots {
         let taken = &mut *self.taken.lock();
         taken.insert(occupant.clone());
         if taken.by_arrival.len() > self.max {
-            let oldest = taken.next_to_go(self.max.div_ceil(SHARES));
-            taken.evict(oldest, "too_many_connections");
+            taken.evict_oldest(self.max);
         }
         Slot { arrival: taken.arrivals, slots: self.clone() }
     }
@@ -140,9 +144,7 @@ impl Slots {
     }
 
     pub(super) fn evict_oldest(&self) {
-        if let Some((_, oldest)) = self.taken.lock().by_arrival.pop_first() {
-            oldest.evict("too_many_connections");
-        }
+        self.taken.lock().evict_oldest(self.max);
     }
 
     /// The memory that is leased to the connections that have not been evicted.
@@ -191,6 +193,16 @@ mod tests {
         drop(held);
         let taken = slots.taken.lock();
         assert!(taken.by_address.is_empty() && taken.by_count.is_empty());
+    }
+
+    #[test]
+    fn a_set_stays_bounded_after_an_eviction_from_outside() {
+        let slots = Slots::new(2);
+        let take = || slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let _first = [take(), take()];
+        slots.evict_oldest();
+        let _more = [take(), take(), take()];
+        assert_eq!(slots.len(), 2);
     }
 
     #[test]

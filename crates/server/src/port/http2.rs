@@ -61,21 +61,29 @@ pub(super) async fn serve(
         .handshake(socket);
     let session = timeout(PING_TIMEOUT, connection.drive(handshake)).await;
     let mut session: Session = session.ok().and_then(Result::ok).ok_or("failed_handshake")?;
-    let pings = session.ping_pong().expect("nobody else has taken it");
-    tokio::select! {
-        biased;
-        ended = accept(api, connection, session) => match ended {
-            Err(error) if error.is_library() => Err("protocol_error"),
-            _ => Ok(()),
-        },
-        () = until_silent(pings) => Ok(()),
+    let (pings, occupant) =
+        (session.ping_pong().expect("nobody else has taken it"), connection.meter.occupant.clone());
+    // Dropping the set ends the pings.
+    let mut keep_alive = JoinSet::new();
+    keep_alive.spawn(async move {
+        if falls_silent(pings).await {
+            occupant.evict("silent");
+        }
+    });
+    match accept(api, connection, session).await {
+        Err(error) if error.is_library() => Err("protocol_error"),
+        _ => Ok(()),
     }
 }
 
-async fn until_silent(mut pings: PingPong) {
-    sleep(PING_INTERVAL).await;
-    while let Ok(Ok(_)) = timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await {
+/// Ends with the connection, or once a ping goes unanswered.
+async fn falls_silent(mut pings: PingPong) -> bool {
+    loop {
         sleep(PING_INTERVAL).await;
+        match timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await {
+            Ok(Ok(_)) => {}
+            answer => return answer.is_err(),
+        }
     }
 }
 

@@ -28,7 +28,7 @@ use std::{
 use axum::Router;
 use kestrel_types::ClusterId;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, time::timeout};
+use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, task::JoinSet, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::{call::Api, connection::Connection, socket::Socket};
@@ -72,31 +72,43 @@ impl ClientPort {
         listener.run(move |stream, occupant| port.clone().open(api.clone(), stream, occupant)).await
     }
 
+    /// A connection's whole life. This task only watches over it, so that the task that wakes for
+    /// every message has nothing else to poll.
     async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
         let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
         let connection = Arc::new(Connection::new(self.service.clone(), self.cluster, meter));
-        let settling = self.runtimes.settling.clone();
-        let mut life = Box::pin(self.live(api, stream, connection.clone()));
-        tokio::select! {
-            biased;
-            () = &mut life => {}
-            () = connection.identified.notified() => {
-                connection.valve.has_moved.store(true, Relaxed);
-                settling.spawn(life);
-            }
-        }
-    }
-
-    /// A connection's whole life. It begins on one runtime, and may end on another.
-    async fn live(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, connection: Arc<Connection>) {
-        let meter = &connection.meter;
         self.connections.inc();
-        let conversation = meter.run(Work::Settling, self.converse(&api, stream, &connection));
-        if let Err(reason) = meter.occupant.unless_evicted(conversation).await.flatten() {
-            meter.refused(reason);
+        let life = self.clone().live(api, stream, connection.clone());
+        if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
+            connection.meter.refused(reason);
         }
         connection.record_bytes();
         self.connections.dec();
+    }
+
+    /// Converses here until a member has shown its key, and from then on on the runtime that settles.
+    async fn live(
+        self: Arc<Self>,
+        api: Arc<Api>,
+        stream: TcpStream,
+        connection: Arc<Connection>,
+    ) -> Result<(), &'static str> {
+        let (settling, own) = (self.runtimes.settling.clone(), connection.clone());
+        let mut conversation = Box::pin(async move {
+            own.meter.run(Work::Settling, self.converse(&api, stream, &own)).await
+        });
+        tokio::select! {
+            biased;
+            ended = &mut conversation => return ended,
+            () = connection.identified.notified() => connection.valve.has_moved.store(true, Relaxed),
+        }
+        // Dropping the set ends the conversation.
+        let mut moved = JoinSet::new();
+        moved.spawn_on(conversation, &settling);
+        tokio::select! {
+            Some(ended) = moved.join_next() => ended.unwrap_or(Ok(())),
+            () = connection.until_revoked() => Err("key_revoked"),
+        }
     }
 
     /// Fails with the reason why the replica hung up, if it did.
@@ -119,17 +131,10 @@ impl ClientPort {
             }
         };
         let socket = Socket { tls, valve: connection.valve.clone() };
-        let http = async {
-            if is_http2 {
-                return Box::pin(http2::serve(api, connection, socket)).await;
-            }
-            Box::pin(http1::serve(api, connection, socket)).await;
-            Ok(())
-        };
-        tokio::select! {
-            biased;
-            ended = http => ended,
-            () = connection.until_revoked() => Err("key_revoked"),
+        if is_http2 {
+            return Box::pin(http2::serve(api, connection, socket)).await;
         }
+        Box::pin(http1::serve(api, connection, socket)).await;
+        Ok(())
     }
 }
