@@ -149,3 +149,13 @@ bounded, a refusal of any other member fails the test too.
 | The simulator's `too old`, failed lookups and sync-before-sign | They passed for any repeat under retention, for any error, and for any replica with a damaged file | Each now needs its own reason: the block is below that replica's floor, and the floor is right; the block is in a gap; the very bytes were durable before damage in this life | not yet reviewed |
 | Chaos has one more kind of fault, `clock`, so seed 1 deals another order; a power cut also loses unsynced names | It had neither | Nothing was removed, and it checks the blocks' times too | not yet reviewed |
 | Once the rules are active, the simulated operator rebuilds replicas with the old release. It still upgrades those that ask | With the schedules moved, 200 seeds missed `NewerRulesInSnapshot`, which only 12 in 1,000 reached | The same 200 seeds must reach every mark. A fault was added to reach that one more often | not yet reviewed |
+| `an_outage_does_not_let_light_members_pile_up_without_bound` demands 900 to 1,800 batches held, not exactly 1,800 | 1,800 was what the old shared lane's bound came to, and that lane is gone. | The upper bound is the same, and the newcomer and the later burst must still get in. | not yet reviewed |
+| `a_replica_that_fell_behind_is_helped_once_it_has_long_kept_its_distance` became `..._is_waited_for_once_it_is_as_fast_as_the_rest` | It demanded the brake's 30 s trial, which the one admission rate does away with. | The same 52 s in the other order: 32 s to catch up, now with a bound on goodput, and 20 s at 47,000 a second. While the replica is slow, full goodput is now demanded too. | not yet reviewed |
+| The client's `it_waits_out_an_election_but_not_a_replica_that_never_answers` and `it_waits_for_its_turn_at_a_replica_that_answers_others` | The client no longer guesses from slow answers: the gateway says when its batches do not reach the leader. | `it_waits_for_its_turn_at_a_replica_that_serves`, and `members_leave_a_gateway_whose_batches_do_not_reach_the_leader` from end to end, with the same 2 s. | not yet reviewed |
+| The client's `after_a_false_alarm_it_is_slow_to_leave_the_next_replica_but_only_for_a_while` | It demanded the wait of 1 s that is to become 500 ms. | `each_false_alarm_makes_it_slower_to_leave_any_replica_but_only_for_a_while` demands the backoff for two alarms, and its end. | not yet reviewed |
+| The outbox's tests of its window and of merging refused batches | The credit has replaced the window. | The same steps and results with a credit. Merging is demanded after a failover. | not yet reviewed |
+| The simulator garbles a forwarded batch by putting unreadable bytes before it, not by cutting its parcel short | The leader now drops a message whose lengths do not add up, so no block would have held the fault. | The ledger still stops reading in the middle of a parcel, about as often (`batch_unread`). | not yet reviewed |
+| A fifth of the seeds also get the plot of Figure 8 | It was reached 95 times in 1,000 seeds (79 before), but in so few seeds that none lay among the first 200. | It only adds faults. | not yet reviewed |
+| A keep-alive may carry a credit in `a_replica_without_a_majority_says_so_keeps_talking_and_answers_later` | Every response does. | All other fields must still be empty. | not yet reviewed |
+| The new check for metastable failure, corrected twice before it first passed | It began its 2 s while the fault was still in force, and then while the replica that had been away was still catching up. | Both now count as backlog, within the deadline that it had. So every replica must serve again by then, which it did not demand. | not yet reviewed |
+| Three new scenarios, corrected before they first passed | Memory was to grow by under a quarter in 2 s, but members near their share reach their credit only slowly. Copies of a file were counted without the change of leader. The target of 150 ms beside flooders, which is for ample cores, was demanded of two (157 ms). | The queue is held to the bound that the credits imply. One copy is allowed for each new leader. 150 ms is demanded of eight cores, and the promised 250 of two. | not yet reviewed |

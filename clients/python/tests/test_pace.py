@@ -18,8 +18,8 @@ MALFORMED = 13
 class Gateway:
     """Answers each request with its own number as the height."""
 
-    def __init__(self, pace_us: int, monkeypatch: pytest.MonkeyPatch) -> None:
-        self.pacer, self.pace_us = pace.Pacer(), pace_us
+    def __init__(self, send_interval_us: int, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.pacer, self.send_interval_us = pace.Pacer(), send_interval_us
         self.batches: list[list[int]] = []
         self.pauses_s: list[float] = []
         self.resume = threading.Event()
@@ -37,7 +37,7 @@ class Gateway:
         if MALFORMED in self.batches[-1]:
             raise Invalid("malformed")
         answers = [Answer(height=request.seq) for request in requests]
-        return SubmitBatchResponse(answers=answers, pace_us=self.pace_us)
+        return SubmitBatchResponse(answers=answers, send_interval_us=self.send_interval_us)
 
     def submit(self, client: int, *seqs: int) -> list[int]:
         answers = self.pacer.submit(client, [Request(seq=seq) for seq in seqs], self.send)

@@ -29,7 +29,7 @@ pub mod pb {
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 /// The longest that a replica asks a member to leave between messages.
-pub const PACE_MAX: std::time::Duration = std::time::Duration::from_millis(250);
+pub const SEND_INTERVAL_MAX: std::time::Duration = std::time::Duration::from_millis(30);
 /// The largest message that a replica takes on a `Submit` stream.
 pub const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The largest message that a replica sends.
@@ -38,6 +38,5 @@ pub const RESPONSE_BYTES_MAX: usize = 16 << 20;
 pub const STREAM_BATCHES_MAX: usize = 1 << 14;
 /// Likewise in requests.
 pub const STREAM_REQUESTS_MAX: usize = 1 << 18;
-/// The longest silence on a `Submit` stream whose replica is well and owes replies, unless it has
-/// asked for a longer time between messages.
+/// The longest silence on a `Submit` stream whose replica is well and owes replies.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_millis(50);

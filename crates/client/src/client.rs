@@ -51,7 +51,7 @@ pub struct Stats {
     /// How often it gave up on the replica that it was using.
     pub failovers: u64,
     /// The longest that a busy replica has asked it to leave between sends.
-    pub pace_max: Duration,
+    pub send_interval_max: Duration,
 }
 
 impl Client {
@@ -167,7 +167,9 @@ impl Client {
             replica: self.0.routes.borrow().view.usable.first().copied(),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers(),
-            pace_max: Duration::from_micros(self.0.shared.pace_us_max.load(Ordering::Relaxed)),
+            send_interval_max: Duration::from_micros(
+                self.0.shared.send_interval_us_max.load(Ordering::Relaxed),
+            ),
         }
     }
 

@@ -10,9 +10,9 @@ pub struct Options {
     pub deadline: Duration,
     /// The least time between two sends while requests keep coming faster than this, so that they
     /// share batches. Sparser requests leave at once. A replica that is busy with many members asks
-    /// for up to 30 ms, and one that is overloaded for up to 250, and gets it.
+    /// for up to 30 ms, and gets it.
     pub linger: Duration,
-    /// The most requests that are sent and unanswered at once.
+    /// The most transfers that are sent and unanswered at once. The gateway's credit bounds them too.
     pub in_flight_max: usize,
     /// The most requests that wait to be sent.
     pub queued_max: usize,
@@ -31,7 +31,7 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(30),
             linger: Duration::from_micros(500),
-            in_flight_max: 48 * 1024,
+            in_flight_max: 256 * 1024,
             queued_max: 1024 * 1024,
         }
     }

@@ -3,30 +3,14 @@
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use kestrel_api::pb;
-use kestrel_types::{Operation, Outcome, Place, Request, Seq};
+use kestrel_types::{Operation, Request, Seq};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Client, Error, protocol::Sink};
-
-/// The ledger's final word on a request: durable on a majority, and the same for every retry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use = "a request may have been refused"]
-pub struct Decision {
-    /// Settled, or refused with a reason.
-    pub outcome: Outcome,
-    /// Where the request stands in the log.
-    pub place: Place,
-}
-
-/// The end of one submission.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Completion {
-    /// What the caller gave to [`Submitter::submit`].
-    pub tag: u64,
-    /// The decision, or why there is none.
-    pub result: Result<Decision, Error>,
-}
+use crate::{
+    Client, Error,
+    protocol::{Completion, Decision, Sink},
+};
 
 /// Submits requests at the cost of a lock and a push each, and reports their ends to a callback.
 #[derive(Clone)]

@@ -38,8 +38,8 @@ pub(crate) fn block(bytes: &[u8]) {
 pub(crate) fn blocks() -> Vec<Vec<u8>> {
     let bytes =
         crate::recording::batches().iter().flat_map(codec::encode).collect::<Vec<_>>().into();
-    let ticket = RECORDING.blocks.iter().find_map(|it| it.executed.body.tickets.first());
-    let parcel = kestrel_types::Parcel { ticket: ticket.expect("there are parcels").0, bytes };
+    let ticket = RECORDING.blocks.iter().find_map(|it| it.executed.body.parcels.first());
+    let parcel = kestrel_types::Parcel { ticket: ticket.expect("there are parcels").ticket, bytes };
     let recorded = RECORDING.blocks.iter().map(|block| block.executed.block.bytes.to_vec());
     recorded
         .chain([Block::pack(kestrel_types::Timestamp(0), &[0; 32], &[parcel]).to_vec()])

@@ -3,7 +3,7 @@
 use std::{fmt, time::Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use kestrel_sim::{Failure, Marks, Tally};
+use kestrel_sim::{Failure, Marks, Tally, timed::overload};
 use serde::Serialize;
 
 /// The readable report lists no more failures than this.
@@ -18,6 +18,9 @@ pub struct Args {
     /// How many seeds. They use every core, or RAYON_NUM_THREADS
     #[arg(long, default_value_t = 200)]
     seeds: u64,
+    /// Run overloads in the timed simulation, and check that each clears
+    #[arg(long, conflicts_with = "trace")]
+    overload: bool,
     /// Tell all that happens on standard error, one seed after another
     #[arg(long)]
     trace: bool,
@@ -47,7 +50,12 @@ pub fn run(args: &Args) -> anyhow::Result<Report> {
     } else {
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} to go")?;
         let progress = ProgressBar::new(args.seeds).with_style(style);
-        kestrel_sim::run_seeds(seeds, |tally| {
+        let run = if args.overload {
+            overload::run_seed
+        } else {
+            |seed| kestrel_sim::run_seed(seed, false)
+        };
+        kestrel_sim::run_each(seeds, run, |tally| {
             progress.inc(1);
             tally
                 .failures
@@ -79,8 +87,10 @@ impl crate::Report for Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seeds, failed, steps, blocks, acknowledged, reads, trace_hash, .. } = self;
-        writeln!(f, "Rare paths reached")?;
-        for (mark, count) in self.marks.counts() {
+        if *steps > 0 {
+            writeln!(f, "Rare paths reached")?;
+        }
+        for (mark, count) in self.marks.counts().filter(|_| *steps > 0) {
             writeln!(f, "  {count:>9}  {mark:?}")?;
         }
         let (simulated_s, elapsed_s) = (self.simulated_s, self.elapsed_s);
@@ -93,7 +103,7 @@ impl fmt::Display for Report {
         for Failure { seed, violation } in self.failures.iter().take(FAILURES_SHOWN_MAX) {
             writeln!(f, "  seed {seed}: {violation}")?;
         }
-        if let Some(Failure { seed, .. }) = self.failures.first() {
+        if let Some(Failure { seed, .. }) = self.failures.first().filter(|_| *steps > 0) {
             writeln!(f, "To see one: kestrel-lab sim --from {seed} --seeds 1 --trace")?;
         }
         Ok(())

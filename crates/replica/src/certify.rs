@@ -9,12 +9,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kestrel_types::{
-    Certificate, Claim, FinalBlock, Height, Record, ReplicaId, Verifier, Vote, quorum,
+    BlockId, Certificate, Claim, Executed, FinalBlock, Height, ReplicaId, Verifier, Vote, quorum,
 };
 
 use crate::{
-    ArchiveJob, Command, Divergence, ExecutionJob, Message, Notice, Replica, Signer, Standing,
-    Tuning, speculate::Chain,
+    config::{Signer, Tuning},
+    context::Context,
+    interface::{Divergence, Notice},
+    log::{Chain, Log},
+    message::Message,
 };
 
 pub(crate) struct Certifier {
@@ -30,64 +33,6 @@ pub(crate) struct Certifier {
     heights_max: usize,
 }
 
-impl Replica {
-    /// Votes for each block of the current term that has become durable.
-    pub(crate) fn vote(&mut self) {
-        if self.standing() == Standing::Suspect {
-            return;
-        }
-        let term = self.order.as_ref().map_or(self.promise.term, |order| order.term());
-        while let Some(header) = self.chain.next_durable() {
-            if header.term == term && header.height > self.certifier.certified_height() {
-                let vote = self.certifier.sign(self.id(), Claim::of(&header));
-                // Each takes a while to send, and all but the worst site have time to spare.
-                let mut peers = Vec::from_iter(self.peers.others());
-                peers.sort_by_key(|peer| Some(*peer) != self.beat.setter);
-                for peer in peers {
-                    self.send(peer, Message::Vote(vote));
-                }
-            }
-        }
-    }
-
-    /// Makes final all that is both certified and executed here.
-    pub(crate) fn finalize(&mut self) {
-        while let Some(certificate) = self.certifier.take_lowest(&self.chain) {
-            let height = certificate.claim.block.height;
-            let ours = *self.chain.header(height).expect("it was taken because it is executed");
-            if Claim::of(&ours) != certificate.claim {
-                self.halted = true;
-                self.out.push(Command::Halt(Box::new(Divergence { ours, theirs: certificate })));
-                return;
-            }
-            self.finalize_through(certificate);
-        }
-    }
-
-    fn finalize_through(&mut self, certificate: Certificate) {
-        let certified = certificate.claim.block;
-        let mut blocks = Vec::new();
-        while self.chain.final_height() < certified.height {
-            let executed = self.chain.pop_final(self.now());
-            let own = (executed.block.id == certified).then(|| certificate.clone());
-            blocks.push(FinalBlock { executed, certificate: own });
-        }
-        let inherited = blocks.iter().filter(|it| it.executed.header.term < certified.term).count();
-        if inherited > 0 {
-            self.notice(Notice::InheritedFinal { blocks: inherited as u64 });
-        }
-        self.writer.write_lazily(Record::Certificate(certificate), &mut self.out);
-        self.compact_order();
-
-        let blocks: Arc<[FinalBlock]> = blocks.into();
-        // In this order: a read that the archive lets through must find the state as far along.
-        self.out.push(Command::Execute(ExecutionJob::Finalize(blocks.clone())));
-        self.out.push(Command::Archive(ArchiveJob::Append(blocks.clone())));
-        blocks.iter().for_each(|block| self.unarchived.add(block));
-        blocks.iter().for_each(|block| self.answer(block));
-    }
-}
-
 impl Certifier {
     pub(crate) fn new(
         signer: Signer,
@@ -100,17 +45,54 @@ impl Certifier {
         Self { signer, verifier, votes, own_vote: None, newest, waiting, heights_max }
     }
 
+    /// Votes for each block of the current term that has become durable. Each vote takes a while to
+    /// send, so the gateway that has no time to spare gets it `first`.
+    pub(crate) fn vote(&mut self, log: &mut Log, first: Option<ReplicaId>, cx: &mut Context<'_>) {
+        while let Some(header) = log.next_durable() {
+            if header.term == log.term() && header.height > self.certified().height {
+                let vote = self.sign(cx.id(), Claim::of(&header));
+                let (first, rest) = (first.filter(|id| *id != cx.id()), cx.peers.others());
+                for peer in first.into_iter().chain(rest.filter(|id| Some(*id) != first)) {
+                    cx.send(peer, Message::Vote(vote));
+                }
+            }
+        }
+    }
+
+    /// Makes the next run of blocks final that is both certified and executed here, unless this
+    /// replica has computed another result than the majority.
+    pub(crate) fn finalize_next(
+        &mut self,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+    ) -> Option<Result<Arc<[FinalBlock]>, Box<Divergence>>> {
+        let certificate = self.take_lowest(log.chain())?;
+        let BlockId { term, height } = certificate.claim.block;
+        let ours = *log.chain().header(height).expect("it was taken because it is executed");
+        if Claim::of(&ours) != certificate.claim {
+            return Some(Err(Box::new(Divergence { ours, theirs: certificate })));
+        }
+        let blocks = log.finalize(certificate, cx);
+        let inherited = blocks.iter().filter(|block| block.executed.header.term < term).count();
+        if inherited > 0 {
+            cx.notice(Notice::InheritedFinal { blocks: inherited as u64 });
+        }
+        blocks.iter().for_each(|block| report_rules(&block.executed, cx));
+        Some(Ok(blocks))
+    }
+
     pub(crate) fn newest(&self) -> Option<&Certificate> {
         self.newest.as_ref()
     }
 
-    pub(crate) fn certified_height(&self) -> Height {
-        self.newest.as_ref().map_or(Height(0), |newest| newest.claim.block.height)
+    /// The highest block that is known to be certified.
+    pub(crate) fn certified(&self) -> BlockId {
+        self.newest.as_ref().map(|newest| newest.claim.block).unwrap_or_default()
     }
 
     /// This replica's newest vote, while it may still be needed.
     pub(crate) fn open_vote(&self) -> Option<Vote> {
-        self.own_vote.filter(|vote| vote.claim.block.height > self.certified_height())
+        self.own_vote.filter(|vote| vote.claim.block.height > self.certified().height)
     }
 
     /// Counts a peer's vote. Those that come too late to matter are not even verified.
@@ -118,7 +100,7 @@ impl Certifier {
         let block = vote.claim.block;
         let mut earlier = self.votes.get(&block.height).into_iter().flatten();
         let stale = earlier.any(|(id, old)| *id == voter && old.claim.block.term >= block.term);
-        if block.height > self.certified_height()
+        if block.height > self.certified().height
             && !stale
             && self.verifier.is_signed(&vote.claim, voter, &vote.signature)
         {
@@ -159,7 +141,7 @@ impl Certifier {
 
     fn keep(&mut self, certificate: Certificate) {
         let height = certificate.claim.block.height;
-        if height > self.certified_height() {
+        if height > self.certified().height {
             self.votes = self.votes.split_off(&height);
             self.votes.remove(&height);
             self.newest = Some(certificate.clone());
@@ -185,5 +167,15 @@ impl Certifier {
             lowest.remove();
         }
         None
+    }
+}
+
+fn report_rules(Executed { header, body, .. }: &Executed, cx: &mut Context<'_>) {
+    let (rules, height) = (header.next_rules, header.height);
+    if rules != header.rules {
+        cx.notice(Notice::RulesActivated { rules, from: height.next() });
+    }
+    if body.unread_bytes > 0 {
+        cx.notice(Notice::Unread { height, bytes: body.unread_bytes });
     }
 }

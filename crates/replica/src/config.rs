@@ -67,7 +67,7 @@ pub struct Tuning {
     pub pipeline: Pipeline,
     /// The least time between two parcels of a gateway.
     pub parcel_interval: Duration,
-    /// The usual time between two blocks, up to about twice the peak load.
+    /// The least time between two blocks. It grows when execution has much to do.
     pub block_interval: Duration,
     /// The time between pulses, and between the leader's heartbeats.
     pub pulse_interval: Duration,
@@ -89,11 +89,20 @@ pub struct Tuning {
     pub snapshot_gap_blocks: u64,
     /// What a gateway holds for its clients.
     pub gateway_bytes_max: usize,
-    /// The requests that a gateway holds before it refuses all but the lightest members. It holds
-    /// more far above peak load.
-    pub gateway_requests: u64,
-    /// How much work the leader lets heavy members queue before execution.
-    pub queueing_allowance: Duration,
+    /// The most transfers that a gateway's members may have unanswered together.
+    pub gateway_transfers_max: u64,
+    /// The most execution time that one block holds, and the longest time between blocks under load.
+    /// Under overload a light member waits about twice this longer than usual.
+    pub block_work_max: Duration,
+    /// What this replica's link can send, if the operator has said so.
+    pub link_bytes_per_second: Option<u64>,
+}
+
+impl Tuning {
+    /// How many blocks may be ordered but not final.
+    pub(crate) fn window_blocks(&self) -> u64 {
+        if self.pipeline == Pipeline::Serial { 1 } else { self.window_blocks_max }
+    }
 }
 
 impl Default for Tuning {
@@ -113,8 +122,9 @@ impl Default for Tuning {
             retained_bytes_max: 24 * MIB,
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
-            gateway_requests: 64 * 1024,
-            queueing_allowance: Duration::from_millis(10),
+            gateway_transfers_max: 256 * 1024,
+            block_work_max: Duration::from_millis(10),
+            link_bytes_per_second: None,
         }
     }
 }

@@ -12,7 +12,7 @@ use kestrel_types::{
     Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timestamp, codec,
 };
 
-use crate::{Envelope, Message, Route};
+use crate::message::{Envelope, Message, Route};
 
 /// The time, as the caller tells it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,27 +32,37 @@ pub struct CallId(pub u64);
 pub struct Submission {
     pub(crate) call: CallId,
     pub(crate) member: MemberId,
-    pub(crate) requests: u32,
-    /// The requests that it counts as against any limit: a link counts once for each transfer.
-    pub(crate) weight: u64,
+    /// The member's share of the capacity under overload.
+    pub(crate) weight: u32,
+    pub(crate) transfers: u32,
     /// The oldest rules that can read it.
     pub(crate) rules_min: RulesVersion,
     pub(crate) bytes: Bytes,
 }
 
 impl Submission {
-    /// Encodes `batch`, whose key and bounds the caller has checked.
+    /// Encodes `batch`, whose key and bounds the caller has checked. Its member has a weight of one.
     pub fn new(call: CallId, batch: &Batch) -> Self {
-        let (member, requests) = (batch.client.member, batch.requests.len() as u32);
-        let weights = batch.requests.iter().map(|it| it.operation.transfers().len().max(1) as u64);
+        let (member, transfers) = (batch.client.member, transfers_in(batch));
         let (rules_min, bytes) = (batch.rules_min(), codec::encode(batch).into());
-        Self { call, member, requests, weight: weights.sum(), rules_min, bytes }
+        Self { call, member, weight: 1, transfers, rules_min, bytes }
+    }
+
+    /// Gives its member this share of the capacity under overload.
+    #[must_use]
+    pub fn weighted(self, weight: u32) -> Self {
+        Self { weight, ..self }
     }
 
     /// The length of the encoded batch, in bytes.
     pub fn size(&self) -> usize {
         self.bytes.len()
     }
+}
+
+/// What a batch counts as in flow control.
+pub(crate) fn transfers_in(batch: &Batch) -> u32 {
+    batch.requests.iter().map(|request| request.operation.cost()).sum()
 }
 
 /// How recent the state behind a read must be.
@@ -272,8 +282,6 @@ pub enum Notice {
     CatchingUp { behind: u64 },
     /// The replica took part in Raft again, after pulling this many blocks.
     CaughtUp { blocks_pulled: u64 },
-    /// This leader slows ordering, so that a replica that is catching up gains ground.
-    Braking { straggler: ReplicaId },
     /// A snapshot replaced the state.
     SnapshotInstalled { at: BlockId },
     /// The replica began a roll call.
@@ -290,7 +298,7 @@ pub enum Notice {
     RulesActivated { rules: RulesVersion, from: Height },
     /// A final block holds bytes that its rules cannot read. Some replica has a bug.
     Unread { height: Height, bytes: usize },
-    /// Parcels were sent to the leader again.
+    /// Batches were sent to the leader again.
     Resent { parcels: u64 },
 }
 

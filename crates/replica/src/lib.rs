@@ -5,50 +5,62 @@
 //!
 //! | Module | Where | What happens |
 //! |---|---|---|
-//! | `admit` | gateway | its batch is let in or refused, fairly among members |
-//! | `forward` | gateway | it goes to the leader in a parcel, again and again until it is final |
-//! | `cut` | leader | parcels become a block |
+//! | `gateway` | gateway | its batch is let in, if its member has credit |
+//! | `gateway::forward` | gateway | it goes to the leader, and to each new one until it is final |
+//! | `leader` | leader | it waits in a fair queue, and is cut into a block |
 //! | `order` | all | Raft appends the block to every log |
-//! | `speculate` | all | the block is executed at once, and undone if Raft replaces it |
+//! | `log::speculate` | all | the block is executed at once, and undone if Raft replaces it |
 //! | `certify` | all | votes on its header meet in a certificate |
-//! | `answer` | gateway | the client hears the outcome |
+//! | `gateway::answer` | gateway | the client hears the outcome |
 //!
-//! The rest keeps that path open: `peers` (who is there), `persist` (what is on disk), `lanes`
-//! and `throttle` (who waits under overload), `backlog` (when to take no more blocks), `beat` (how often to batch), `elect`
-//! and `placement` (who leads), `catch_up`, `brake`, `rejoin` and `generations` (coming back),
-//! `recency` (how old the state may be), `ledger_time` (what time it is).
-//! `replica` holds the parts and calls them in turn.
+//! Roles are types. Every replica is a `Gateway`. Its `Mode` is recovering, catching up or voting,
+//! and only a `Voter` can hold a `Leader`. Each stage owns its state and gets the rest as arguments,
+//! so its signature says what it may touch. [`Replica`] only wires them together.
+//!
+//! The modules below are listed in layers, and each imports only from those above it.
 
-mod admit;
-mod answer;
-mod backlog;
-mod beat;
-mod brake;
-mod catch_up;
-mod certify;
+// What comes in and goes out.
+mod average;
 mod config;
-mod cut;
-mod elect;
-mod forward;
-mod generations;
-mod interface;
-mod lanes;
+mod flow;
 mod ledger_time;
+
 mod message;
-mod order;
-mod peers;
-mod persist;
-mod placement;
-mod recency;
-mod rejoin;
-mod replica;
-mod speculate;
+
+mod interface;
 mod status;
-mod throttle;
+
+// What the stages share.
+mod peers;
+
+mod context;
+mod placement;
+
+mod log;
+
+mod health;
+
+// The stages.
+mod certify;
+mod gateway;
+mod leader;
+mod order;
+mod recency;
+mod recovery;
+
+mod catch_up;
+mod voter;
+
+// The wiring.
+mod mode;
+mod timer;
+
+mod replica;
 
 pub use config::*;
+pub use flow::{Admission, Bottleneck, Capacity};
 pub use interface::*;
 pub use ledger_time::{TimeBounds, TimeReport};
 pub use message::*;
 pub use replica::Replica;
-pub use status::{PeerStatus, Standing, Status};
+pub use status::{PeerStatus, Status};

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Parcel, Provenance,
-    ReplicaId, RulesVersion, Term, Vote,
+    Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Provenance, ReplicaId,
+    RulesVersion, Term, Ticket, Vote,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Standing, TimeReport};
+use crate::{
+    flow::{Admission, Capacity},
+    ledger_time::TimeReport,
+};
 
 /// No encoded [`Envelope`] is longer, whatever the default [`Tuning`](crate::Tuning) lets through.
 pub const ENVELOPE_BYTES_MAX: usize = 32 << 20;
@@ -64,9 +67,9 @@ pub enum Message {
     /// From all to all, on a timer.
     Pulse(Box<Pulse>),
     /// From a gateway to the leader.
-    Forward(Lane, Parcel),
+    Forward(Forward),
     /// From a gateway that cannot reach the leader, to a peer that can and will forward it.
-    Relay(Lane, Parcel),
+    Relay(Forward),
     /// Raft's own traffic.
     Raft(RaftMessage),
     /// From all to all, for each block.
@@ -107,6 +110,21 @@ impl Message {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge(pub u64);
 
+/// What a replica is able to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Its disk may be old. It runs no Raft, signs nothing and answers no member.
+    #[default]
+    Suspect,
+    /// It is trusted, but has left Raft to pull what it missed.
+    CatchingUp,
+    /// It takes full part.
+    Active,
+    /// It still votes, but is about to stop and must not lead.
+    Draining,
+}
+
 /// A replica's sign of life. It repeats whatever must not be lost for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
@@ -125,8 +143,10 @@ pub struct Pulse {
     pub provenance: Provenance,
     /// The newest generation of each replica that it has on disk.
     pub generations: Generations,
-    /// Its term, if it leads that term.
-    pub leads: Option<Term>,
+    /// Whether members should use it.
+    pub is_serving: bool,
+    /// What it has to say as the leader, if it leads.
+    pub leads: Option<Leading>,
     /// Its term, if it is in touch with another replica that leads that term.
     pub follows: Option<Term>,
     /// The end of its log.
@@ -144,20 +164,60 @@ pub struct Pulse {
     /// How long it has been taking to execute and sync a block.
     pub lag: Duration,
     /// Whether it has lately been much slower than the others, and so should not lead.
-    pub sluggish: bool,
-    /// How long heavy members' parcels wait there for a block, if it leads.
-    pub queue_wait: Duration,
-    /// How many bytes of blocks its executor gets through in a second of work.
-    pub execution_pace: u64,
+    pub is_slow: bool,
+    /// What its executor and its disk can do.
+    pub capacity: Capacity,
 }
 
-/// Where a parcel queues at the leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lane {
-    /// With those of all light members, and with bare barriers.
-    Shared,
-    /// Behind the earlier ones of this heavy member, whose batches are all that it holds.
-    Own(MemberId),
+/// The leader's part of a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leading {
+    /// The term that it leads.
+    pub term: Term,
+    /// Its flow control.
+    pub admission: Admission,
+    /// In this term it needs nothing more of what the receiver has numbered below this.
+    pub acknowledged: u64,
+}
+
+/// Batches on their way from a gateway to the leader. Their numbers are consecutive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forward {
+    /// The term whose leader they are for.
+    pub term: Term,
+    /// The numbers from this one up to the first batch's need not be ordered.
+    pub after: u64,
+    /// The first batch's.
+    pub first: Ticket,
+    /// What the leader needs to know of each. `None` is a barrier, which has no bytes.
+    pub batches: Vec<Option<Forwarded>>,
+    /// The encoded batches, end to end.
+    pub bytes: Bytes,
+}
+
+/// One batch of a [`Forward`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// Who sent it.
+    pub member: MemberId,
+    /// That member's share of the capacity under overload.
+    pub weight: u32,
+    /// How many transfers it counts as.
+    pub transfers: u32,
+    /// Its length in bytes.
+    pub size: u32,
+}
+
+impl Forward {
+    /// The number that follows its last, or `None` if its parts do not fit together.
+    pub(crate) fn end(&self) -> Option<u64> {
+        let size: u64 = self.batches.iter().flatten().map(|batch| u64::from(batch.size)).sum();
+        let fits = size == self.bytes.len() as u64 && self.after <= self.first.number;
+        self.first
+            .number
+            .checked_add(self.batches.len() as u64)
+            .filter(|end| fits && *end > self.after)
+    }
 }
 
 /// A run of final blocks out of a replica's history.
@@ -197,6 +257,12 @@ pub struct RaftMessage {
     pub term: Term,
     /// The rest.
     pub kind: RaftKind,
+}
+
+impl RaftMessage {
+    pub(crate) fn carries_blocks(&self) -> bool {
+        matches!(&self.kind, RaftKind::Append { blocks, .. } if !blocks.is_empty())
+    }
 }
 
 /// The kinds of [`RaftMessage`].

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_types::{REPLICAS_MAX, ReplicaId, quorum};
 
-use crate::{Replica, Standing};
+use crate::{message::Standing, peers::Peers};
 
 /// The delays between sites, and the replicas that can vote.
 #[derive(Clone)]
@@ -18,21 +18,20 @@ pub(crate) struct Map {
     voters: Vec<ReplicaId>,
 }
 
-impl Replica {
-    /// The map as the latest pulses draw it. Replicas share their measurements, so their maps agree.
-    pub(crate) fn map(&self) -> Map {
-        let mut map = Map::blank(self.peers.replicas());
-        map.measure(self.id(), &self.peers.round_trips());
-        map.voters.push(self.id());
-        for (id, pulse) in self.peers.live(self.now()) {
-            map.measure(id, &pulse.round_trips);
-            map.voters.extend((pulse.standing == Standing::Active).then_some(id));
+impl Map {
+    /// The map as the latest heartbeats draw it. Replicas share their measurements, so their maps
+    /// agree.
+    pub(crate) fn new(peers: &Peers, now: Duration) -> Self {
+        let mut map = Self::blank(peers.replicas());
+        map.measure(peers.me().replica, &peers.round_trips());
+        map.voters.push(peers.me().replica);
+        for (id, heartbeat) in peers.live(now) {
+            map.measure(id, &heartbeat.round_trips);
+            map.voters.extend((heartbeat.standing == Standing::Active).then_some(id));
         }
         map
     }
-}
 
-impl Map {
     fn blank(sites: usize) -> Self {
         let mut one_way = [[None; REPLICAS_MAX]; REPLICAS_MAX];
         (0..sites).for_each(|site| one_way[site][site] = Some(Duration::ZERO));
@@ -67,8 +66,8 @@ impl Map {
         self.voters.iter().all(|a| self.voters.iter().all(|b| self.delay(*a, *b).is_some()))
     }
 
-    /// The floor under a transfer's wait at one gateway.
-    pub(crate) fn wait_at(&self, gateway: ReplicaId, leader: ReplicaId) -> Option<Duration> {
+    /// The floor under a transfer's latency at one gateway.
+    pub(crate) fn floor(&self, gateway: ReplicaId, leader: ReplicaId) -> Option<Duration> {
         let via =
             |voter: &ReplicaId| Some(self.delay(leader, *voter)? + self.delay(*voter, gateway)?);
         let mut votes: Vec<_> = self.voters.iter().filter_map(via).collect();
@@ -76,13 +75,20 @@ impl Map {
         Some(self.delay(gateway, leader)? + *votes.get(quorum(self.sites) - 1)?)
     }
 
+    /// The gateway with the highest floor, and that floor. In whole milliseconds, so that all
+    /// replicas break a near tie the same way.
+    pub(crate) fn farthest_gateway(&self, leader: ReplicaId) -> Option<(ReplicaId, Duration)> {
+        let floors = self.voters.iter().filter_map(|id| Some((*id, self.floor(*id, leader)?)));
+        floors.max_by_key(|(id, floor)| (floor.as_millis(), *id))
+    }
+
     /// The floor at the worst site, or `Duration::MAX` if `leader` could not serve them all. The
     /// members at a site without a voter use the nearest one.
-    pub(crate) fn worst_wait(&self, leader: ReplicaId) -> Duration {
+    pub(crate) fn worst_floor(&self, leader: ReplicaId) -> Duration {
         let wait = |site| {
             let reach = |voter: &ReplicaId| Some((self.delay(site, *voter)?, *voter));
             let (detour, gateway) = self.voters.iter().filter_map(reach).min()?;
-            Some(self.wait_at(gateway, leader).map_or(Duration::MAX, |wait| 2 * detour + wait))
+            Some(self.floor(gateway, leader).map_or(Duration::MAX, |wait| 2 * detour + wait))
         };
         (0..self.sites as u8).map(ReplicaId).filter_map(wait).max().unwrap_or(Duration::MAX)
     }
@@ -106,7 +112,7 @@ mod tests {
 
     #[test]
     fn the_reference_network_has_its_known_floors() {
-        let floor = |leader| reference().worst_wait(ReplicaId(leader)).as_millis();
+        let floor = |leader| reference().worst_floor(ReplicaId(leader)).as_millis();
         assert_eq!([floor(3), floor(0), floor(6)], [115, 163, 163]);
         assert_eq!((0..7).min_by_key(|leader| floor(*leader)), Some(3));
     }
@@ -114,6 +120,6 @@ mod tests {
     #[test]
     fn a_minority_has_no_floor() {
         let map = (0..4).map(ReplicaId).fold(reference(), Map::without);
-        assert_eq!(map.worst_wait(ReplicaId(4)), Duration::MAX);
+        assert_eq!(map.worst_floor(ReplicaId(4)), Duration::MAX);
     }
 }

@@ -1,21 +1,20 @@
 //! Recency: the last moment as of which this replica is sure to have missed nothing.
 //!
-//! A read at a token asks no other replica, and so checks its key against a state of any age. To
+//! A read at a minimum height asks no other replica, and so checks its key against a state of any age. To
 //! bound that age costs no message and no block. Whatever was acknowledged before some moment is in
-//! the log of one of any majority of trusted replicas. Their pulses say where their logs end, and
+//! the log of one of any majority of trusted replicas. Their heartbeats say where their logs end, and
 //! by their echoes that they were sent after that moment. Once the replica is final that far, it
 //! has it all.
 
 use std::time::Duration;
 
-use kestrel_types::{Height, quorum};
+use kestrel_types::Height;
 
-use crate::{Replica, Standing};
+use crate::{context::Context, log::Chain, message::Standing};
 
 #[derive(Default)]
 pub(crate) struct Recency {
-    /// The final state includes all that was acknowledged to anyone before this.
-    pub(crate) current_at: Option<Duration>,
+    current_at: Option<Duration>,
     /// The next such moment. Under load the logs are always ahead, so it is kept until reached.
     goal: Option<Survey>,
 }
@@ -27,30 +26,32 @@ struct Survey {
     height: Height,
 }
 
-impl Replica {
-    pub(crate) fn review_recency(&mut self) {
-        let survey = self.survey();
-        let Recency { current_at, goal } = &mut self.recency;
-        // A goal may lie in a tail that a new leader has since cut off.
-        if let Some(survey) = survey
-            && goal.is_none_or(|goal| survey.height <= goal.height)
-        {
-            *goal = Some(survey);
-        }
-        let reached = goal.take_if(|goal| goal.height <= self.chain.final_height());
-        *current_at = reached.map(|goal| goal.at).max(*current_at);
+impl Recency {
+    /// The final state includes all that was acknowledged to anyone before this.
+    pub(crate) fn current_at(&self) -> Option<Duration> {
+        self.current_at
     }
 
-    /// Asks the majority whose logs are shortest, so that a stale tail holds nobody up.
-    fn survey(&self) -> Option<Survey> {
-        let now = self.now();
-        let own = (self.standing(), self.chain.end().height, Some(now));
-        let theirs = self.peers.live(now).map(|(_, it)| (it.standing, it.ordered, it.echo));
-        let trusted = theirs.chain([own]).filter(|(standing, ..)| *standing != Standing::Suspect);
-        let mut logs: Vec<_> = trusted.filter_map(|(_, end, at)| Some((end, at?))).collect();
-        logs.sort_unstable();
-        let majority = logs.get(..quorum(self.peers.replicas()))?;
-        let at = majority.iter().map(|(_, at)| *at).fold(now, Duration::min);
-        Some(Survey { at, height: majority.last()?.0 })
+    /// Runs at every heartbeat. This replica's own log counts only if it `is_trusted`.
+    pub(crate) fn review(&mut self, is_trusted: bool, chain: &Chain, cx: &Context<'_>) {
+        // A goal may lie in a tail that a new leader has since cut off.
+        if let Some(survey) = survey(is_trusted.then(|| chain.end().height), cx)
+            && self.goal.is_none_or(|goal| survey.height <= goal.height)
+        {
+            self.goal = Some(survey);
+        }
+        let reached = self.goal.take_if(|goal| goal.height <= chain.final_height());
+        self.current_at = reached.map(|goal| goal.at).max(self.current_at);
     }
+}
+
+/// Asks the majority whose logs are shortest, so that a stale tail holds nobody up.
+fn survey(own_end: Option<Height>, cx: &Context<'_>) -> Option<Survey> {
+    let trusted = cx.peers.live(cx.now).filter(|(_, it)| it.standing != Standing::Suspect);
+    let theirs = trusted.filter_map(|(_, heartbeat)| Some((heartbeat.ordered, heartbeat.echo?)));
+    let mut logs = Vec::from_iter(theirs.chain(own_end.map(|end| (end, cx.now))));
+    logs.sort_unstable();
+    let majority = logs.get(..cx.quorum())?;
+    let at = majority.iter().map(|(_, at)| *at).fold(cx.now, Duration::min);
+    Some(Survey { at, height: majority.last()?.0 })
 }

@@ -2,28 +2,10 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Header, Height, Provenance, ReplicaId, Support, Term, quorum};
-use serde::{Deserialize, Serialize};
+use kestrel_types::{Header, Height, Provenance, ReplicaId, Support, Term};
+use serde::Serialize;
 
-use crate::{Clock, Replica};
-
-/// A replica that has known no leader for longer than a failover takes sends its clients away.
-const LEADERLESS_MAX: Duration = Duration::from_secs(1);
-
-/// What a replica is able to do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// Its disk may be old. It runs no Raft, signs nothing and answers no member.
-    #[default]
-    Suspect,
-    /// It is trusted, but has left Raft to pull what it missed.
-    CatchingUp,
-    /// It takes full part.
-    Active,
-    /// It still votes, but is about to stop and must not lead.
-    Draining,
-}
+use crate::{flow::Admission, message::Standing};
 
 /// A replica's view at one moment.
 #[derive(Clone, Debug, Serialize)]
@@ -68,14 +50,17 @@ pub struct Status {
     pub durable_wait: Duration,
     /// Recent time from a block's arrival until it is final.
     pub final_wait: Duration,
-    /// How long heavy members' batches wait at the leader for their turn.
-    pub queue_wait: Duration,
+    /// The leader's flow control, if it is in touch with one.
+    pub admission: Option<Admission>,
+    /// How many transfers a member of weight one may have unanswered at its gateway just now.
+    pub credit: u64,
+    /// By replica: the network's floor under the latency through it, or `None` if it is not known
+    /// to be serving.
+    pub gateways: Vec<Option<Duration>>,
     /// What its gateway holds for clients.
     pub gateway_bytes: usize,
     /// What is ordered but not final.
     pub window_bytes: usize,
-    /// How many requests a member may have in flight through its gateway just now.
-    pub gateway_window_requests: u64,
     /// The replicas that its roll call would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
     /// The newest rules that it and each live peer can run.
@@ -89,6 +74,13 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
 }
 
+impl Status {
+    /// One bit for each replica that is known to be serving, this one included.
+    pub fn serving_set(&self) -> u16 {
+        (0..).zip(&self.gateways).map(|(id, floor)| u16::from(floor.is_some()) << id).sum()
+    }
+}
+
 /// What a replica knows of another.
 #[derive(Clone, Debug, Serialize)]
 pub struct PeerStatus {
@@ -100,81 +92,4 @@ pub struct PeerStatus {
     pub final_height: Height,
     /// The least recent round trip to it.
     pub round_trip: Option<Duration>,
-}
-
-impl Replica {
-    /// The replica's view of itself and its peers.
-    pub fn status(&self, clock: Clock) -> Status {
-        let (now, standing) = (clock.monotonic, self.standing());
-        let peer = |id| PeerStatus {
-            id,
-            standing: self.peers.standing(id, now),
-            final_height: self.peers.last_pulse(id).map_or(Height(0), |pulse| pulse.final_height),
-            round_trip: self.peers.round_trip(id),
-        };
-        let irreplaceable = self.peers.trusted(now) < quorum(self.peers.replicas());
-        let finished = self.admission.bytes() == 0 && self.reads.len() == 0;
-        let succeeded = self.leader().is_some_and(|leader| leader != self.id());
-        Status {
-            id: self.id(),
-            standing,
-            provenance: self.provenance,
-            serving: self.is_serving(now),
-            drained: self.draining
-                && finished
-                && (succeeded || irreplaceable || self.order.is_none()),
-            term: self.promise.term,
-            leader: self.leader(),
-            leader_placed: self.is_leader() && self.elector.placed,
-            ordered: self.chain.end().height,
-            ordered_term: self.chain.end().term,
-            executed: self.chain.executed(),
-            durable: self.chain.durable(),
-            certified: self.certifier.certified_height(),
-            final_header: *self.chain.final_header(),
-            current_at: self.recency.current_at,
-            archived: self.reads.archived(),
-            execute_wait: self.chain.execute_wait.get(),
-            durable_wait: self.chain.durable_wait.get(),
-            final_wait: self.chain.final_wait.get(),
-            queue_wait: self.leaders_queue_wait(),
-            gateway_bytes: self.admission.bytes(),
-            window_bytes: self.chain.bytes(),
-            gateway_window_requests: self.admission.share_requests(),
-            waiting_for: if standing == Standing::Suspect { self.absent() } else { Vec::new() },
-            support: self.peers.support(now),
-            bootstrapped: self.generations.is_bootstrapped(),
-            majority_lost: self.is_majority_lost(now),
-            peers: self.peers.others().map(peer).collect(),
-        }
-    }
-
-    /// Whether it has been out of touch with a leader for longer than an election explains.
-    pub(crate) fn is_leaderless(&self, now: Duration) -> bool {
-        self.elector.led_at.is_none_or(|at| now - at >= LEADERLESS_MAX)
-    }
-
-    fn is_serving(&self, now: Duration) -> bool {
-        let behind = self.certifier.certified_height().above(self.chain.final_height());
-        self.standing() == Standing::Active
-            && !self.halted
-            && self.peers.trusted(now) + 1 >= quorum(self.peers.replicas())
-            && !self.is_leaderless(now)
-            && behind <= self.tuning.window_blocks_max / 4
-            && !self.is_lagging()
-    }
-}
-
-/// A moving average that mostly reflects the last eight samples.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Average(Duration);
-
-impl Average {
-    pub(crate) fn add(&mut self, sample: Duration) {
-        self.0 = (self.0 * 7 + sample) / 8;
-    }
-
-    pub(crate) fn get(self) -> Duration {
-        self.0
-    }
 }

@@ -87,7 +87,7 @@ impl Gateway {
         };
         let call =
             self.board.calls.open(Caller::Submitter(member, arrival::current(), Box::new(done)));
-        let submission = Submission::new(call, batch);
+        let submission = Submission::new(call, batch).weighted(self.limits(member).weight);
         self.ask(call, submission.size(), Event::Submit(submission));
     }
 
@@ -135,7 +135,7 @@ impl Gateway {
     }
 
     /// The replica's view of itself. The value is always recent, but it counts as changed only
-    /// when `serving`, `standing`, `leader` or `drained` has.
+    /// when `standing`, `leader`, `drained` or the set of replicas that serve has.
     pub fn status(&self) -> watch::Receiver<Arc<Status>> {
         self.board.status.subscribe()
     }
@@ -159,9 +159,9 @@ impl Gateway {
         self.board.metrics.connections.get() as u32
     }
 
-    /// How long heavy members' batches wait at the leader just now.
-    pub fn queue_wait(&self) -> Duration {
-        self.board.status.borrow().queue_wait
+    /// The replica's view of itself, a few milliseconds old at most.
+    pub fn current_status(&self) -> Arc<Status> {
+        self.board.status.borrow().clone()
     }
 
     /// How far the history can be read, renewed as soon as that moves.

@@ -215,9 +215,6 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::CaughtUp { blocks_pulled } => {
             ("caught_up", format!("caught up after pulling {blocks_pulled} blocks"))
         }
-        Notice::Braking { straggler } => {
-            ("braking", format!("slowing down until replica {straggler} has caught up"))
-        }
         Notice::SnapshotInstalled { at } => {
             ("snapshot_installed", format!("installed a snapshot at height {}", at.height))
         }

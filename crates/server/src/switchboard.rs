@@ -142,8 +142,9 @@ impl Switchboard {
 
     /// Watchers, of whom there is one for each stream, wake only for what they must act on.
     pub(crate) fn publish(&self, status: Status) {
-        let gist =
-            |status: &Status| (status.serving, status.standing, status.leader, status.drained);
+        let gist = |status: &Status| {
+            (status.serving_set(), status.standing, status.leader, status.drained)
+        };
         self.status.send_if_modified(|known| {
             let height = status.final_header.height;
             if height > known.final_header.height || height >= status.ordered {

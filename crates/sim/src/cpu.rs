@@ -51,13 +51,14 @@ pub(crate) enum Thread {
     Log,
     Execution,
     Archive,
+    Resolver,
 }
 
 /// One machine's cores. Each thread does its jobs in turn, and when more threads are busy than
 /// there are cores, all of them are slowed alike.
 pub(crate) struct Cpu {
     cores: u32,
-    busy_until: [Moment; 6],
+    busy_until: [Moment; 7],
 }
 
 impl Cpu {

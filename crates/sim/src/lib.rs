@@ -119,8 +119,13 @@ pub fn run_seed(seed: u64, verbose: bool) -> Tally {
 
 /// Runs seeds on all cores, and calls `done` after each.
 pub fn run_seeds(seeds: Range<u64>, done: impl Fn(&Tally) + Sync) -> Tally {
+    run_each(seeds, |seed| run_seed(seed, false), done)
+}
+
+/// Likewise, with any way to `run` a seed.
+pub fn run_each(seeds: Range<u64>, run: fn(u64) -> Tally, done: impl Fn(&Tally) + Sync) -> Tally {
     let offsets =
         (0..seeds.end.saturating_sub(seeds.start) as usize).into_par_iter().with_max_len(1);
-    let tallies = offsets.map(|offset| run_seed(seeds.start + offset as u64, false));
+    let tallies = offsets.map(|offset| run(seeds.start + offset as u64));
     tallies.inspect(&done).reduce(Tally::default, Tally::and)
 }

@@ -200,7 +200,11 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
         snapshot_gap_blocks: dice.pick(&[0, 0, 4, 16, 64, usual.snapshot_gap_blocks]),
         gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
-        gateway_requests: dice.pick(&[16, usual.gateway_requests, usual.gateway_requests]),
+        gateway_transfers_max: dice.pick(&[
+            16,
+            usual.gateway_transfers_max,
+            usual.gateway_transfers_max,
+        ]),
         ..usual
     }
 }

@@ -69,11 +69,12 @@ fn message(message: &Message) -> String {
         Message::Pulse(pulse) => {
             let vote = pulse.vote.map(|vote| name(vote.claim.block));
             let certified = pulse.certificate.as_ref().map(|one| name(one.claim.block));
-            let (standing, leads, height) = (pulse.standing, pulse.leads, pulse.final_height);
+            let (standing, leads, height) =
+                (pulse.standing, pulse.leads.map(|it| it.term), pulse.final_height);
             format!("Pulse {standing:?} leads {leads:?} final {height} {vote:?} {certified:?}")
         }
-        Message::Forward(_, parcel) => format!("Forward {}", parcel.ticket.number),
-        Message::Relay(_, parcel) => format!("Relay {}", parcel.ticket.number),
+        Message::Forward(it) => format!("Forward {} from {}", it.batches.len(), it.first.number),
+        Message::Relay(it) => format!("Relay {} from {}", it.batches.len(), it.first.number),
         Message::Vote(vote) => format!("Vote {}", name(vote.claim.block)),
         Message::Raft(raft) => match &raft.kind {
             RaftKind::Append { parent, blocks, .. } => {

@@ -93,15 +93,22 @@ impl World {
         self.strike(replica, restart);
     }
 
-    /// Now and then cuts a forwarded parcel short.
+    /// Now and then makes a forwarded batch unreadable.
     pub(crate) fn garble(&mut self, envelope: &mut Envelope) {
         let Upgrade { dice, is_planned, .. } = &mut self.upgrade;
-        if let Message::Forward(_, parcel) = &mut envelope.message
+        if let Message::Forward(message) = &mut envelope.message
             && *is_planned
             && !self.nemesis.is_retired()
             && dice.chance(0.03)
         {
-            parcel.bytes.truncate(dice.index(parcel.bytes.len() + 1));
+            let victim = dice.index(message.batches.len());
+            let start = message.batches[..victim].iter().flatten().map(|it| it.size as usize).sum();
+            let Some(batch) = &mut message.batches[victim] else { return };
+            // No number is encoded with so many bytes, whatever follows them.
+            let (before, garbage, after) =
+                (&message.bytes[..start], [0xff; 16], &message.bytes[start..]);
+            message.bytes = [before, &garbage, after].concat().into();
+            batch.size += garbage.len() as u32;
         }
     }
 

@@ -18,22 +18,22 @@ use crate::{
     Incarnation, MemberId, ReplicaId, Request, RulesVersion, Support, Term, Timestamp, codec,
 };
 
-/// Names one parcel among all that any gateway ever sends.
+/// Names one batch or barrier among all that any gateway ever sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket {
     /// The gateway.
     pub replica: ReplicaId,
-    /// The life in which it sent the parcel.
+    /// The incarnation that sent it.
     pub incarnation: Incarnation,
-    /// Counts that life's parcels.
+    /// Counts what that incarnation has sent.
     pub number: u64,
 }
 
-/// The batches that a gateway took in at about one moment. Every parcel is also a *barrier*: once
+/// Batches of one gateway with consecutive numbers. Every parcel is also a *barrier*: once
 /// it is final, so is everything that was acknowledged anywhere before it was first sent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {
-    /// How the gateway knows it again.
+    /// The first batch's, by which the gateway knows them again.
     pub ticket: Ticket,
     /// Encoded [`Batch`]es, end to end.
     pub bytes: Bytes,
@@ -97,10 +97,23 @@ pub struct Body {
     pub batches: Vec<Batch>,
     /// Where each of them lies in the block's bytes.
     pub spans: Vec<Range<u32>>,
-    /// Each parcel, with the indexes of those of its requests that were read.
-    pub tickets: Vec<(Ticket, Range<u32>)>,
+    /// Which gateway's batches those are.
+    pub parcels: Vec<OpenParcel>,
     /// How much of the block was not read. Only a bug makes this more than zero.
     pub unread_bytes: usize,
+}
+
+/// Where a parcel's batches are in a [`Body`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenParcel {
+    /// The parcel's.
+    pub ticket: Ticket,
+    /// Those that were read, as indexes into [`Body::batches`].
+    pub batches: Range<usize>,
+    /// The index in the block of their first request.
+    pub first_request: u32,
+    /// Whether the parcel goes on with a batch that could not be read.
+    pub is_cut_short: bool,
 }
 
 impl Block {
@@ -120,11 +133,6 @@ impl Block {
             return Self::pack(time, salt, parcels);
         }
         codec::encode(&(time.into(), salt, parcels, support)).into()
-    }
-
-    /// The size of its parcels, without what every block carries however little it holds.
-    pub fn parcels_bytes(&self) -> usize {
-        codec::decode_prefix::<(BlockTime, Salt)>(&self.bytes).map_or(0, |(_, rest)| rest.len())
     }
 
     /// Whether `blocks` could follow `parent` in a log: heights in a row, and terms that never fall
@@ -157,7 +165,7 @@ impl Block {
         let offset = |part: &[u8]| (part.as_ptr().addr() - self.bytes.as_ptr().addr()) as u32;
         let mut index = 0;
         for (ticket, mut bytes) in parcels {
-            let first = index;
+            let (first_batch, first_request) = (body.batches.len(), index);
             while let Ok((batch, rest)) = codec::decode_prefix::<Batch>(bytes)
                 && batch.rules_min() <= rules
             {
@@ -166,7 +174,8 @@ impl Block {
                 body.spans.push(offset(bytes)..offset(rest));
                 bytes = rest;
             }
-            body.tickets.push((ticket, first..index));
+            let (batches, is_cut_short) = (first_batch..body.batches.len(), !bytes.is_empty());
+            body.parcels.push(OpenParcel { ticket, batches, first_request, is_cut_short });
             body.unread_bytes += bytes.len();
         }
         body

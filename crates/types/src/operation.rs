@@ -211,6 +211,13 @@ impl Operation {
         self.transfers().iter().map(|transfer| transfer.from).chain(administered)
     }
 
+    /// How many transfers it counts as against a credit or a rate: a link as those that it holds, and
+    /// anything else as one.
+    #[inline]
+    pub fn cost(&self) -> u32 {
+        self.transfers().len().max(1) as u32
+    }
+
     /// The transfers that this operation names: its payments, or the one that it reserves for.
     #[inline]
     pub fn transfers(&self) -> &[Transfer] {

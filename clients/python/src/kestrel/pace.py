@@ -70,7 +70,7 @@ class Pacer:
             draft.answers.set_exception(errors.Unknown("not yet known: its sender was interrupted"))
             raise
         else:
-            self._pause_s = min(response.pace_us / 1e6, PACE_MAX_S)
+            self._pause_s = min(response.send_interval_us / 1e6, PACE_MAX_S)
             draft.answers.set_result(response.answers)
 
     def _seal(self, client: int, draft: Draft) -> None:

@@ -53,7 +53,10 @@ async fn a_replica_without_a_majority_says_so_keeps_talking_and_answers_later() 
     sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)] }).await.unwrap();
     for _ in 0..5 {
         let keep_alive = next(&mut responses).await.unwrap().unwrap();
-        assert_eq!(keep_alive, pb::SubmitResponse { not_serving: true, ..Default::default() });
+        let pb::SubmitResponse { credit, reconnect_spread_ms, .. } = keep_alive;
+        let bare = pb::SubmitResponse { credit, reconnect_spread_ms, ..Default::default() };
+        assert_eq!(keep_alive, pb::SubmitResponse { not_serving: true, ..bare });
+        assert!(credit > 0);
     }
     others.into_iter().for_each(|id| cluster.resume(id));
     let reply = loop {

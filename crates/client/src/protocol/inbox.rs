@@ -8,15 +8,34 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{BATCH_REQUESTS_MAX, Request};
+use kestrel_types::{BATCH_REQUESTS_MAX, Outcome, Place, Request};
 
-use crate::{Completion, Error};
+use crate::error::Error;
 
 /// A draft takes requests for this fraction of the deadline, which bounds how early its last one's
-/// falls. So those that pile up behind a full window leave in few batches.
+/// falls. So those that pile up behind the credit leave in few batches.
 const DRAFT_OPEN_DIVISOR: u32 = 32;
 /// How many of the newest drafts are searched for one of the same sender.
 const DRAFTS_SEARCHED: usize = 32;
+
+/// The ledger's final word on a request: durable on a majority, and the same for every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "a request may have been refused"]
+pub struct Decision {
+    /// Settled, or refused with a reason.
+    pub outcome: Outcome,
+    /// Where the request stands in the log.
+    pub place: Place,
+}
+
+/// The end of one submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion {
+    /// What the caller gave to [`Submitter::submit`](crate::Submitter::submit).
+    pub tag: u64,
+    /// The decision, or why there is none.
+    pub result: Result<Decision, Error>,
+}
 
 /// Where the completions of one [`Submitter`](crate::Submitter) go.
 pub type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;

@@ -11,7 +11,7 @@ const CHANCE_REQUESTS: u32 = 8;
 pub(crate) struct Linger {
     length: Duration,
     /// The time between messages that the current replica last asked for.
-    pub(crate) pace: Duration,
+    pub(crate) send_interval: Duration,
     /// When the recent requests would all have left, at one for each `length`.
     caught_up_at: Instant,
     until: Instant,
@@ -19,7 +19,7 @@ pub(crate) struct Linger {
 
 impl Linger {
     pub(crate) fn new(now: Instant, length: Duration) -> Self {
-        Self { length, pace: Duration::ZERO, caught_up_at: now, until: now }
+        Self { length, send_interval: Duration::ZERO, caught_up_at: now, until: now }
     }
 
     /// Nothing leaves before this.
@@ -32,7 +32,12 @@ impl Linger {
         let added = self.length.saturating_mul(requests.try_into().unwrap_or(u32::MAX));
         let behind = self.caught_up_at.saturating_duration_since(now).saturating_add(added);
         self.caught_up_at = now + behind.min(2 * chance);
-        self.until = now + if behind > chance { self.length.max(self.pace) } else { self.pace };
+        self.until = now
+            + if behind > chance {
+                self.length.max(self.send_interval)
+            } else {
+                self.send_interval
+            };
     }
 }
 
@@ -44,7 +49,7 @@ mod tests {
     fn it_waits_only_in_dense_traffic_or_when_asked() {
         let (mut now, ms) = (Instant::now(), Duration::from_millis);
         let mut linger = Linger::new(now, ms(1));
-        for (after_ms, requests, pace_ms, wait_ms) in [
+        for (after_ms, requests, asked_ms, wait_ms) in [
             (0, 1, 0, 0),
             (0, 7, 0, 0),
             (0, 1, 0, 1),
@@ -55,7 +60,7 @@ mod tests {
             (20, 1000, 20, 20),
         ] {
             now += ms(after_ms);
-            linger.pace = ms(pace_ms);
+            linger.send_interval = ms(asked_ms);
             linger.sent(now, requests);
             assert_eq!(linger.until() - now, ms(wait_ms), "{requests} after {after_ms} ms");
         }

@@ -18,11 +18,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_api::{PACE_MAX, Problem, ProblemCode, pb};
+use kestrel_api::{Problem, ProblemCode, SEND_INTERVAL_MAX, pb};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId, Request};
 use parking_lot::Mutex;
 
-pub use self::inbox::Sink;
+pub use self::inbox::{Completion, Decision, Sink};
 pub(crate) use self::outbox::BATCHES_MAX;
 use self::{
     inbox::{Draft, Inbox},
@@ -37,10 +37,6 @@ use crate::{
 
 /// This many of the largest operations are still within [`kestrel_api::REQUEST_BYTES_MAX`].
 const MESSAGE_REQUESTS_MAX: usize = BATCH_REQUESTS_MAX;
-/// An overload that names no wait still gets this one.
-const OVERLOAD_WAIT_MIN: Duration = Duration::from_millis(2);
-/// A member that is over a limit may be told to wait for hours, but the operator can raise that.
-const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What happened on the connection to one replica.
 #[derive(Debug)]
@@ -74,7 +70,7 @@ pub struct Shared {
     pub(crate) doubted: AtomicU8,
     pub(crate) overloads: AtomicU64,
     pub(crate) failovers: AtomicU64,
-    pub(crate) pace_us_max: AtomicU64,
+    pub(crate) send_interval_us_max: AtomicU64,
 }
 
 impl Shared {
@@ -87,7 +83,7 @@ impl Shared {
             doubted: AtomicU8::new(0),
             overloads: AtomicU64::new(0),
             failovers: AtomicU64::new(0),
-            pace_us_max: AtomicU64::new(0),
+            send_interval_us_max: AtomicU64::new(0),
         }
     }
 
@@ -224,51 +220,48 @@ impl Protocol {
     }
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
-        self.route.heard(now, id, !response.not_serving);
-        if response.crowd > 0 {
-            self.route.note_crowd(response.crowd);
-        }
-        if response.settling {
-            self.route.replica(id).settling(now);
-        }
-        if response.pong {
-            self.route.replica(id).ponged(now);
-        }
-        let pace = Duration::from_micros(response.pace_us.into()).min(PACE_MAX);
-        self.route.replica(id).expect_gaps(pace);
+        self.route.heard(now, id, &response);
         if self.route.current() == Some(id) {
-            self.shared.pace_us_max.fetch_max(pace.as_micros() as u64, Ordering::Relaxed);
-            self.linger.pace = pace;
+            let interval = Duration::from_micros(response.send_interval_us.into());
+            self.linger.send_interval = interval.min(SEND_INTERVAL_MAX);
+            self.shared
+                .send_interval_us_max
+                .fetch_max(interval.as_micros() as u64, Ordering::Relaxed);
         }
         for reply in response.replies {
-            self.route.replica(id).answered(now);
-            if let Some(problem) = reply.problem {
-                self.on_problem(now, id, reply.id, problem.into());
-                continue;
-            }
-            let answers = reply.answers.into_iter().map(Answer::try_from);
-            let answers = answers.collect::<Result<Vec<_>, _>>().ok();
-            let Some(answers) = answers.filter(|all| self.outbox.fits(reply.id, all)) else {
+            if self.on_reply(now, id, reply).is_none() {
                 return self.close(now, id, Trouble::Unreachable("a malformed reply".into()));
-            };
-            if answers.contains(&Answer::HistoryMissing) {
-                self.route.replica(id).pass_over(now);
             }
-            self.outbox.answer(now, reply.id, &answers, |height| self.shared.acknowledge(height));
         }
     }
 
-    fn on_problem(&mut self, now: Instant, id: ReplicaId, batch: u64, problem: Problem) {
-        if problem.code == ProblemCode::Overloaded {
-            self.shared.overloads.fetch_add(1, Ordering::Relaxed);
-            let wait = problem.retry_after.clamp(OVERLOAD_WAIT_MIN, OVERLOAD_WAIT_MAX);
-            self.outbox.overloaded(id, batch, now + wait);
-        } else if let Some(error) = Error::lasting(&problem) {
-            self.outbox.fail(batch, &error);
-        } else {
+    /// `None` if the reply breaks the contract.
+    fn on_reply(&mut self, now: Instant, id: ReplicaId, reply: pb::BatchReply) -> Option<()> {
+        self.route.replica(id).answered();
+        let retry = reply.retry.as_ref();
+        let retry_at = now + Duration::from_millis(retry.map_or(0, |it| it.after_ms.into()));
+        if retry.is_some_and(|retry| retry.elsewhere) {
             self.route.replica(id).pass_over(now);
-            self.outbox.turned_away(now, id, batch, &problem.detail);
         }
+        match reply.problem.map(Problem::from) {
+            None => {
+                let answers = reply.answers.into_iter().map(Answer::try_from);
+                let answers = answers.collect::<Result<Vec<_>, _>>().ok();
+                let answers = answers.filter(|answers| self.outbox.fits(reply.id, answers))?;
+                self.outbox.answer(reply.id, &answers, retry_at, |it| self.shared.acknowledge(it));
+            }
+            Some(problem) if retry.is_none() => {
+                self.outbox.fail(reply.id, &Error::lasting(&problem)?)
+            }
+            Some(Problem { code: ProblemCode::Overloaded, .. }) => {
+                self.shared.overloads.fetch_add(1, Ordering::Relaxed);
+                self.outbox.retry(id, reply.id, retry_at, Obstacle::Overloaded);
+            }
+            Some(Problem { detail, .. }) => {
+                self.outbox.retry(id, reply.id, retry_at, Obstacle::TurnedAway(id, detail.into()));
+            }
+        }
+        Some(())
     }
 
     /// Does all that is due, and returns when to look again. Sending comes between two looks at
@@ -277,7 +270,7 @@ impl Protocol {
         let mut wake_at = self.steer(now);
         self.outbox.resume(now);
         self.give_up(now);
-        if now >= self.linger.until() && !self.route.is_swamped(now) {
+        if now >= self.linger.until() {
             self.shared.inbox.lock().watched = false;
             if let sent @ 1.. = self.flush(now) {
                 self.linger.sent(now, sent);
@@ -286,7 +279,7 @@ impl Protocol {
         }
         let (until, mut inbox) = (self.linger.until(), self.shared.inbox.lock());
         // In a longer linger, a request's deadline might pass unseen.
-        inbox.watched = now < until && until <= now + PACE_MAX;
+        inbox.watched = now < until && until <= now + SEND_INTERVAL_MAX;
         let oldest = inbox.oldest();
         let unsent = oldest.is_some() || self.outbox.has_waiting();
         let lingering = (inbox.watched || unsent && now <= until).then_some(until);
@@ -343,15 +336,15 @@ impl Protocol {
         }
     }
 
-    /// Sends all that the window has room for. Returns how many requests that was.
+    /// Sends all that the credit allows. Returns how many requests that was.
     fn flush(&mut self, now: Instant) -> usize {
         let Some(id) = self.route.current() else { return 0 };
-        let mut sent = 0;
+        let (credit, mut sent) = (self.route.replica(id).credit, 0);
         loop {
             let (mut batches, mut room) = (Vec::new(), MESSAGE_REQUESTS_MAX);
             loop {
-                self.outbox.admit(&mut self.shared.inbox.lock());
-                let Some(batch) = self.outbox.send(id, room) else { break };
+                self.outbox.admit(&mut self.shared.inbox.lock(), credit);
+                let Some(batch) = self.outbox.send(id, credit, room) else { break };
                 self.route.replica(id).sent(now);
                 room -= batch.requests.len();
                 batches.push(batch);

@@ -6,27 +6,27 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use kestrel_api::pb;
-use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, REPLICAS_MAX, ReplicaId};
+use kestrel_types::{Answer, Height, REPLICAS_MAX, ReplicaId};
 
-use super::inbox::{Draft, Inbox};
-use crate::{Completion, Decision, Error, Obstacle, Options};
+use super::inbox::{Completion, Decision, Draft, Inbox};
+use crate::{
+    error::{Error, Obstacle},
+    options::Options,
+};
 
 /// The most batches held at once, well within what a replica reads from one stream.
 pub(crate) const BATCHES_MAX: usize = kestrel_api::STREAM_BATCHES_MAX / 2;
-/// The pause before requests that got a retryable answer are sent again.
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// After an overload the window grows by one request for every so many answered. Once it
-/// is half as large again, the overload is taken to be over, and it grows by one for each.
-const WINDOW_GROWTH_DIVISOR: usize = 4;
 /// Fewer batches than this are not worth merging.
 const MERGED_FROM: usize = 16;
 
 struct Batch {
     draft: Draft,
+    /// What it counts as against the credit.
+    transfers: usize,
     /// The replica that is expected to answer it, or `None` while it is in `waiting` or `paused`.
     held_by: Option<ReplicaId>,
     obstacle: Obstacle,
@@ -39,19 +39,13 @@ pub(crate) struct Outbox {
     next_id: u64,
     /// Due to be sent again, ahead of anything new.
     waiting: BTreeSet<u64>,
-    /// Likewise, but not before their time. They hold nothing else up: a request that is over the
-    /// bound on gaps needs later ones to pass.
+    /// Likewise, but not before their time. Later ones may pass them: a request that is over the
+    /// bound on gaps needs that.
     paused: BTreeSet<(Instant, u64)>,
-    /// The requests of all batches.
-    requests: usize,
-    /// The requests that each replica holds.
+    /// The transfers of all batches.
+    transfers: usize,
+    /// The transfers that each replica holds.
     in_flight: [usize; REPLICAS_MAX],
-    /// The most requests in flight. An overload cuts it to what the gateway did take.
-    window: usize,
-    /// What the last overload cut it to.
-    window_cut: usize,
-    /// Nothing is sent before this, because a gateway asked for the wait.
-    held_until: Option<Instant>,
     /// No batch's deadline is earlier.
     expires_at: Option<Instant>,
     completions: Vec<Completion>,
@@ -65,11 +59,8 @@ impl Outbox {
             next_id: 0,
             waiting: BTreeSet::new(),
             paused: BTreeSet::new(),
-            requests: 0,
+            transfers: 0,
             in_flight: [0; REPLICAS_MAX],
-            window: options.in_flight_max,
-            window_cut: 0,
-            held_until: None,
             expires_at: None,
             completions: Vec::new(),
         }
@@ -87,51 +78,41 @@ impl Outbox {
     fn insert(&mut self, draft: Draft, obstacle: Obstacle) -> u64 {
         let (id, expires_at) = (self.next_id, draft.begun + self.options.deadline);
         self.next_id += 1;
-        self.requests += draft.tags.len();
+        let transfers = draft.requests.iter().map(|it| it.operation.cost() as usize).sum();
+        self.transfers += transfers;
         self.expires_at = Some(self.expires_at.map_or(expires_at, |at| at.min(expires_at)));
-        self.batches.insert(id, Batch { draft, held_by: None, obstacle });
+        self.batches.insert(id, Batch { draft, transfers, held_by: None, obstacle });
         id
     }
 
     fn remove(&mut self, id: u64) -> Option<Batch> {
         let batch = self.batches.remove(&id)?;
-        self.requests -= batch.draft.tags.len();
+        self.transfers -= batch.transfers;
         match batch.held_by {
-            Some(replica) => self.in_flight[replica.index()] -= batch.draft.tags.len(),
+            Some(replica) => self.in_flight[replica.index()] -= batch.transfers,
             None if self.waiting.remove(&id) => {}
             None => self.paused.retain(|&(_, paused)| paused != id),
         }
         Some(batch)
     }
 
-    /// Whether the window has room for `requests` more. An empty one takes any batch.
-    fn has_room(&self, requests: usize) -> bool {
-        let in_flight: usize = self.in_flight.iter().sum();
-        self.held_until.is_none() && (in_flight == 0 || in_flight + requests <= self.window)
-    }
-
     /// Why a draft that is still in the inbox has not left.
     pub(crate) fn obstacle(&self, current: Option<ReplicaId>) -> Obstacle {
-        match current {
-            None => Obstacle::NoReplica,
-            Some(_) if self.window < self.options.in_flight_max => Obstacle::Overloaded,
-            Some(replica) => Obstacle::Unanswered(replica),
-        }
+        let oldest = self.batches.values().next().filter(|_| current.is_some());
+        oldest.map_or(Obstacle::NoReplica, |batch| batch.obstacle.clone())
     }
 
     /// Ends the pauses that are over.
     pub(crate) fn resume(&mut self, now: Instant) {
-        if self.held_until.take_if(|until| *until <= now).is_some() {
-            self.merge_waiting(&Obstacle::Overloaded);
-        }
         while let Some(&(_, id)) = self.paused.first().filter(|(until, _)| *until <= now) {
             self.paused.pop_first();
             self.waiting.insert(id);
         }
     }
 
-    /// Packs many small batches that wait into few. They were cut for a gateway with time to spare,
-    /// and one that is overloaded, or takes over from another, pays for each. A late reply to one of the old finds nothing.
+    /// Packs many small batches that wait into few. They were cut one by one over a whole trip,
+    /// and the gateway that takes over would pay for each at once. A late reply to an old one finds
+    /// nothing.
     fn merge_waiting(&mut self, obstacle: &Obstacle) {
         if self.waiting.len() < MERGED_FROM {
             return;
@@ -153,31 +134,36 @@ impl Outbox {
     /// When a pause ends or a deadline may pass.
     pub(crate) fn wake_at(&self) -> Option<Instant> {
         let paused_until = self.paused.first().map(|&(until, _)| until);
-        [self.held_until, paused_until, self.expires_at].into_iter().flatten().min()
+        [paused_until, self.expires_at].into_iter().flatten().min()
     }
 
-    /// Takes the inbox's oldest draft, if nothing older waits and there is room to send it.
-    pub(crate) fn admit(&mut self, inbox: &mut Inbox) {
-        let bounded = self.batches.len() < BATCHES_MAX
-            && self.requests < 2 * self.options.in_flight_max.max(BATCH_REQUESTS_MAX);
-        let fits =
-            |draft: &Draft| self.waiting.is_empty() && bounded && self.has_room(draft.tags.len());
-        if let Some(draft) = inbox.pop_if(fits) {
+    /// Takes the inbox's oldest draft, if nothing older waits and `credit` allows. Batches that are
+    /// paused count against that too, or each refusal would make room for the next.
+    pub(crate) fn admit(&mut self, inbox: &mut Inbox, credit: usize) {
+        let has_room = self.waiting.is_empty()
+            && self.batches.len() < BATCHES_MAX
+            && self.transfers < credit.min(self.options.in_flight_max).max(1);
+        if let Some(draft) = inbox.pop_if(|_| has_room) {
             let id = self.insert(draft, Obstacle::NoReplica);
             self.waiting.insert(id);
         }
     }
 
-    /// The next batch to send, if it fits the window and `room`. From now on `replica` holds it.
-    pub(crate) fn send(&mut self, replica: ReplicaId, room: usize) -> Option<pb::Batch> {
+    /// The next batch to send, if `replica` holds less than its `credit` and the batch has at most
+    /// `room` requests. From now on that replica holds it.
+    pub(crate) fn send(
+        &mut self,
+        replica: ReplicaId,
+        credit: usize,
+        room: usize,
+    ) -> Option<pb::Batch> {
         let id = *self.waiting.first()?;
-        let requests = self.batches[&id].draft.tags.len();
-        if requests > room || !self.has_room(requests) {
+        let batch = self.batches.get_mut(&id).expect("only a batch that is kept waits");
+        if batch.draft.tags.len() > room || self.in_flight[replica.index()] >= credit {
             return None;
         }
         self.waiting.pop_first();
-        self.in_flight[replica.index()] += requests;
-        let batch = self.batches.get_mut(&id)?;
+        self.in_flight[replica.index()] += batch.transfers;
         batch.held_by = Some(replica);
         if matches!(batch.obstacle, Obstacle::NoReplica | Obstacle::Unanswered(_)) {
             batch.obstacle = Obstacle::Unanswered(replica);
@@ -199,31 +185,20 @@ impl Outbox {
         self.merge_waiting(&Obstacle::Unanswered(replica));
     }
 
-    /// Takes back a batch that `replica` turned away, unless it has been sent elsewhere since.
-    fn take_back(&mut self, replica: ReplicaId, id: u64, obstacle: Obstacle) -> bool {
-        let Some(batch) = self.batches.get_mut(&id) else { return false };
-        if batch.held_by.take_if(|holder| *holder == replica).is_none() {
-            return false;
-        }
-        batch.obstacle = obstacle;
-        self.in_flight[replica.index()] -= batch.draft.tags.len();
-        true
-    }
-
-    /// `replica` is overloaded, and asks this member to send nothing `until` then.
-    pub(crate) fn overloaded(&mut self, replica: ReplicaId, id: u64, until: Instant) {
-        if self.take_back(replica, id, Obstacle::Overloaded) {
-            self.waiting.insert(id);
-            self.held_until = self.held_until.max(Some(until));
-            self.window = self.window.min(self.in_flight.iter().sum());
-            self.window_cut = self.window;
-        }
-    }
-
-    /// `replica` turned a batch away for a reason of its own.
-    pub(crate) fn turned_away(&mut self, now: Instant, replica: ReplicaId, id: u64, why: &str) {
-        if self.take_back(replica, id, Obstacle::TurnedAway(replica, why.into())) {
-            self.paused.insert((now + RETRY_PAUSE, id));
+    /// `replica` turned a batch away, and asks for it again no sooner than `until`. That is void if
+    /// the batch has been sent elsewhere since.
+    pub(crate) fn retry(
+        &mut self,
+        replica: ReplicaId,
+        id: u64,
+        until: Instant,
+        obstacle: Obstacle,
+    ) {
+        let Some(batch) = self.batches.get_mut(&id) else { return };
+        if batch.held_by.take_if(|holder| *holder == replica).is_some() {
+            batch.obstacle = obstacle;
+            self.in_flight[replica.index()] -= batch.transfers;
+            self.paused.insert((until, id));
         }
     }
 
@@ -248,19 +223,16 @@ impl Outbox {
     }
 
     /// Completes the requests that have a final answer, after telling `acknowledge` the highest
-    /// block among them. The rest become a new batch, so that a late reply to the old one, which
+    /// block among them. The rest are sent again at `retry_at` as a new batch, so that a late reply to the old one, which
     /// has more answers, finds nothing.
     pub(crate) fn answer(
         &mut self,
-        now: Instant,
         id: u64,
         answers: &[Answer],
+        retry_at: Instant,
         acknowledge: impl FnOnce(Height),
     ) {
         let Some(Batch { mut draft, .. }) = self.remove(id) else { return };
-        let is_wary = self.window <= self.window_cut * 3 / 2;
-        let growth = answers.len().div_ceil(if is_wary { WINDOW_GROWTH_DIVISOR } else { 1 });
-        self.window = (self.window + growth).min(self.options.in_flight_max);
         let (mut highest, mut retried, mut obstacle) = (Height(0), 0, None);
         for (index, &answer) in answers.iter().enumerate() {
             match conclude(answer) {
@@ -286,7 +258,7 @@ impl Outbox {
             draft.tags.truncate(retried);
             draft.requests.truncate(retried);
             let id = self.insert(draft, obstacle);
-            self.paused.insert((now + RETRY_PAUSE, id));
+            self.paused.insert((retry_at, id));
         }
     }
 

@@ -1,33 +1,34 @@
 //! Which replica to send to, and which connections to keep. No IO: time is passed in.
 //!
 //! The client first connects to every replica and measures its round trip a few times. After that
-//! it keeps the nearest usable replica and a warm spare, and keeps trying any that would be
-//! nearer.
+//! it keeps a warm spare and the usable replica through which a transfer takes least time, and keeps
+//! trying any that would be better. That is the nearest one, unless replicas are down.
 //!
 //! A replica's failure is noticed by thousands of clients at once. Only those that have nowhere to
 //! send dial at once; the others each pick a moment of their own to replace what they lost.
 
+mod detector;
 mod replica;
 
 use std::time::{Duration, Instant};
 
+use kestrel_api::pb;
 use kestrel_types::{REPLICAS_MAX, ReplicaId};
 
 pub(crate) use self::replica::Action;
-use self::replica::{Need, Replica};
-use crate::Trouble;
+use self::{
+    detector::Detector,
+    replica::{Need, Replica},
+};
+use crate::error::Trouble;
 
-/// A lost spare is replaced within this long for each connection that a replica has. Handshakes cost
-/// far more than transfers, and a crowd of them makes healthy replicas seem silent, which sets off more.
-const REPLACE_WITHIN_EACH: Duration = Duration::from_micros(1600);
-const REPLACE_WITHIN_MAX: Duration = Duration::from_secs(4);
-/// The client moves to a replica that is this much nearer. The leader is placed on the assumption
-/// that members use the nearest one, so a wide margin would cost them more than its own width.
-const NEARER_BY: Duration = Duration::from_micros(1500);
-/// The nearest replica and a spare.
+/// The client moves to a replica that is this much better. The leader is placed on the assumption
+/// that members use the best one, so a wide margin would cost them more than its own width.
+const BETTER_BY: Duration = Duration::from_micros(1500);
+/// The best replica and a spare.
 const KEPT: usize = 2;
 
-/// A round trip, with the id to break ties: pongs that are read at one moment measure alike.
+/// A replica's cost, with its id to break ties: pongs that are read at one moment measure alike.
 type Distance = (Duration, ReplicaId);
 const FARTHEST: Distance = (Duration::MAX, ReplicaId(u8::MAX));
 
@@ -36,6 +37,7 @@ pub(crate) struct Route {
     /// Indexed by id. `None` for a replica that this client is not to use.
     replicas: Vec<Option<Replica>>,
     current: Option<ReplicaId>,
+    detector: Detector,
     spread: f64,
     /// Over how long the clients of a replica spread their dials.
     replace_within: Duration,
@@ -55,6 +57,7 @@ impl Route {
         Self {
             replicas,
             current: None,
+            detector: Detector::new(now),
             spread,
             replace_within: Duration::ZERO,
             short_since: None,
@@ -108,26 +111,23 @@ impl Route {
         std::mem::replace(&mut self.shown, state) != self.shown
     }
 
-    /// Whether the current replica has missed a keep-alive. It is then not reading either, and what
-    /// is held back until it speaks leaves in a few large batches.
-    pub(crate) fn is_swamped(&self, now: Instant) -> bool {
-        let current = self.current.and_then(|id| self.replicas[id.index()].as_ref());
-        current.and_then(Replica::misses_at).is_some_and(|at| at <= now)
-    }
-
-    /// Any message came from `id`. If it had been left for a mere delay, all may be overloaded, and
-    /// clients that go from one to the next only add to that.
-    pub(crate) fn heard(&mut self, now: Instant, id: ReplicaId, serving: bool) {
-        if self.replica(id).is_silent() {
-            let forbearance = self.replica(id).forbearance.renewed(now);
-            self.replicas.iter_mut().flatten().for_each(|it| it.forbearance = forbearance);
+    /// Takes in what a response of replica `id` says of it and of the others.
+    pub(crate) fn heard(&mut self, now: Instant, id: ReplicaId, response: &pb::SubmitResponse) {
+        let replica = self.replicas[id.index()].as_mut().expect("only allowed replicas speak");
+        replica.heard(now, !response.not_serving, &mut self.detector);
+        replica.credit = (response.credit as usize).max(1);
+        if response.pong {
+            replica.ponged(now);
         }
-        self.replica(id).heard(now, serving);
-    }
-
-    /// A replica has said how many connections it has.
-    pub(crate) fn note_crowd(&mut self, connections: u32) {
-        self.replace_within = (REPLACE_WITHIN_EACH * connections).min(REPLACE_WITHIN_MAX);
+        self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
+        if !response.gateways.is_empty() {
+            for (id, replica) in (0..).zip(&mut self.replicas) {
+                let listed = response.gateways.iter().find(|gateway| gateway.replica == id);
+                let latency =
+                    listed.map(|gateway| Duration::from_micros(gateway.latency_us.into()));
+                replica.iter_mut().for_each(|replica| replica.reported(latency));
+            }
+        }
     }
 
     /// Brings the route up to date, and returns when to call again.
@@ -136,7 +136,12 @@ impl Route {
         now: Instant,
         actions: &mut Vec<(ReplicaId, Action)>,
     ) -> Option<Instant> {
-        let mut wake = self.replicas.iter_mut().flatten().filter_map(|one| one.observe(now)).min();
+        let mut wake = self
+            .replicas
+            .iter_mut()
+            .flatten()
+            .filter_map(|one| one.observe(now, &mut self.detector))
+            .min();
         self.choose();
         let sound = self.all().filter(|(_, replica)| replica.is_sound());
         self.short_since = (sound.count() < KEPT).then(|| self.short_since.unwrap_or(now));
@@ -150,7 +155,7 @@ impl Route {
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
-            let is_near = (replica.round_trip(), id) <= reach;
+            let is_near = (replica.cost(), id) <= reach;
             let need = match (is_near && !can_wait) || self.current == Some(id) {
                 _ if is_stranded => Need::Urgent,
                 true => Need::Wanted,
@@ -182,7 +187,7 @@ impl Route {
         let mut nearest = [FARTHEST; KEPT];
         for (id, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
             if !replica.is_on_probation() {
-                nearest[KEPT - 1] = nearest[KEPT - 1].min((replica.round_trip(), id));
+                nearest[KEPT - 1] = nearest[KEPT - 1].min((replica.cost(), id));
                 nearest.sort_unstable();
             }
         }
@@ -192,18 +197,18 @@ impl Route {
     /// Moves to the best replica if the current one is unusable or clearly worse.
     fn choose(&mut self) {
         let usable = self.all().filter(|(_, replica)| replica.is_usable());
-        let best = usable.map(|(id, replica)| (replica.rank(), id)).min();
+        let best = usable.map(|(id, replica)| (replica.is_reported_down, replica.rank(), id)).min();
         if let Some(id) = self.current {
             let replica = self.replica(id);
-            let (probation, round_trip) = replica.rank();
-            let to_beat = (probation, round_trip.saturating_sub(NEARER_BY));
+            let (probation, cost) = replica.rank();
+            let to_beat = (probation, cost.saturating_sub(BETTER_BY));
             if !replica.is_usable() {
                 replica.let_down = true;
-            } else if best.is_none_or(|(rank, _)| rank >= to_beat) {
+            } else if best.is_none_or(|(is_down, rank, _)| is_down || rank >= to_beat) {
                 return;
             }
         }
-        self.current = best.map(|(_, id)| id);
+        self.current = best.map(|(.., id)| id);
     }
 }
 

@@ -117,8 +117,12 @@ impl<'a> Findings<'a> {
             pipeline: args.cluster.pipeline.clone(),
             seconds: observed.end_us as f64 / 1e6,
             linger_ms: args.load.linger().as_micros() as f64 / 1e3,
-            pace_ms_max: (observed.stats.values().map(|stats| stats.pace_max).max())
-                .map_or(0.0, |pace| pace.as_micros() as f64 / 1e3),
+            send_interval_ms_max: (observed
+                .stats
+                .values()
+                .map(|stats| stats.send_interval_max)
+                .max())
+            .map_or(0.0, |pace| pace.as_micros() as f64 / 1e3),
             faults: observed.faults.iter().map(|fault| self.fault_report(fault)).collect(),
             heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())

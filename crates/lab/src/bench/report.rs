@@ -23,7 +23,7 @@ pub struct Report {
     pub(super) seconds: f64,
     pub(super) linger_ms: f64,
     /// The longest that a gateway asked members to leave between sends. It is part of their waits.
-    pub(super) pace_ms_max: f64,
+    pub(super) send_interval_ms_max: f64,
     pub(super) sites: Vec<SiteReport>,
     pub(super) faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]

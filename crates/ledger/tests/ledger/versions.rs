@@ -86,12 +86,19 @@ fn a_block_says_what_it_did_not_read() {
     let bytes = Block::pack(Timestamp(0), &[0; 32], &parcels);
     let block = Block { id: BlockId::default(), bytes };
 
+    let open = |number, batches, first_request, is_cut_short| OpenParcel {
+        ticket: ticket(number),
+        batches,
+        first_request,
+        is_cut_short,
+    };
     let body = block.open(OLD);
-    assert_eq!(body.tickets, [(ticket(0), 0..2), (ticket(1), 2..4)]);
+    assert_eq!(body.parcels, [open(0, 0..1, 0, true), open(1, 1..2, 2, false)]);
+    assert_eq!(body.requests().count(), 4);
     assert_eq!(body.unread_bytes, unknown.len() + sound.len());
 
     let before_any_operation = block.open(RulesVersion(0));
-    assert_eq!(before_any_operation.tickets, [(ticket(0), 0..0), (ticket(1), 0..0)]);
+    assert_eq!(before_any_operation.parcels, [open(0, 0..0, 0, true), open(1, 0..0, 0, true)]);
 
     let torn = Block { bytes: block.bytes.slice(..50), ..block };
     assert_eq!(torn.open(OLD), Body { unread_bytes: 50, ..Body::default() });

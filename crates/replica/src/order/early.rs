@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use kestrel_types::{Height, ReplicaId};
 
 use super::APPENDS_IN_FLIGHT_MAX;
-use crate::{RaftKind, RaftMessage};
+use crate::message::{RaftKind, RaftMessage};
 
 const BYTES_MAX: usize = 4 << 20;
 

@@ -9,7 +9,7 @@ use raft::{
 };
 
 use super::wire::{self, raft_id};
-use crate::{Tuning, speculate::Chain};
+use crate::{config::Tuning, log::Chain};
 
 pub(super) struct Entries {
     initial: RaftState,
@@ -20,17 +20,17 @@ pub(super) struct Entries {
 }
 
 impl Entries {
-    pub(super) fn new(replicas: usize, promise: Promise, chain: &Chain) -> Self {
+    pub(super) fn new(replicas: usize, hard_state: Promise, chain: &Chain) -> Self {
         let base = chain.final_header().id();
-        let hard_state = HardState {
-            term: promise.term.0,
-            vote: promise.voted_for.map_or(INVALID_ID, raft_id),
+        let initial = HardState {
+            term: hard_state.term.0,
+            vote: hard_state.voted_for.map_or(INVALID_ID, raft_id),
             commit: base.height.0,
             ..HardState::default()
         };
         let voters = (0..replicas as u8).map(ReplicaId).map(raft_id).collect();
         Self {
-            initial: RaftState::new(hard_state, ConfState { voters, ..ConfState::default() }),
+            initial: RaftState::new(initial, ConfState { voters, ..ConfState::default() }),
             base,
             blocks: chain.blocks_after(base.height).cloned().collect(),
             bytes: chain.bytes(),

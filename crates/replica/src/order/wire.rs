@@ -3,7 +3,7 @@
 use kestrel_types::{Block, BlockId, Height, ReplicaId, Term};
 use raft::eraftpb::{Entry, Message, MessageType as Type};
 
-use crate::{RaftKind, RaftMessage};
+use crate::message::{RaftKind, RaftMessage};
 
 /// raft-rs keeps id 0 for "nobody".
 pub(super) fn raft_id(id: ReplicaId) -> u64 {

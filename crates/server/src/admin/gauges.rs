@@ -7,7 +7,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use kestrel_replica::{Standing, Status};
+use kestrel_replica::{Admission, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
@@ -110,11 +110,15 @@ impl Gauges {
             ("snapshots", board.snapshots.len() as f64),
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
-        let window = status.gateway_window_requests as f64;
-        let help = "How long heavy members' batches wait at the leader for their turn.";
-        page.gauge("queue_wait_seconds", help, status.queue_wait.as_secs_f64())?;
-        let help = "What a member may have in flight through this gateway before it is refused.";
-        page.gauge("gateway_window_requests", help, window)
+        let help = "The transfers that a member of weight one may have unanswered here.";
+        page.gauge("credit_transfers", help, status.credit as f64)?;
+        let Some(Admission { rate, bottleneck, queue_delay }) = status.admission else {
+            return Ok(());
+        };
+        let help = "How long all that waits at the leader takes at the admission rate.";
+        page.gauge("queue_delay_seconds", help, queue_delay.as_secs_f64())?;
+        let help = "The transfers a second that the leader would admit, and what sets that.";
+        page.gauges("admission_rate", help, "bottleneck", [(bottleneck, rate as f64)])
     }
 
     fn members(&self, page: &mut Page<'_>) -> fmt::Result {

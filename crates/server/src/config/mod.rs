@@ -294,6 +294,7 @@ impl Config {
             block_interval: micros(timers.block_interval_us).unwrap_or(default.block_interval),
             election_timeout: election_timeout.unwrap_or(default.election_timeout),
             place_leader: timers.place_leader.unwrap_or(default.place_leader),
+            link_bytes_per_second: timers.link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
             ..default
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Blocks become final 500 times a second, and the replica renews its status every 5 ms. If
 //! every stream woke for each, waking would be most of the replica's work. Instead two tasks watch
-//! on behalf of all: one passes on whether the replica is serving, when that changes; the other,
+//! on behalf of all: one passes on which replicas are serving, when that changes; the other,
 //! a few times a second while the log grows, checks every stream's key in one look at the state.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -20,6 +20,8 @@ const TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Lookout {
     serving: watch::Receiver<bool>,
+    /// The replicas that serve. Members must hear of a change at once.
+    routing: watch::Receiver<u16>,
     archived: watch::Receiver<Height>,
     /// The height up to which every stream that is not marked as revoked may see the history.
     cleared: watch::Receiver<Height>,
@@ -47,19 +49,27 @@ impl Service {
 impl Lookout {
     pub(super) fn start(gateway: &Gateway) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
+        let routing = watch::Sender::new(0);
         let lookout = Arc::new(Self {
+            routing: routing.subscribe(),
             serving: serving.subscribe(),
             archived: gateway.archived(),
             cleared: cleared.subscribe(),
             keys: Mutex::default(),
         });
-        tokio::spawn(follow_status(gateway.clone(), serving));
+        tokio::spawn(follow_status(gateway.clone(), serving, routing));
         tokio::spawn(lookout.clone().tick(gateway.clone(), cleared));
         lookout
     }
 
     pub(super) fn serving(&self) -> watch::Receiver<bool> {
         self.serving.clone()
+    }
+
+    pub(super) fn routing(&self) -> watch::Receiver<u16> {
+        let mut routing = self.routing.clone();
+        routing.mark_unchanged();
+        routing
     }
 
     pub(super) fn cleared(&self) -> watch::Receiver<Height> {
@@ -99,11 +109,17 @@ impl Lookout {
     }
 }
 
-async fn follow_status(gateway: Gateway, serving: watch::Sender<bool>) {
+async fn follow_status(
+    gateway: Gateway,
+    serving: watch::Sender<bool>,
+    routing: watch::Sender<u16>,
+) {
     let mut status = gateway.status();
     loop {
-        let now = status.borrow_and_update().serving;
-        serving.send_if_modified(|before| std::mem::replace(before, now) != now);
+        let now = status.borrow_and_update().clone();
+        serving.send_if_modified(|before| std::mem::replace(before, now.serving) != now.serving);
+        let set = now.serving_set();
+        routing.send_if_modified(|before| std::mem::replace(before, set) != set);
         if status.changed().await.is_err() {
             return;
         }

@@ -31,7 +31,7 @@ mod submit;
 use std::{sync::Arc, time::Instant};
 
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_gateway::{Pace, retryable, turned_away};
+use kestrel_gateway::{SendInterval, retryable, turned_away};
 use parking_lot::Mutex;
 
 use self::{
@@ -54,7 +54,7 @@ pub(crate) struct Service {
     gateway: Gateway,
     known_keys: KnownKeys,
     quotas: Quotas,
-    pace: Mutex<Pace>,
+    send_interval: Mutex<SendInterval>,
     lookout: Arc<Lookout>,
     live_feeds: LiveFeeds,
     local_checks: KeyChecker,
@@ -73,7 +73,7 @@ impl Service {
             quotas: Quotas::new(gateway.usage().clone()),
             gateway,
             known_keys: KnownKeys::default(),
-            pace: Mutex::new(Pace::new(Instant::now())),
+            send_interval: Mutex::new(SendInterval::new(Instant::now())),
             budgets,
         })
     }

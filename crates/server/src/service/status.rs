@@ -65,7 +65,7 @@ impl Service {
             final_wait_us: micros(status.final_wait),
             gateway_bytes: status.gateway_bytes as u64,
             window_bytes: status.window_bytes as u64,
-            gateway_window_requests: status.gateway_window_requests,
+            credit: status.credit,
             waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
             peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
             release,

@@ -37,13 +37,11 @@ impl Service {
         request: pb::SubmitBatchRequest,
     ) -> Result<pb::SubmitBatchResponse, Problem> {
         let answers = self.settle(key, request.client, request.requests).await?;
-        let mut pace = self.pace.lock();
-        pace.count(key.identity.member, answers.len());
-        let pace_us = pace.pause(Instant::now().into_std()).as_micros() as u32;
-        drop(pace);
+        self.send_interval.lock().count(key.identity.member, answers.len());
+        let interval = self.send_interval.lock().get(Instant::now().into_std());
         Ok(pb::SubmitBatchResponse {
             answers: answers.into_iter().map(Into::into).collect(),
-            pace_us: Some(pace_us).filter(|pace_us| *pace_us > 0),
+            send_interval_us: Some(interval.as_micros() as u32).filter(|micros| *micros > 0),
         })
     }
 
@@ -112,21 +110,20 @@ impl Service {
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
         let (done, finished) = mpsc::unbounded_channel();
-        let mut serving = self.lookout.serving();
-        if !*serving.borrow_and_update() {
-            serving.mark_changed();
+        let mut routing = self.lookout.routing();
+        if !self.lookout.is_serving() {
+            routing.mark_changed();
         }
-        let now = Instant::now().into_std();
         Ok(SubmitStream {
             identity: key.identity,
-            session: Session::new(now, key.identity.member, &self.pace.lock()),
+            session: Session::default(),
             inbound,
             meter,
             ending: None,
             done,
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
-            serving,
+            routing,
             pass,
             service: self.clone(),
         })
@@ -146,7 +143,7 @@ pub(crate) struct SubmitStream<I> {
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
     keep_alive: Pin<Box<Sleep>>,
-    serving: watch::Receiver<bool>,
+    routing: watch::Receiver<u16>,
     pass: Pass,
 }
 
@@ -160,6 +157,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
             if let (false, Some(ending)) = (self.session.owes(), &mut self.ending) {
                 return std::mem::replace(ending, Ok(())).err().map(Err);
             }
+            if self.session.end_turn() {
+                tokio::task::yield_now().await;
+            }
             let keep_alive_at = self.session.keep_alive_at().map(Instant::from_std);
             if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
                 self.keep_alive.as_mut().reset(at);
@@ -169,24 +169,25 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 biased;
                 Some(first) = self.finished.recv() => break self.finish(first),
                 _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
-                Ok(()) = self.serving.changed() => break,
+                Ok(()) = self.routing.changed() => break,
                 () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
                 message = self.inbound.next(), if open && self.session.has_room() => match message {
-                    Some(Ok(message)) if message.batches.is_empty() => break self.session.ping(),
+                    Some(Ok(message)) if self.session.receive(&message) => break,
                     Some(Ok(message)) => self.take(message.batches),
                     Some(Err(problem)) => self.ending = Some(Err(problem)),
                     None => self.ending = Some(Ok(())),
                 },
             }
         }
-        let gateway = &self.service.gateway;
+        let (now, gateway) = (Instant::now().into_std(), &self.service.gateway);
+        self.routing.mark_unchanged();
         let conditions = Conditions {
-            serving: *self.serving.borrow_and_update(),
-            queue_wait: gateway.queue_wait(),
+            status: &gateway.current_status(),
+            weight: gateway.limits(self.identity.member).weight,
+            send_interval: self.service.send_interval.lock().get(now),
             connections: gateway.connections(),
         };
-        let now = Instant::now().into_std();
-        Some(Ok(self.session.respond(now, &conditions, &mut self.service.pace.lock())))
+        Some(Ok(self.session.respond(now, conditions)))
     }
 
     fn take(&mut self, batches: Vec<pb::Batch>) {
@@ -196,7 +197,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         }
         let now = Instant::now().into_std();
         for message in batches {
-            let taken = self.session.take(now, &message, &mut self.service.pace.lock());
+            self.service.send_interval.lock().count(self.identity.member, message.requests.len());
+            let taken = self.session.take(now, &message);
             let done = self.done.clone();
             let bytes = OWED_BATCH_BYTES
                 + message.requests.len().min(BATCH_REQUESTS_MAX) * size_of::<Answer>();
@@ -211,9 +213,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
 
     /// Adds `first` to the next response, and whatever else has finished by now and fits.
     fn finish(&mut self, first: Finished) {
-        let (now, mut next) = (Instant::now().into_std(), Some(first));
+        let mut next = Some(first);
         while let Some((batch, end, _lease)) = next {
-            let has_room = self.session.finish(now, batch, end);
+            let has_room = self.session.finish(batch, end);
             next = if has_room { self.finished.try_recv().ok() } else { None };
         }
     }

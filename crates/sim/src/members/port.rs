@@ -8,9 +8,9 @@ use std::{
 
 use kestrel_api::{Problem, pb};
 use kestrel_client::protocol::Event;
-use kestrel_gateway::{Conditions, Pace, Session, Taken, turned_away};
+use kestrel_gateway::{Conditions, SendInterval, Session, Taken, turned_away};
 use kestrel_replica::{CallId, Reply, Status};
-use kestrel_types::{Answer, Batch, ClientId, KeyId, ReplicaId};
+use kestrel_types::{Answer, Batch, ClientId, KeyId, MemberId, ReplicaId};
 
 use super::{Epoch, Packet, Step, StepKind, reset};
 use crate::{
@@ -29,6 +29,7 @@ pub(crate) struct Submitted {
     pub(crate) gateway: ReplicaId,
     pub(crate) call: CallId,
     pub(crate) batch: Batch,
+    pub(crate) weight: u32,
 }
 
 pub(crate) struct Port {
@@ -36,8 +37,10 @@ pub(crate) struct Port {
     costs: Costs,
     clock: Epoch,
     /// `None` while the process is down.
-    conditions: Option<Conditions>,
-    pace: Pace,
+    status: Option<Status>,
+    send_interval: SendInterval,
+    /// Of the members whose weight is not one.
+    pub(crate) weights: BTreeMap<MemberId, u32>,
     streams: BTreeMap<StreamId, Stream>,
     /// The streams that wait for the thread. A turn is on the agenda while there are any.
     ready: VecDeque<StreamId>,
@@ -61,19 +64,26 @@ struct Stream {
 
 impl Port {
     pub(super) fn new(id: ReplicaId, costs: Costs, clock: Epoch) -> Self {
-        let (streams, ready, calls) = Default::default();
-        let (pace, next_call) = (Pace::new(clock.0), FIRST_CALL);
-        Self { id, costs, clock, conditions: None, pace, streams, ready, calls, next_call }
+        let (weights, streams, ready, calls) = Default::default();
+        let (send_interval, next_call) = (SendInterval::new(clock.0), FIRST_CALL);
+        Self {
+            id,
+            costs,
+            clock,
+            status: None,
+            send_interval,
+            weights,
+            streams,
+            ready,
+            calls,
+            next_call,
+        }
     }
 
     /// The replica runs, and has this to say of itself.
-    pub(crate) fn publish<H: From<Step>>(&mut self, status: &Status, agenda: &mut Agenda<H>) {
-        let conditions = Conditions {
-            serving: status.serving,
-            queue_wait: status.queue_wait,
-            connections: self.streams.len() as u32,
-        };
-        if self.conditions.replace(conditions).is_some_and(|old| old.serving != status.serving) {
+    pub(crate) fn publish<H: From<Step>>(&mut self, status: Status, agenda: &mut Agenda<H>) {
+        let serving = status.serving_set();
+        if self.status.replace(status).is_some_and(|old| old.serving_set() != serving) {
             for id in Vec::from_iter(self.streams.keys().copied()) {
                 self.rouse(id, agenda, |stream| stream.has_news = true);
             }
@@ -113,12 +123,11 @@ impl Port {
     ) {
         let now = agenda.now();
         match packet {
-            Packet::Connect { client, delay, .. } if self.conditions.is_none() => {
+            Packet::Connect { client, delay, .. } if self.status.is_none() => {
                 self.tell((id, client), now + delay, reset(), agenda);
             }
             Packet::Connect { client, id: owner, delay } => {
-                let session = Session::new(self.clock.at(now), owner.member, &self.pace);
-                self.streams.insert(id, Stream::new(client, owner, delay, session));
+                self.streams.insert(id, Stream::new(client, owner, delay));
                 let done = cpu.charge(now, Thread::Handshakes, self.costs.handshake);
                 let (gateway, packet) = (self.id, Packet::HandshakeDone);
                 agenda.at(done, Step(StepKind::ToGateway { gateway, stream: id, packet }).into());
@@ -170,43 +179,55 @@ impl Port {
         agenda: &mut Agenda<H>,
     ) {
         let (now, costs) = (self.clock.at(agenda.now()), self.costs);
+        let connections = self.streams.len() as u32;
         let stream = self.streams.get_mut(&id).expect("only an open stream is served");
         let (mut cost, mut events) = (Duration::ZERO, Vec::new());
+        let weight = self.weights.get(&stream.id.member).copied().unwrap_or(1);
         stream.is_ready = false;
         if !std::mem::replace(&mut stream.is_open, true) {
             events.push(Event::Opened);
         }
-        while let Some(message) = stream.unread.pop_front_if(|_| stream.session.has_room()) {
+        let mut is_over = false;
+        while !is_over
+            && let Some(message) = stream.unread.pop_front_if(|_| stream.session.has_room())
+        {
             cost += costs.member_message;
-            if message.batches.is_empty() {
-                stream.session.ping();
-                stream.has_news = true;
-            }
+            stream.has_news |= stream.session.receive(&message);
+            is_over = stream.session.end_turn();
             for batch in message.batches {
                 cost += costs.batch + costs.request * batch.requests.len() as u32;
                 let call = CallId(self.next_call);
                 self.next_call += 1;
-                self.calls.insert(call, (id, stream.session.take(now, &batch, &mut self.pace)));
+                self.send_interval.count(stream.id.member, batch.requests.len());
+                self.calls.insert(call, (id, stream.session.take(now, &batch)));
                 let requests = kestrel_api::requests(batch.requests).expect("the client checks");
                 let client = ClientId { number: batch.client, ..stream.id };
                 let batch = Batch { client, key: KeyId(1), requests };
-                submitted.push(Submitted { gateway: self.id, call, batch });
+                submitted.push(Submitted { gateway: self.id, call, batch, weight });
             }
         }
-        while std::mem::take(&mut stream.has_news) || !stream.finished.is_empty() {
+        if std::mem::take(&mut stream.has_news) || !stream.finished.is_empty() {
             while let Some((taken, end)) = stream.finished.pop_front() {
                 cost += costs.batch + costs.request * end.as_ref().map_or(0, Vec::len) as u32;
-                if !stream.session.finish(now, taken, end) {
+                if !stream.session.finish(taken, end) {
                     break;
                 }
             }
-            let conditions = self.conditions.as_ref().expect("the process runs");
+            let conditions = Conditions {
+                status: self.status.as_ref().expect("the process runs"),
+                weight,
+                send_interval: self.send_interval.get(now),
+                connections,
+            };
             cost += costs.member_message;
-            events.push(Event::Response(stream.session.respond(now, conditions, &mut self.pace)));
+            events.push(Event::Response(stream.session.respond(now, conditions)));
+            stream.session.end_turn();
         }
         let arrival = cpu.charge(agenda.now(), Thread::Members, cost) + stream.delay;
-        let (client, has_more) =
-            (stream.client, !stream.unread.is_empty() && stream.session.has_room());
+        let (client, has_more) = (
+            stream.client,
+            !stream.finished.is_empty() || !stream.unread.is_empty() && stream.session.has_room(),
+        );
         events.into_iter().for_each(|event| self.tell((id, client), arrival, event, agenda));
         self.plan_keep_alive(id, agenda);
         if has_more {
@@ -252,12 +273,12 @@ impl Port {
 }
 
 impl Stream {
-    fn new(client: usize, id: ClientId, delay: Duration, session: Session) -> Self {
+    fn new(client: usize, id: ClientId, delay: Duration) -> Self {
         Self {
             client,
             id,
             delay,
-            session,
+            session: Session::default(),
             unread: VecDeque::new(),
             finished: VecDeque::new(),
             has_news: false,

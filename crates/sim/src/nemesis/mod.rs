@@ -59,6 +59,8 @@ impl Mischief {
         swarm.truncate(size);
         // Undoing a guess is this system's own risk, and little else leaves much to undo.
         swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
+        // This one needs three elections to go its way, so few attempts get to its end.
+        swarm.extend(dice.chance(0.2).then_some(Self::FigureEight));
         swarm
     }
 }

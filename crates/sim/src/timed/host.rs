@@ -53,10 +53,13 @@ impl Cluster {
             Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
             Happening::Members(step) => {
                 self.members.step(step, &mut self.cpus, &mut self.agenda);
-                for Submitted { gateway, call, batch } in
+                for Submitted { gateway, call, batch, weight } in
                     std::mem::take(&mut self.members.submitted)
                 {
-                    self.tell(gateway.index(), Event::Submit(Submission::new(call, &batch)));
+                    self.tell(
+                        gateway.index(),
+                        Event::Submit(Submission::new(call, &batch).weighted(weight)),
+                    );
                 }
                 self.collect_answers();
             }
@@ -101,7 +104,7 @@ impl Cluster {
         if site.status_due <= now {
             site.status_due = now + STATUS_INTERVAL;
             let port = self.members.port(ReplicaId(id as u8));
-            port.publish(&site.replica.status(clock), &mut self.agenda);
+            port.publish(site.replica.status(clock), &mut self.agenda);
         }
         let deadline = site.replica.deadline();
         if deadline < Duration::MAX {
@@ -157,7 +160,7 @@ impl Cluster {
                 self.deliver_at(done, id, Event::Archived(height));
             }
             ArchiveJob::Resolve(batch) => {
-                let done = self.cpus[id].charge(now, Thread::Archive, costs.lookup);
+                let done = self.cpus[id].charge(now, Thread::Resolver, costs.lookup);
                 let reply = Command::Reply(Reply::Answered(batch.call, workers::resolve(&batch)));
                 self.agenda.at(done, Happening::Obey(id, vec![reply]));
                 self.deliver_at(done, id, Event::Resolved(batch.call));
@@ -209,7 +212,7 @@ fn size(message: &Message) -> usize {
         | Message::FinalBlocks(FinalBlocks { blocks, .. }) => {
             blocks.iter().map(|block| block.bytes.len()).sum()
         }
-        Message::Forward(_, parcel) => parcel.bytes.len(),
+        Message::Forward(batches) | Message::Relay(batches) => batches.bytes.len(),
         _ => 0,
     };
     MESSAGE_OVERHEAD_BYTES + payload

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{ClientId, MemberId, Operation, Request, Seq};
+use kestrel_types::{ClientId, MemberId, Operation, ReplicaId, Request, Seq};
 
 use super::{Cluster, transfer};
 use crate::dice::ms;
@@ -69,6 +69,13 @@ impl Cluster {
         }
     }
 
+    /// Sets a member's share of the capacity under overload.
+    pub fn set_weight(&mut self, member: u64, weight: u32) {
+        for gateway in (0..self.sites.len() as u8).map(ReplicaId) {
+            self.members.port(gateway).weights.insert(MemberId(member), weight);
+        }
+    }
+
     /// How many payments have no answer yet.
     pub fn unanswered(&self) -> usize {
         self.payments.len() - self.banks.answered
@@ -88,11 +95,12 @@ impl Cluster {
         sites.iter_mut().filter_map(p99).max().expect("some payment is chosen")
     }
 
-    /// The payments a second that were answered during the last `time`.
-    pub fn goodput(&self, time: Duration) -> u64 {
+    /// The chosen payments a second that were answered during the last `time`.
+    pub fn goodput(&self, time: Duration, chosen: impl Fn(&Payment) -> bool) -> u64 {
         let is_recent =
             |it: &&Payment| it.latency.is_some_and(|l| it.due_at + l + time >= self.now);
-        (self.payments.iter().filter(is_recent).count() as f64 / time.as_secs_f64()) as u64
+        (self.payments.iter().filter(is_recent).filter(|it| chosen(it)).count() as f64
+            / time.as_secs_f64()) as u64
     }
 
     pub(super) fn connect_members(&mut self) {

@@ -27,7 +27,7 @@ pub use self::{load::Payment, site::Site};
 pub use crate::cpu::Costs;
 use crate::{
     agenda::Agenda,
-    cpu::Cpu,
+    cpu::{Cpu, Thread},
     dice::{Dice, ms},
     members::Members,
 };
@@ -185,6 +185,11 @@ impl Cluster {
     /// Stops a replica's process for a while. Its connections stay open.
     pub fn pause(&mut self, site: usize, time: Duration) {
         self.cpus[site].suspend(self.now + time);
+    }
+
+    /// Keeps only the thread that serves a replica's members busy for a while.
+    pub fn hold_up_members(&mut self, site: usize, time: Duration) {
+        self.cpus[site].charge(self.now, Thread::Members, time);
     }
 
     /// What a replica says of itself.

@@ -3,7 +3,7 @@
 //!
 //! A seed draws a cluster, an overload and perhaps a fault in the middle of it. Afterwards:
 //!
-//! - the backlog must drain at half of the model's capacity or better;
+//! - the backlog must drain at half of the model's capacity or better, and every replica must serve;
 //! - two seconds after that and after the fault, latency must be back to normal;
 //! - and the cluster must have ordered at most half as much again as it was offered.
 
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::{Cluster, Costs, Setup};
 use crate::{
+    Failure, Tally,
     dice::{Dice, ms, us},
     violation::{Violation, ensure},
 };
@@ -45,6 +46,20 @@ pub enum Fault {
     Pause(usize, Duration),
     /// A replica is cut off from the others.
     CutOff(usize, Duration),
+}
+
+/// Runs the overload of a seed.
+pub fn run_seed(seed: u64) -> Tally {
+    let tally = Tally { seeds: 1, ..Tally::default() };
+    match Overload::draw(seed).run() {
+        Ok(cluster) => Tally {
+            simulated: cluster.now,
+            blocks: cluster.status(0).final_header.height.0,
+            acknowledged: (cluster.payments.len() - cluster.unanswered()) as u64,
+            ..tally
+        },
+        Err(violation) => Tally { failures: vec![Failure { seed, violation }], ..tally },
+    }
 }
 
 impl Overload {
@@ -143,9 +158,10 @@ fn capacity(Setup { costs, cores, .. }: &Setup) -> u64 {
     Duration::from_secs(1).div_duration_f64(each) as u64
 }
 
-/// Whether more is unanswered than half a second of the usual traffic.
+/// Whether more is unanswered than half a second of the usual traffic, or a replica has yet to catch up.
 fn has_backlog(cluster: &Cluster) -> bool {
     cluster.unanswered() as u64 > USUAL_RATE / 2
+        || (0..cluster.sites.len()).any(|site| !cluster.status(site).serving)
 }
 
 fn ordered(cluster: &Cluster) -> u64 {

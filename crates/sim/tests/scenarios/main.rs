@@ -1,8 +1,10 @@
 //! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
 //! same on any machine. Safety under random faults is the simulator's business.
 
-mod lanes;
+mod isolation;
 mod links;
+mod members;
+mod overload;
 
 use std::time::Duration;
 
@@ -412,15 +414,14 @@ fn a_bad_spell_of_one_machine_holds_up_nobody_else() {
 }
 
 #[test]
-fn a_replica_that_fell_behind_is_helped_once_it_has_long_kept_its_distance() {
+fn a_replica_that_fell_behind_is_waited_for_once_it_is_as_fast_as_the_rest() {
     let mut cluster = Cluster::new(&Tuning::default());
     cluster.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
     cluster.sites[6].request_time = MS / 25;
-    goodput(&mut cluster, 5);
+    assert!(goodput(&mut cluster, 5) >= 47_000 && !cluster.status(6).serving);
     cluster.sites[6].request_time = MS / 50;
-    assert!(goodput(&mut cluster, 20) >= 47_000 && !cluster.status(6).serving);
-    goodput(&mut cluster, 32);
-    assert!(cluster.status(6).serving);
+    assert!(goodput(&mut cluster, 32) >= 38_000 && cluster.status(6).serving);
+    assert!(goodput(&mut cluster, 20) >= 47_000 && cluster.status(6).serving);
     assert_within(cluster.status(6).execute_wait, 0..=250);
 }
 

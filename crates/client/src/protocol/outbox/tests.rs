@@ -1,6 +1,6 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kestrel_types::{HoldId, Operation, Outcome, Place, Request, Seq};
+use kestrel_types::{BATCH_REQUESTS_MAX, HoldId, Operation, Outcome, Place, Request, Seq};
 use parking_lot::Mutex;
 
 use super::*;
@@ -18,6 +18,7 @@ struct Bench {
     sink: Sink,
     done: Arc<Mutex<Vec<Completion>>>,
     tags: u64,
+    credit: usize,
 }
 
 impl Bench {
@@ -31,6 +32,7 @@ impl Bench {
             sink: Arc::new(move |completions| log.lock().extend_from_slice(completions)),
             done,
             tags: 0,
+            credit: usize::MAX,
         }
     }
 
@@ -48,8 +50,8 @@ impl Bench {
         self.now += Duration::from_millis(ms);
         self.outbox.resume(self.now);
         let next = || {
-            self.outbox.admit(&mut self.inbox);
-            let batch = self.outbox.send(replica, BATCH_REQUESTS_MAX)?;
+            self.outbox.admit(&mut self.inbox, self.credit);
+            let batch = self.outbox.send(replica, self.credit, BATCH_REQUESTS_MAX)?;
             Some((batch.id, batch.requests.iter().map(|request| request.seq).collect()))
         };
         std::iter::from_fn(next).collect()
@@ -57,7 +59,8 @@ impl Bench {
 
     /// The tags that the answers complete, each with whether it got a decision.
     fn answer(&mut self, id: u64, answers: &[Answer]) -> Vec<(u64, bool)> {
-        self.outbox.answer(self.now, id, answers, |_| assert!(self.done.lock().is_empty()));
+        let retry_at = self.now + Duration::from_millis(50);
+        self.outbox.answer(id, answers, retry_at, |_| assert!(self.done.lock().is_empty()));
         self.done.lock().drain(..).map(|done| (done.tag, done.result.is_ok())).collect()
     }
 }
@@ -82,25 +85,39 @@ fn a_failover_sends_again_in_order_and_the_first_answer_counts_once() {
     bench.submit(1, &[3]);
     bench.outbox.recall(HERE);
     assert_eq!(bench.flush(0, THERE), [(0, vec![1]), (1, vec![2]), (2, vec![3])]);
-    bench.outbox.overloaded(HERE, 1, bench.now);
+    bench.outbox.retry(HERE, 1, bench.now, Obstacle::Overloaded);
     assert_eq!(bench.flush(0, THERE), []);
     assert_eq!(bench.answer(0, &[SETTLED]), [(0, true)]);
     assert_eq!(bench.answer(0, &[SETTLED]), []);
 }
 
 #[test]
-fn an_overload_holds_back_every_send_and_shrinks_the_window() {
+fn a_refused_batch_waits_as_it_is_told_and_keeps_its_credit_meanwhile() {
     let mut bench = Bench::new(100);
+    bench.credit = 4;
     bench.submit(1, &[1, 2]);
     bench.submit(2, &[1, 2]);
     bench.flush(0, HERE);
-    bench.outbox.overloaded(HERE, 1, bench.now + Duration::from_millis(40));
+    bench.outbox.retry(HERE, 1, bench.now + Duration::from_millis(40), Obstacle::Overloaded);
+    bench.credit = 2;
     bench.answer(0, &[SETTLED; 2]);
     bench.submit(3, &[1, 2]);
     assert_eq!(bench.flush(39, HERE), []);
     assert_eq!(bench.flush(1, HERE), [(1, vec![1, 2])]);
     bench.answer(1, &[SETTLED; 2]);
     assert_eq!(bench.flush(0, HERE), [(2, vec![1, 2])]);
+}
+
+#[test]
+fn a_failover_sends_again_only_what_the_new_gateway_has_credit_for() {
+    let mut bench = Bench::new(100);
+    (1..=3).for_each(|client| bench.submit(client, &[1, 2]));
+    assert_eq!(bench.flush(0, HERE).len(), 3);
+    bench.outbox.recall(HERE);
+    bench.credit = 3;
+    assert_eq!(bench.flush(0, THERE), [(0, vec![1, 2]), (1, vec![1, 2])]);
+    bench.answer(0, &[SETTLED; 2]);
+    assert_eq!(bench.flush(0, THERE), [(2, vec![1, 2])]);
 }
 
 #[test]
@@ -132,15 +149,15 @@ fn a_deadline_ends_a_batch_with_its_reason_and_frees_the_window() {
 }
 
 #[test]
-fn many_small_batches_that_were_refused_are_sent_again_as_one() {
+fn many_small_batches_that_fail_over_are_sent_again_as_one() {
     let mut bench = Bench::new(1000);
     let seqs = Vec::from_iter(1..=20);
     for &seq in &seqs {
         bench.submit(7, &[seq]);
         assert_eq!(bench.flush(1, HERE).len(), 1);
     }
-    (0..20).for_each(|id| bench.outbox.overloaded(HERE, id, bench.now + Duration::from_millis(60)));
-    assert_eq!(bench.flush(60, HERE), [(20, seqs)]);
+    bench.outbox.recall(HERE);
+    assert_eq!(bench.flush(0, THERE), [(20, seqs)]);
     assert_eq!(bench.answer(3, &[SETTLED]), []);
     assert_eq!(bench.answer(20, &[SETTLED; 20]), Vec::from_iter((0..20).map(|tag| (tag, true))));
     assert!(bench.outbox.is_empty());

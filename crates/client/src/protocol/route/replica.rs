@@ -12,27 +12,18 @@ use std::{
 
 use kestrel_api::KEEP_ALIVE;
 
-use crate::Trouble;
+use super::detector::Detector;
+use crate::error::Trouble;
 
-/// The least silence, beyond the round trip, for which a replica is left. It sends a keep-alive
-/// every 50 ms while it owes an answer.
-const PATIENCE_MIN: Duration = Duration::from_millis(170);
-/// The most, however unevenly it has been heard lately.
-const PATIENCE_MAX: Duration = Duration::from_secs(1);
-/// A silent one gets this much more, from when the client noticed. If it was the client's own
+/// A silent replica gets this much more, from when the client noticed. If it was the client's own
 /// process that stalled, the keep-alives are in its socket and are read meanwhile.
 const SECOND_LOOK: Duration = Duration::from_millis(20);
-/// How fast a long gap between messages is forgotten.
-const GAP_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A connection that takes this long to open, or stays silent this long, is made anew.
 const HANG_UP_MIN: Duration = Duration::from_secs(5);
 /// The next gets twice as long, up to this. When a crowd of handshakes slows them all, giving each
 /// up on time and starting again would keep the crowd as large for ever.
 const HANG_UP_MAX: Duration = Duration::from_secs(30);
-/// A replica that sends keep-alives but no answer to anybody for this long is passed over.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(1);
-const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
 /// A stranded client's pause after a failed dial doubles from this. Any other takes the longest.
 const REDIAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_MAX: Duration = Duration::from_secs(2);
@@ -71,25 +62,6 @@ pub(super) enum Need {
     Urgent,
 }
 
-/// The least patience with a silence, for a while after one that was only a delay.
-#[derive(Clone, Copy)]
-pub(super) struct Forbearance {
-    patience: Duration,
-    until: Instant,
-}
-
-impl Forbearance {
-    /// After one more false alarm.
-    pub(super) fn renewed(self, now: Instant) -> Self {
-        let patience = (self.at(now) * 4).clamp(PATIENCE_MAX, HANG_UP_MIN - PATIENCE_MAX);
-        Self { patience, until: now + 3 * patience }
-    }
-
-    fn at(self, time: Instant) -> Duration {
-        if time < self.until { self.patience } else { Duration::ZERO }
-    }
-}
-
 /// What the client knows of one replica.
 pub(crate) struct Replica {
     connection: Connection,
@@ -107,11 +79,12 @@ pub(crate) struct Replica {
     pub(super) heard_at: Instant,
     /// When it was last heard, or began to owe something.
     quiet_since: Instant,
-    /// When it last answered a batch, or began to owe one.
-    answered_at: Instant,
-    /// The longest recent gap between its messages while it owed something.
-    gap_peak: Duration,
-    pub(super) forbearance: Forbearance,
+    /// What the network adds to a transfer that enters there, by the replicas' last word.
+    latency: Duration,
+    /// Whether they say that it does not serve.
+    pub(super) is_reported_down: bool,
+    /// How many transfers it last said may be unanswered there.
+    pub(crate) credit: usize,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
     hang_up_after: Duration,
@@ -133,9 +106,9 @@ impl Replica {
             owed: 0,
             heard_at: now,
             quiet_since: now,
-            answered_at: now,
-            gap_peak: Duration::ZERO,
-            forbearance: Forbearance { patience: Duration::ZERO, until: now },
+            latency: Duration::ZERO,
+            is_reported_down: false,
+            credit: 1,
             second_look_at: None,
             redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
@@ -172,7 +145,7 @@ impl Replica {
     pub(super) fn is_promising(&self, now: Instant) -> bool {
         let is_prompt = !self.round_trips.is_empty() && now < self.dialled_at + WARMING_MAX;
         match (self.connection, &self.trouble) {
-            (Connection::Open | Connection::Closed { .. }, None) => true,
+            (Connection::Open | Connection::Closed { .. }, None) => !self.is_reported_down,
             (_, None | Some(Trouble::Connecting)) => is_prompt,
             _ => false,
         }
@@ -187,25 +160,19 @@ impl Replica {
         self.round_trips.iter().min().copied().unwrap_or_default()
     }
 
+    /// How long a transfer takes through it. A near one wins a tie, since reads go there too.
+    pub(super) fn cost(&self) -> Duration {
+        self.round_trip() + self.round_trip() / 32 + self.latency
+    }
+
     /// Lower is better.
     pub(super) fn rank(&self) -> (Option<Instant>, Duration) {
-        (self.probation_until, self.round_trip())
+        (self.probation_until, self.cost())
     }
 
     /// When it will have missed a keep-alive, if it owes any.
     pub(super) fn misses_at(&self) -> Option<Instant> {
-        let gap = KEEP_ALIVE.max(self.gap_peak) * 3 / 2;
-        self.owes().then(|| self.quiet_since + self.round_trip() + gap)
-    }
-
-    pub(super) fn is_silent(&self) -> bool {
-        self.trouble == Some(Trouble::Silent)
-    }
-
-    fn silent_at(&self) -> Instant {
-        let usual = (2 * self.gap_peak).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        let patience = usual.max(self.forbearance.at(self.quiet_since));
-        self.quiet_since + self.round_trip() + patience
+        self.owes().then(|| self.quiet_since + self.round_trip() + KEEP_ALIVE * 3 / 2)
     }
 
     fn ping_at(&self) -> Instant {
@@ -237,20 +204,17 @@ impl Replica {
         if !self.owes() {
             self.quiet_since = now;
         }
-        if self.owed == 0 {
-            self.answered_at = now;
-        }
         self.owed += 1;
     }
 
     /// Any message came, with the replica's word on whether it is `serving`.
-    pub(crate) fn heard(&mut self, now: Instant, serving: bool) {
-        if self.owes() {
-            let gap = now - self.quiet_since;
-            let fading = 0.5f64.powf(gap.div_duration_f64(GAP_HALF_LIFE));
-            let beyond = gap.saturating_sub(self.round_trip()).min(PATIENCE_MAX);
-            self.gap_peak = self.gap_peak.mul_f64(fading).max(beyond);
+    pub(super) fn heard(&mut self, now: Instant, serving: bool, detector: &mut Detector) {
+        // A silence that the other replicas noticed too was no false alarm.
+        if self.owes() && !self.is_reported_down {
+            detector
+                .on_silence_ended(now, (now - self.quiet_since).saturating_sub(self.round_trip()));
         }
+        self.is_reported_down = false;
         (self.heard_at, self.quiet_since, self.second_look_at) = (now, now, None);
         self.trouble = (!serving).then_some(Trouble::NotServing);
         if serving && std::mem::take(&mut self.let_down) {
@@ -270,20 +234,14 @@ impl Replica {
     }
 
     /// The replica answered a batch, if only to turn it away.
-    pub(crate) fn answered(&mut self, now: Instant) {
+    pub(crate) fn answered(&mut self) {
         self.owed = self.owed.saturating_sub(1);
-        self.answered_at = now;
     }
 
-    /// The replica may leave this long between its keep-alives.
-    pub(crate) fn expect_gaps(&mut self, gap: Duration) {
-        self.gap_peak = self.gap_peak.max(gap);
-    }
-
-    /// The replica answers others. Under overload a turn can be seconds away, and to go elsewhere
-    /// would only have the cluster do the same work twice.
-    pub(crate) fn settling(&mut self, now: Instant) {
-        self.answered_at = now;
+    /// A serving replica gives this one's `latency`, or none if it does not serve.
+    pub(super) fn reported(&mut self, latency: Option<Duration>) {
+        self.is_reported_down = latency.is_none();
+        self.latency = latency.unwrap_or(self.latency);
     }
 
     /// The replica cannot help just now, though it serves. Another is preferred for a while.
@@ -303,7 +261,7 @@ impl Replica {
     }
 
     /// Notices what time alone tells. Returns when to look again.
-    pub(super) fn observe(&mut self, now: Instant) -> Option<Instant> {
+    pub(super) fn observe(&mut self, now: Instant, detector: &mut Detector) -> Option<Instant> {
         self.probation_until.take_if(|until| *until <= now);
         if self.connection == Connection::Opening {
             return Some(self.dialled_at + WARMING_MAX).filter(|warm_at| now < *warm_at);
@@ -314,18 +272,24 @@ impl Replica {
         if self.trouble == Some(Trouble::Silent) {
             return None;
         }
-        if self.owed > 0 && now >= self.answered_at + STUCK_AFTER {
-            self.answered_at = now;
-            self.probation_until = Some(now + PASSED_OVER_FOR);
+        // Another replica's word counts only once the client has missed something itself.
+        let confirmed_at = self.misses_at().filter(|_| self.is_reported_down);
+        if confirmed_at.is_some_and(|at| at <= now) {
+            self.trouble = Some(Trouble::Silent);
+            return None;
         }
-        let mut look_at = self.silent_at();
+        let mut look_at = detector.deadline(self.quiet_since + self.round_trip());
         if look_at <= now {
             look_at = *self.second_look_at.get_or_insert(now + SECOND_LOOK);
         }
         if look_at <= now {
             self.trouble = Some(Trouble::Silent);
+            if self.owed > 0 {
+                detector.on_departure(now);
+            }
             return None;
         }
+        let look_at = confirmed_at.map_or(look_at, |at| at.min(look_at));
         Some(self.probation_until.map_or(look_at, |until| until.min(look_at)))
     }
 

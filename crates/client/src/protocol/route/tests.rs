@@ -5,8 +5,8 @@ use super::*;
 const ROUND_TRIPS_MS: [u64; 4] = [60, 2, 40, 120];
 const NEAREST: ReplicaId = ReplicaId(1);
 const SPARE: ReplicaId = ReplicaId(2);
-/// The connections of a replica in a cluster with 10,000 members.
-const CROWD: u32 = 2_860;
+/// What a replica asks for in a cluster with 10,000 members.
+const CROWD_SPREAD_MS: u32 = 4_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
@@ -28,6 +28,7 @@ struct World {
     elapsed_ms: u64,
     wake_at: Option<Instant>,
     pings: usize,
+    reconnect_spread_ms: u32,
 }
 
 impl World {
@@ -43,6 +44,7 @@ impl World {
             elapsed_ms: 0,
             wake_at: Some(now),
             pings: 0,
+            reconnect_spread_ms: 0,
         };
         world.run(3_000);
         world
@@ -52,6 +54,25 @@ impl World {
         let id = self.route.current().unwrap();
         self.route.replica(id).sent(self.now);
         self.owed[id.index()] += 1;
+        self.wake_at = Some(self.now);
+    }
+
+    fn response(&self) -> pb::SubmitResponse {
+        pb::SubmitResponse { reconnect_spread_ms: self.reconnect_spread_ms, ..Default::default() }
+    }
+
+    fn note_crowd(&mut self) {
+        self.reconnect_spread_ms = CROWD_SPREAD_MS;
+        self.route.heard(self.now, NEAREST, &self.response());
+    }
+
+    /// The spare gives the latency through each replica that serves.
+    fn report(&mut self, latencies_ms: [Option<u32>; 4]) {
+        let gateway = |(replica, ms): (u32, Option<u32>)| {
+            Some(pb::Gateway { replica, latency_us: ms? * 1000 })
+        };
+        let gateways = (0..).zip(latencies_ms).filter_map(gateway).collect();
+        self.route.heard(self.now, SPARE, &pb::SubmitResponse { gateways, ..self.response() });
         self.wake_at = Some(self.now);
     }
 
@@ -86,13 +107,12 @@ impl World {
         if health == Health::Paused || !(pong || tick) {
             return false;
         }
-        self.route.heard(now, id, health == Health::Well);
-        if pong {
-            self.route.replica(id).ponged(now);
-        }
+        let response =
+            pb::SubmitResponse { not_serving: health != Health::Well, pong, ..self.response() };
+        self.route.heard(now, id, &response);
         if self.answering && health == Health::Well {
             (0..std::mem::take(&mut self.owed[id.index()]))
-                .for_each(|_| self.route.replica(id).answered(now));
+                .for_each(|_| self.route.replica(id).answered());
         }
         true
     }
@@ -139,7 +159,7 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
 fn a_second_failure_before_the_spare_is_replaced_costs_only_a_connection_more() {
     for (failure, noticed_ms) in [(Health::Dead, 1), (Health::Paused, 200 + ROUND_TRIPS_MS[2])] {
         let mut world = World::settled();
-        world.route.note_crowd(CROWD);
+        world.note_crowd();
         world.health[NEAREST.index()] = Health::Paused;
         world.send();
         world.run(200);
@@ -159,7 +179,7 @@ fn the_clients_of_a_dead_replica_do_not_all_shake_hands_at_once() {
         let dialled_ms = |tenths: u32| {
             let mut world = World::settled();
             world.route.spread = f64::from(tenths) / 10.0;
-            world.route.note_crowd(CROWD);
+            world.note_crowd();
             world.health[dead.index()] = Health::Dead;
             world.run(1);
             world.send();
@@ -209,48 +229,69 @@ fn it_gets_past_three_paused_replicas_within_half_a_second() {
 }
 
 #[test]
-fn it_waits_out_an_election_but_not_a_replica_that_never_answers() {
-    let mut world = World::settled();
-    world.answering = false;
-    world.send();
-    world.run(1_500);
-    assert_eq!(world.route.current(), Some(NEAREST));
-    world.run(600);
-    assert_eq!(world.route.current(), Some(SPARE));
-    assert!(!world.route.is_relied_on(NEAREST));
-}
-
-#[test]
-fn it_waits_for_its_turn_at_a_replica_that_answers_others() {
+fn it_waits_for_its_turn_at_a_replica_that_serves() {
     let mut world = World::settled();
     world.answering = false;
     world.send();
     for _ in 0..20 {
         world.run(1_000);
-        world.route.replica(NEAREST).settling(world.now);
         assert_eq!(world.route.current(), Some(NEAREST));
     }
-    world.run(2_100);
+    world.health[NEAREST.index()] = Health::CutOff;
+    world.run(50);
+    assert_eq!(world.route.current(), Some(SPARE));
+    assert!(!world.route.is_relied_on(NEAREST));
+}
+
+/// Pauses the current replica for `pause_ms`, and says whether the client stays with it.
+fn stays_through(world: &mut World, pause_ms: u64) -> bool {
+    let current = world.route.current().unwrap();
+    world.health[current.index()] = Health::Paused;
+    world.send();
+    world.run(pause_ms);
+    let stays = world.route.is_relied_on(current);
+    world.health[current.index()] = Health::Well;
+    world.run(100);
+    stays
+}
+
+#[test]
+fn each_false_alarm_makes_it_slower_to_leave_any_replica_but_only_for_a_while() {
+    for (alarms_ms, calm_ms, pause_ms, stays) in
+        [(&[300][..], 0, 450, true), (&[300, 800], 0, 1200, true), (&[300], 4_000, 450, false)]
+    {
+        let mut world = World::settled();
+        assert!(alarms_ms.iter().all(|alarm_ms| !stays_through(&mut world, *alarm_ms)));
+        world.run(calm_ms);
+        assert_eq!(stays_through(&mut world, pause_ms), stays, "{alarms_ms:?}");
+    }
+}
+
+#[test]
+fn however_patient_it_has_grown_it_leaves_a_silent_replica_that_the_spare_reports_down() {
+    let mut world = World::settled();
+    stays_through(&mut world, 1500);
+    world.run(1500);
+    assert_eq!(world.route.current(), Some(NEAREST));
+    world.send();
+    world.report([Some(0), None, Some(0), Some(0)]);
+    world.run(200);
+    assert_eq!(world.route.current(), Some(NEAREST), "it still speaks");
+
+    world.health[NEAREST.index()] = Health::Paused;
+    world.send();
+    world.run(100);
+    world.report([Some(0), None, Some(0), Some(0)]);
+    world.run(1);
     assert_eq!(world.route.current(), Some(SPARE));
 }
 
 #[test]
-fn after_a_false_alarm_it_is_slow_to_leave_the_next_replica_but_only_for_a_while() {
-    for (calm_ms, stays) in [(0, true), (4_000, false)] {
-        let mut world = World::settled();
-        world.health[NEAREST.index()] = Health::Paused;
-        world.send();
-        world.run(300);
-        world.health[NEAREST.index()] = Health::Well;
-        world.run(100);
-        world.send();
-        world.run(100 + calm_ms);
-        let current = world.route.current().unwrap();
-        world.health[current.index()] = Health::Paused;
-        world.send();
-        world.run(750);
-        assert_eq!(world.route.current() == Some(current), stays);
-    }
+fn it_moves_to_the_replica_through_which_a_transfer_takes_least_time() {
+    let mut world = World::settled();
+    world.report([Some(100), Some(200), Some(150), Some(10)]);
+    world.run(500);
+    assert_eq!((world.route.current(), world.connected()), (Some(ReplicaId(3)), vec![0, 3]));
 }
 
 #[test]

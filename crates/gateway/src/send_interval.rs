@@ -5,16 +5,13 @@
 //! So the gateway works out how many messages it *would* get if nobody waited, and asks for a pause
 //! that grows with that. The figure does not depend on the pause, so the two cannot chase each
 //! other. Each member counts only up to a bound, so one that floods cannot slow the rest.
-//!
-//! Under overload a member whose batches wait for seconds loses little by a longer pause still, and
-//! the cluster has no CPU to spare for its messages.
 
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
 };
 
-use kestrel_api::PACE_MAX;
+use kestrel_api::SEND_INTERVAL_MAX;
 use kestrel_types::MemberId;
 
 /// The demand is measured anew this often.
@@ -25,29 +22,19 @@ const MEMBER_MESSAGES_PER_SECOND_MAX: f64 = 2000.0;
 const FREE_MESSAGES_PER_SECOND: f64 = 12_000.0;
 /// What each message a second beyond that adds to the pause.
 const PAUSE_PER_EXCESS: Duration = Duration::from_nanos(500);
-const CROWD_PAUSE_MAX: Duration = Duration::from_millis(30);
-/// A wait up to this long is worth keeping short.
-const WAIT_PRIZED: Duration = Duration::from_millis(250);
 
-/// The pause for a member whose batches spend this long in the queues of an overloaded cluster.
-pub(super) fn pause_when_queued(wait: Duration) -> Duration {
-    (wait.saturating_sub(WAIT_PRIZED) / 4).min(PACE_MAX)
-}
-
-/// What all streams of a gateway share.
-pub struct Pace {
-    /// Counts the batches that have been answered on any stream.
-    pub(crate) answered: u64,
+/// Works out the interval for all of a gateway's members.
+pub struct SendInterval {
     since: Instant,
     /// What each member has sent since then.
     requests: BTreeMap<MemberId, usize>,
     pause: Duration,
 }
 
-impl Pace {
+impl SendInterval {
     /// For a gateway that has just started.
     pub fn new(now: Instant) -> Self {
-        Self { since: now, requests: BTreeMap::new(), pause: Duration::ZERO, answered: 0 }
+        Self { since: now, requests: BTreeMap::new(), pause: Duration::ZERO }
     }
 
     /// Takes note of a member's requests.
@@ -55,8 +42,8 @@ impl Pace {
         *self.requests.entry(member).or_default() += requests;
     }
 
-    /// The pause to ask for.
-    pub fn pause(&mut self, now: Instant) -> Duration {
+    /// The interval to ask for.
+    pub fn get(&mut self, now: Instant) -> Duration {
         let period = now.saturating_duration_since(self.since);
         if period >= PERIOD {
             let rates = std::mem::take(&mut self.requests)
@@ -64,7 +51,8 @@ impl Pace {
                 .map(|sent| sent as f64 / period.as_secs_f64());
             let demand: f64 = rates.map(|rate| rate.min(MEMBER_MESSAGES_PER_SECOND_MAX)).sum();
             let excess = (demand - FREE_MESSAGES_PER_SECOND).max(0.0);
-            (self.since, self.pause) = (now, PAUSE_PER_EXCESS.mul_f64(excess).min(CROWD_PAUSE_MAX));
+            (self.since, self.pause) =
+                (now, PAUSE_PER_EXCESS.mul_f64(excess).min(SEND_INTERVAL_MAX));
         }
         self.pause
     }
@@ -78,17 +66,17 @@ mod tests {
     fn only_a_crowd_of_busy_members_is_asked_to_pause_and_only_while_it_lasts() {
         #[expect(clippy::disallowed_methods, reason = "only differences matter")]
         let mut now = Instant::now();
-        let mut pace = Pace::new(now);
+        let mut interval = SendInterval::new(now);
         for (members, rate_each, pause) in [
             (100, 100, Duration::ZERO),
             (1, 1_000_000, Duration::ZERO),
             (100, 200, Duration::from_millis(4)),
-            (1000, 1000, CROWD_PAUSE_MAX),
+            (1000, 1000, SEND_INTERVAL_MAX),
             (0, 0, Duration::ZERO),
         ] {
-            (0..members).for_each(|member| pace.count(MemberId(member), rate_each));
+            (0..members).for_each(|member| interval.count(MemberId(member), rate_each));
             now += Duration::from_secs(1);
-            assert_eq!(pace.pause(now), pause, "{members} members at {rate_each}/s");
+            assert_eq!(interval.get(now), pause, "{members} members at {rate_each}/s");
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Ways in which one member's lane could reach into everybody else's.
+//! Ways in which one member's flood could reach everybody else.
 
 use kestrel_replica::{Freshness, Tuning};
 use kestrel_sim::timed::{Cluster, transfer};
@@ -46,7 +46,7 @@ fn a_leader_that_has_stepped_down_keeps_no_queue() {
     cluster.sites[3].cut_off = true;
     cluster.run(5000 * MS, |_| {});
     assert_eq!(cluster.leader(3), None);
-    assert_within(cluster.status(3).queue_wait, 0..=0);
+    assert_eq!(cluster.status(3).admission, None);
 }
 
 #[test]
@@ -64,15 +64,15 @@ fn a_read_whose_barrier_was_lost_does_not_wait_behind_a_flood() {
     assert_within(cluster.calls[read].latency().expect("it is answered"), 0..=1300);
 }
 
-/// The leader never holds the shared lane up, so all of it reaches each new leader at once.
+/// All that a gateway holds reaches each new leader at once.
 #[test]
 fn an_outage_does_not_let_light_members_pile_up_without_bound() {
     let mut cluster = Cluster::new(&Tuning::default());
     cluster.sites[6].cut_off = true;
     cluster
         .run(9000 * MS, |cluster| _ = cluster.submit(6, cluster.now.as_millis() as u64 % 900, 20));
-    // Half of the gateway's budget is 37 for each, which is two batches.
-    assert_eq!(cluster.calls.iter().filter(|call| call.reply.is_none()).count(), 2 * 900);
+    let held = cluster.calls.iter().filter(|call| call.reply.is_none()).count();
+    assert!((900..=2 * 900).contains(&held), "each member may have a batch or two: {held}");
     let newcomer = cluster.submit(6, 900, 20);
     cluster.run(MS, |_| {});
 

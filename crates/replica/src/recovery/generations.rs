@@ -16,7 +16,12 @@ use std::collections::VecDeque;
 
 use kestrel_types::{BlockId, Generations, Provenance, Record, ReplicaId, quorum};
 
-use crate::{Pulse, Standing, WriteId, peers::Peers, persist::Writer};
+use crate::{
+    interface::WriteId,
+    log::Writer,
+    message::{Pulse, Standing},
+    peers::Peers,
+};
 
 pub(crate) struct GenerationTracker {
     me: ReplicaId,
@@ -99,7 +104,8 @@ impl GenerationTracker {
     /// Each peer's last heartbeat, unless the peer has since taken a later generation: its next
     /// incarnation may have recovered without learning what that heartbeat acknowledged.
     fn current_heartbeats<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = &'a Pulse> {
-        let current = |id| peers.last_pulse(id).filter(|it| it.generations[id] == self.known[id]);
+        let current =
+            |id| peers.last_heartbeat(id).filter(|it| it.generations[id] == self.known[id]);
         peers.others().filter_map(current)
     }
 }

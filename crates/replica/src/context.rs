@@ -1,0 +1,49 @@
+//! What every stage is given besides its own state.
+
+use std::time::Duration;
+
+use kestrel_types::{ReplicaId, quorum};
+
+use crate::{
+    config::Tuning,
+    interface::{Command, Notice, Reply},
+    message::Message,
+    peers::Peers,
+};
+
+/// A stage may read the time, the settings and what is known of the peers, and may add commands.
+/// Anything else that it touches is among its arguments.
+pub(crate) struct Context<'a> {
+    /// The monotonic clock.
+    pub(crate) now: Duration,
+    pub(crate) tuning: &'a Tuning,
+    pub(crate) peers: &'a Peers,
+    pub(crate) commands: &'a mut Vec<Command>,
+}
+
+impl Context<'_> {
+    pub(crate) fn id(&self) -> ReplicaId {
+        self.peers.me().replica
+    }
+
+    pub(crate) fn quorum(&self) -> usize {
+        quorum(self.peers.replicas())
+    }
+
+    pub(crate) fn command(&mut self, command: Command) {
+        self.commands.push(command);
+    }
+
+    /// Nothing is sent to a peer whose incarnation is not known yet.
+    pub(crate) fn send(&mut self, to: ReplicaId, message: Message) {
+        self.commands.extend(self.peers.route(to).map(|route| Command::Send(route.carry(message))));
+    }
+
+    pub(crate) fn reply(&mut self, reply: Reply) {
+        self.command(Command::Reply(reply));
+    }
+
+    pub(crate) fn notice(&mut self, notice: Notice) {
+        self.command(Command::Notice(notice));
+    }
+}

@@ -1,0 +1,152 @@
+//! Each rule of the controller by itself. How they work together is tested in the timed simulation.
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+const LIMITS: Limits = Limits {
+    interval: Duration::from_millis(2),
+    quantum: Duration::from_millis(10),
+    link_rate: None,
+};
+/// What every executor can do, unless a test says otherwise.
+const RATE: u64 = 1_000_000;
+
+/// Seven replicas, of which replica `n` is `20 * n` ms away and back.
+fn reports() -> Vec<Report> {
+    let report = |id: u8| Report {
+        replica: ReplicaId(id),
+        capacity: Capacity { rate: RATE, ..Capacity::default() },
+        vote_time: Some(20 * MS * id.into()),
+        is_source: false,
+    };
+    (0..7).map(report).collect()
+}
+
+fn controller(limits: Limits, change: impl FnOnce(&mut [Report])) -> FlowController {
+    let (mut controller, mut reports) = (FlowController::new(limits), reports());
+    change(&mut reports);
+    controller.update(&reports, 4);
+    controller
+}
+
+/// An executor that has been given the blocks in `holds`.
+fn executor(holds: RangeInclusive<u64>, busy_for: Duration) -> Executor {
+    Executor { rate: RATE, holds: Height(*holds.start())..=Height(*holds.end()), busy_for }
+}
+
+fn idle() -> Executor {
+    executor(u64::MAX..=u64::MAX, Duration::ZERO)
+}
+
+fn cut(controller: &mut FlowController, now: Duration, height: u64, transfers: u64) {
+    controller.on_cut(
+        now,
+        Height(height),
+        Budget { transfers, bytes: transfers as usize * 20 },
+        RATE,
+    );
+}
+
+fn transfers(budget: Option<Budget>) -> u64 {
+    budget.map_or(0, |budget| budget.transfers)
+}
+
+#[test]
+fn the_leaders_executor_holds_little_more_than_a_quantum() {
+    let mut controller = controller(LIMITS, |_| {});
+    assert_eq!(transfers(controller.budget(&idle())), 12_500);
+    cut(&mut controller, Duration::ZERO, 1, 12_500);
+    assert_eq!(controller.budget(&executor(1..=1, Duration::ZERO)), None);
+    assert_eq!(transfers(controller.budget(&executor(1..=1, 10 * MS))), 10_000);
+    cut(&mut controller, 10 * MS, 2, 12_500);
+    assert_eq!(controller.budget(&executor(1..=2, 500 * MS)), None, "it may be stuck");
+}
+
+#[test]
+fn a_block_is_never_so_small_that_it_is_all_overhead() {
+    let controller = controller(LIMITS, |all| all.iter_mut().for_each(|it| it.capacity.rate = 100));
+    assert_eq!(
+        transfers(controller.budget(&Executor { rate: 100, ..idle() })),
+        BLOCK_TRANSFERS_MIN
+    );
+}
+
+#[test]
+fn a_slow_minority_sets_nothing_and_a_slow_majority_sets_the_rate() {
+    for (slow, rate, bottleneck) in
+        [(3, RATE, Bottleneck::Leader), (4, 100_000, Bottleneck::Quorum)]
+    {
+        let slow_down =
+            |all: &mut [Report]| all[1..=slow].iter_mut().for_each(|it| it.capacity.rate = 50_000);
+        let admission = controller(LIMITS, slow_down).admission(RATE, rate);
+        assert_eq!(admission, Admission { rate, bottleneck, queue_delay: 1000 * MS });
+    }
+}
+
+#[test]
+fn a_trip_is_that_of_the_replicas_that_keep_up_with_their_disks() {
+    assert_eq!(controller(LIMITS, |_| {}).trip, (60 + 25) * MS);
+    assert_eq!(controller(LIMITS, |all| all[1].capacity.rate /= 2).trip, (80 + 25) * MS);
+    assert_eq!(controller(LIMITS, |all| all[1].vote_time = None).trip, (80 + 25) * MS);
+    assert_eq!(controller(LIMITS, |all| all[3].capacity.sync_time = 7 * MS).trip, (67 + 25) * MS);
+}
+
+#[test]
+fn no_more_than_a_window_is_ordered_while_nothing_becomes_final() {
+    let mut controller = controller(LIMITS, |_| {});
+    let mut height = 0;
+    while let Some(budget) = controller.budget(&idle()) {
+        height += 1;
+        cut(&mut controller, Duration::ZERO, height, budget.transfers);
+    }
+    assert_eq!(controller.transfers_in_flight, 2 * RATE * 85 / 1000);
+}
+
+#[test]
+fn late_blocks_lower_the_rate_to_a_floor_and_prompt_ones_raise_it_again() {
+    let mut controller = controller(LIMITS, |_| {});
+    let mut rate_after = |trips, latency| {
+        for height in 0..trips {
+            cut(&mut controller, Duration::ZERO, height, 1000);
+            controller.on_final(latency, Height(height));
+        }
+        controller.admission(u64::MAX, 0).rate
+    };
+    assert_eq!(rate_after(1, 4 * 85 * MS), RATE);
+    assert_eq!(rate_after(50, 4 * 85 * MS), WINDOW_MIN * 1000 / 85);
+    assert_eq!(rate_after(50, 60 * MS), 2 * RATE);
+}
+
+#[test]
+fn a_straggler_is_waited_for_if_it_keeps_up_or_is_where_the_load_enters() {
+    for (rate, is_source, delay_ms, admitted) in [
+        (950_000, false, 14, RATE),
+        (950_000, false, 35, 855_000),
+        (950_000, false, 5000, 760_000),
+        (850_000, false, 5000, RATE),
+        (500_000, true, 35, 450_000),
+    ] {
+        let fall_behind = |all: &mut [Report]| {
+            all[6].capacity = Capacity { rate, queue_delay: delay_ms * MS, ..Capacity::default() };
+            all[6].is_source = is_source;
+        };
+        assert_eq!(controller(LIMITS, fall_behind).admission(RATE, 0).rate, admitted);
+    }
+}
+
+#[test]
+fn the_interval_follows_the_last_blocks_arrivals_up_to_a_quantum() {
+    let mut controller = controller(LIMITS, |_| {});
+    for (transfers, interval_ms) in [(120, 2), (2000, 6), (9000, 10), (120, 2)] {
+        cut(&mut controller, Duration::ZERO, 1, transfers);
+        assert_eq!(controller.batch_due(), interval_ms * MS);
+    }
+}
+
+#[test]
+fn blocks_are_paced_to_a_link_whose_speed_is_known() {
+    let mut controller = controller(Limits { link_rate: Some(2_000_000), ..LIMITS }, |_| {});
+    assert_eq!(controller.budget(&idle()).unwrap().bytes, 20_000);
+    cut(&mut controller, Duration::ZERO, 1, 2000);
+    assert_eq!(controller.paced_until(), 20 * MS);
+}

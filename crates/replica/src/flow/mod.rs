@@ -1,0 +1,35 @@
+//! Flow control: what enters the pipeline when more is offered than it can carry.
+//!
+//! The pipeline is first in, first out, so whatever queues inside it delays every member. The excess
+//! therefore waits in front of it, and three parts decide where:
+//!
+//! | Part | Where | Decides |
+//! |---|---|---|
+//! | [`FlowController`] | leader | how fast transfers enter the pipeline, and in how large blocks |
+//! | [`FairQueue`] | leader | whose transfers go next |
+//! | [`Credits`] | gateway | how many each member may have unanswered. The rest wait at its client |
+//!
+//! Everything is counted in transfers. All three are plain structs that know nothing of the replica.
+
+mod controller;
+mod credit;
+mod fair_queue;
+mod meter;
+
+pub use controller::{Admission, Bottleneck, Capacity};
+pub(crate) use controller::{Budget, Executor, FlowController, Limits, Report};
+pub(crate) use credit::Credits;
+pub(crate) use fair_queue::FairQueue;
+pub(crate) use meter::Meter;
+
+use std::time::Duration;
+
+/// How much is done in `time` at `rate` a second.
+fn amount_in(time: Duration, rate: u64) -> u64 {
+    (rate as f64 * time.as_secs_f64()) as u64
+}
+
+/// How long `amount` takes at `rate` a second.
+fn time_for(amount: u64, rate: u64) -> Duration {
+    Duration::from_secs_f64(amount as f64 / rate.max(1) as f64)
+}

@@ -1,0 +1,92 @@
+//! Answer: tell clients what became of their batches. This starts from a [`FinalBlock`], and from
+//! nothing else.
+
+use kestrel_types::{Answer, Effect, FinalBlock, Place};
+
+use super::Gateway;
+use crate::{
+    context::Context,
+    interface::{ArchiveJob, CallId, Command, Reply, Retry, Submission, Unresolved},
+};
+
+impl Gateway {
+    /// Answers this gateway's batches in a block, and releases the reads behind them. Returns whether
+    /// the block holds any parcel of this incarnation.
+    pub(crate) fn answer(&mut self, block: &FinalBlock, cx: &mut Context<'_>) -> bool {
+        let (body, effects) = (&block.executed.body, &block.executed.effects);
+        let (height, mut holds_any) = (block.executed.header.height, false);
+        for parcel in &body.parcels {
+            if !self.forwarder.issued(&parcel.ticket) {
+                continue;
+            }
+            holds_any = true;
+            let (mut number, mut index) = (parcel.ticket.number, parcel.first_request as usize);
+            self.reads.pass_barrier(number, height, cx.now);
+            self.forwarder.pass_barrier(number);
+            for read in &body.batches[parcel.batches.clone()] {
+                // A second copy of a batch finds it answered.
+                if let Some(batch) = self.finish(number) {
+                    let first = Place { height, index: index as u32 };
+                    self.answer_batch(batch, first, &effects[index..][..read.requests.len()], cx);
+                }
+                (number, index) = (number + 1, index + read.requests.len());
+            }
+            if parcel.is_cut_short {
+                self.refuse_unread(number, cx);
+            }
+        }
+        holds_any
+    }
+
+    /// The history has answered a batch that held a repeat.
+    pub(crate) fn on_resolved(&mut self, call: CallId) {
+        let batch = self.resolving.remove(&call).expect("a batch is resolved once");
+        self.release(&batch);
+    }
+
+    /// Replies to a batch, unless it holds a repeat: only the history knows how that one ended.
+    fn answer_batch(
+        &mut self,
+        batch: Submission,
+        first: Place,
+        effects: &[Effect],
+        cx: &mut Context<'_>,
+    ) {
+        let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
+            Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
+            Effect::OverBound => Some(Answer::OverBound),
+            Effect::KeyRevoked => Some(Answer::KeyRevoked),
+            Effect::Suspended => Some(Answer::Suspended),
+            Effect::Duplicate | Effect::Retired => None,
+        });
+        let call = batch.call;
+        if let Some(answers) = answers.collect() {
+            self.release(&batch);
+            cx.reply(Reply::Answered(call, answers));
+        } else {
+            let job =
+                Unresolved { call, batch: batch.bytes.clone(), first, effects: effects.into() };
+            self.resolving.insert(call, batch);
+            cx.command(Command::Archive(ArchiveJob::Resolve(job)));
+        }
+    }
+
+    /// The ledger stopped reading at this batch, which is no fault of those behind it.
+    fn refuse_unread(&mut self, number: u64, cx: &mut Context<'_>) {
+        if let Some(batch) = self.finish(number) {
+            self.release(&batch);
+            cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
+        }
+        self.forwarder.renumber();
+    }
+
+    fn finish(&mut self, number: u64) -> Option<Submission> {
+        let batch = self.forwarder.finish(number)?;
+        self.credits.on_final(batch.member, batch.transfers.into());
+        Some(batch)
+    }
+
+    fn release(&mut self, batch: &Submission) {
+        self.credits.release(batch.member, batch.size());
+    }
+}

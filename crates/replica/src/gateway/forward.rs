@@ -1,0 +1,212 @@
+//! Forward: the gateway numbers the batches that it has admitted, sends them to the leader, and keeps
+//! them until they are final.
+//!
+//! The leader acknowledges in its heartbeats what it has received, and the gateway sends the rest
+//! again after a timeout (go-back-N). A batch that is acknowledged is not sent again in that term,
+//! however long it queues. A new term's leader gets all that is not final. That is harmless even if
+//! it is in the log already, since the ledger applies each request at most once.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use kestrel_types::{ReplicaId, Term, Ticket};
+
+use crate::{
+    config::Tuning,
+    interface::Submission,
+    message::{Endpoint, Forward, Forwarded},
+};
+
+/// What is not acknowledged is sent again once the acknowledgements have stood still for this long.
+const RESEND_AFTER: Duration = Duration::from_millis(700);
+/// A gateway whose acknowledgements have stood still for this long is of no use to its members.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// A message is closed once it holds this much.
+const MESSAGE_BYTES_MAX: usize = 256 << 10;
+
+/// Where batches go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Target {
+    pub(crate) term: Term,
+    pub(crate) replica: ReplicaId,
+    /// Whether that is not the leader of the term, but a follower that passes them on.
+    pub(crate) relays: bool,
+}
+
+pub(crate) struct Forwarder {
+    me: Endpoint,
+    /// Admitted, and waiting to be numbered.
+    unsealed: Vec<Submission>,
+    is_barrier_wanted: bool,
+    /// The least time between two messages.
+    interval: Duration,
+    sealed_at: Duration,
+    next_number: u64,
+    /// Numbered and not final. `None` is a barrier.
+    outstanding: BTreeMap<u64, Option<Submission>>,
+    /// The newest barrier. It does the job of all earlier ones, so no other is kept.
+    barrier: u64,
+    target: Option<Target>,
+    /// The target needs nothing below this number. It is at most `sent`.
+    acknowledged: u64,
+    /// Everything outstanding below this number has been sent to the target.
+    sent: u64,
+    /// Since when something has been waiting for `acknowledged` to move.
+    waiting_since: Duration,
+    resent_at: Duration,
+}
+
+impl Forwarder {
+    pub(super) fn new(me: Endpoint, tuning: &Tuning) -> Self {
+        Self {
+            me,
+            unsealed: Vec::new(),
+            is_barrier_wanted: false,
+            interval: tuning.parcel_interval,
+            sealed_at: Duration::ZERO,
+            next_number: 0,
+            outstanding: BTreeMap::new(),
+            barrier: u64::MAX,
+            target: None,
+            acknowledged: 0,
+            sent: 0,
+            waiting_since: Duration::ZERO,
+            resent_at: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn push(&mut self, batch: Submission) {
+        self.unsealed.push(batch);
+    }
+
+    /// Makes sure that a barrier goes out, and returns the next number. All from that number on is
+    /// first sent after this call, so any of it is a barrier for the caller.
+    pub(crate) fn barrier(&mut self) -> u64 {
+        self.is_barrier_wanted = true;
+        self.next_number
+    }
+
+    pub(crate) fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
+    }
+
+    /// When to [`seal`](Self::seal). The timer runs after every message, even with nothing for the
+    /// next one yet, so that the batches which arrive meanwhile need not each wake the replica.
+    pub(crate) fn due(&self, now: Duration) -> Option<Duration> {
+        let due = self.sealed_at + self.interval;
+        (self.has_unsealed() || due > now).then_some(due)
+    }
+
+    /// Numbers all that was admitted since the last time.
+    pub(crate) fn seal(&mut self, now: Duration) {
+        if !self.is_waiting() {
+            self.waiting_since = now;
+        }
+        for batch in self.unsealed.drain(..) {
+            self.outstanding.insert(self.next_number, Some(batch));
+            self.next_number += 1;
+        }
+        if mem::take(&mut self.is_barrier_wanted) {
+            self.outstanding.remove(&mem::replace(&mut self.barrier, self.next_number));
+            self.outstanding.insert(self.next_number, None);
+            self.next_number += 1;
+        }
+        self.sealed_at = now;
+    }
+
+    /// Sends everything to `target` from now on. Returns how much that means sending again.
+    pub(crate) fn follow(&mut self, target: Target, now: Duration) -> usize {
+        if self.target.replace(target) == Some(target) {
+            return 0;
+        }
+        (self.acknowledged, self.waiting_since) = (0, now);
+        self.go_back(now)
+    }
+
+    /// The leader of `term` has all that it needs below `number`.
+    pub(crate) fn on_acknowledged(&mut self, term: Term, number: u64, now: Duration) {
+        let number = number.min(self.next_number);
+        if self.target.is_some_and(|target| target.term == term) && number > self.acknowledged {
+            (self.acknowledged, self.sent, self.waiting_since) =
+                (number, self.sent.max(number), now);
+        }
+    }
+
+    /// Messages to `peer` may have been lost. Returns how much is to be sent again.
+    pub(crate) fn on_reconnected(&mut self, peer: ReplicaId, now: Duration) -> usize {
+        if self.target.is_some_and(|target| target.replica == peer) { self.go_back(now) } else { 0 }
+    }
+
+    /// Runs at every heartbeat. Returns how much is to be sent again.
+    pub(crate) fn review(&mut self, now: Duration) -> usize {
+        let is_overdue = self.waiting_since.max(self.resent_at) + RESEND_AFTER <= now;
+        if is_overdue && self.is_waiting() { self.go_back(now) } else { 0 }
+    }
+
+    /// The next message to send. Its batches have consecutive numbers.
+    pub(crate) fn next_message(&mut self) -> Option<(Target, Forward)> {
+        let target = self.target?;
+        let unsent = self.outstanding.range(self.sent..);
+        let first = *unsent.clone().next()?.0;
+        let (mut batches, mut bytes) = (Vec::new(), Vec::new());
+        for ((number, batch), expected) in unsent.zip(first..) {
+            if *number != expected || bytes.len() >= MESSAGE_BYTES_MAX {
+                break;
+            }
+            batches.push(batch.as_ref().map(|batch| {
+                bytes.extend_from_slice(&batch.bytes);
+                let Submission { member, weight, transfers, .. } = *batch;
+                Forwarded { member, weight, transfers, size: batch.size() as u32 }
+            }));
+        }
+        let after = mem::replace(&mut self.sent, first + batches.len() as u64);
+        let Endpoint { replica, incarnation } = self.me;
+        let first = Ticket { replica, incarnation, number: first };
+        Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))
+    }
+
+    /// Sends all that is not final once more, under new numbers. The leader may have ordered it in a
+    /// block that this replica will never read.
+    pub(crate) fn renumber(&mut self) {
+        self.is_barrier_wanted |= self.outstanding.contains_key(&self.barrier);
+        self.unsealed.splice(..0, mem::take(&mut self.outstanding).into_values().flatten());
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.outstanding.is_empty() && !self.has_unsealed()
+    }
+
+    pub(crate) fn is_stalled(&self, now: Duration) -> bool {
+        self.is_waiting() && self.waiting_since + STALLED_AFTER <= now
+    }
+
+    /// Whether this incarnation of this gateway issued the ticket.
+    pub(super) fn issued(&self, ticket: &Ticket) -> bool {
+        (ticket.replica, ticket.incarnation) == (self.me.replica, self.me.incarnation)
+    }
+
+    /// Lets go of a batch that is final.
+    pub(super) fn finish(&mut self, number: u64) -> Option<Submission> {
+        self.outstanding.remove(&number).flatten()
+    }
+
+    /// Lets go of the barrier, if that is what became final.
+    pub(super) fn pass_barrier(&mut self, number: u64) {
+        if number == self.barrier {
+            self.outstanding.remove(&number);
+        }
+    }
+
+    fn has_unsealed(&self) -> bool {
+        !self.unsealed.is_empty() || self.is_barrier_wanted
+    }
+
+    /// Whether anything is neither final nor acknowledged.
+    fn is_waiting(&self) -> bool {
+        self.outstanding.last_key_value().is_some_and(|(last, _)| *last >= self.acknowledged)
+    }
+
+    fn go_back(&mut self, now: Duration) -> usize {
+        (self.sent, self.resent_at) = (self.acknowledged, now);
+        self.outstanding.range(self.sent..).count()
+    }
+}

@@ -1,0 +1,110 @@
+//! The gateway: every replica's role towards its own members.
+//!
+//! A batch is let in by [`admit`](Gateway::admit), goes to the leader through `forward`, and comes
+//! back in a final block, from which `answer` makes the reply. Reads wait in `read`.
+//!
+//! A gateway keeps no queue. What the cluster cannot take yet waits at the leader, which alone knows
+//! at once how much that is, and beyond a member's credit it waits at the client.
+
+mod answer;
+mod forward;
+mod read;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kestrel_types::{Height, RulesVersion};
+
+pub(crate) use self::forward::Target;
+use self::{forward::Forwarder, read::Reads};
+use crate::{
+    config::Tuning,
+    context::Context,
+    flow::Credits,
+    interface::{CallId, Freshness, Reply, Retry, Submission},
+    message::Endpoint,
+};
+
+/// What a refused member is told to wait: about half a trip through the pipeline.
+const RETRY_AFTER: Duration = Duration::from_millis(60);
+
+pub(crate) struct Gateway {
+    credits: Credits,
+    /// By the last word of any leader.
+    admission_rate: u64,
+    pub(crate) forwarder: Forwarder,
+    /// The batches that are final, and wait for the history's word on their repeats.
+    resolving: BTreeMap<CallId, Submission>,
+    reads: Reads,
+}
+
+impl Gateway {
+    pub(crate) fn new(me: Endpoint, archived: Height, tuning: &Tuning) -> Self {
+        Self {
+            credits: Credits::new(tuning.gateway_transfers_max, tuning.gateway_bytes_max),
+            admission_rate: u64::MAX,
+            forwarder: Forwarder::new(me, tuning),
+            resolving: BTreeMap::new(),
+            reads: Reads::new(archived),
+        }
+    }
+
+    /// Takes a batch, or refuses it. `rules` are the newest that are final. Rules only get newer, so
+    /// whichever block takes the batch can read all that these can.
+    pub(crate) fn admit(&mut self, batch: Submission, rules: RulesVersion, cx: &mut Context<'_>) {
+        let Submission { call, member, weight, transfers, .. } = batch;
+        if batch.rules_min > rules {
+            cx.reply(Reply::Retry(call, Retry::NotInRules));
+        } else if self.credits.admit(member, weight, transfers.into(), batch.size()) {
+            self.forwarder.push(batch);
+        } else {
+            cx.reply(Reply::Retry(call, Retry::Overloaded(RETRY_AFTER)));
+        }
+    }
+
+    pub(crate) fn read(&mut self, call: CallId, freshness: Freshness, cx: &mut Context<'_>) {
+        match freshness {
+            Freshness::AtLeast(height) if height <= self.reads.archived() => {
+                cx.reply(Reply::Readable(call, self.reads.archived()));
+            }
+            _ if self.reads.is_full() => {
+                cx.reply(Reply::Retry(call, Retry::Overloaded(RETRY_AFTER)))
+            }
+            Freshness::AtLeast(height) => self.reads.wait_for_height(call, height, cx.now),
+            Freshness::Linearizable => {
+                self.reads.wait_for_barrier(call, self.forwarder.barrier(), cx.now);
+            }
+        }
+    }
+
+    pub(crate) fn on_archived(&mut self, height: Height, cx: &mut Context<'_>) {
+        self.reads.on_archived(height, cx);
+    }
+
+    /// Runs at every heartbeat, with the leader's admission rate if it is known. The last one holds
+    /// through an election. In a longer outage, what members send could only pile up.
+    pub(crate) fn review(&mut self, rate: Option<u64>, is_leaderless: bool, cx: &mut Context<'_>) {
+        self.admission_rate = rate.unwrap_or(self.admission_rate);
+        self.credits.update(if is_leaderless { 0 } else { self.admission_rate });
+        self.reads.expire(cx);
+    }
+
+    /// How many transfers a member of weight one may have unanswered.
+    pub(crate) fn credit(&self) -> u64 {
+        self.credits.credit()
+    }
+
+    /// The memory that its members' batches hold.
+    pub(crate) fn bytes(&self) -> usize {
+        self.credits.bytes()
+    }
+
+    /// How far the history can be read.
+    pub(crate) fn archived(&self) -> Height {
+        self.reads.archived()
+    }
+
+    /// Whether every call has had its reply.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.credits.bytes() == 0 && self.reads.is_empty()
+    }
+}

@@ -1,0 +1,126 @@
+//! A replica's opinion of itself: whether it is fit to lead, and whether it is fit to serve.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::{Height, ReplicaId};
+
+use crate::{average::Average, config::Tuning, context::Context, log::Log, placement::Map};
+
+/// A replica is slow when its lag is above this, and several times the median replica's.
+const SLOW_LAG: Duration = Duration::from_millis(30);
+/// It counts as such for this much longer, which bridges the gaps between its heartbeats.
+const SLOW_HOLD: Duration = Duration::from_millis(300);
+/// A leader that has made way stays out for this long, since it may be slow only while it leads.
+const ASIDE_FOR: Duration = Duration::from_secs(15);
+/// When most replicas lag, so may a sound leader's messages. Timeouts grow by this many such lags.
+const SLACK_LAGS: u32 = 3;
+/// A replica that is further than this behind the certificates should not be used.
+const BEHIND_MAX: Duration = Duration::from_millis(500);
+/// It is used again, as is one that was out of touch, once it is within this.
+const CAUGHT_UP: Duration = Duration::from_millis(150);
+/// Nor should a replica be used that has known no leader for longer than an election explains.
+const LEADERLESS_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// How long execution, the disk or this thread have been keeping work waiting.
+    lag: Average,
+    slow_until: Duration,
+    /// Added to the election timeout while the whole cluster lags.
+    slack: Duration,
+    /// When this replica was last in touch with a leader or, being one, with a majority.
+    led_at: Option<Duration>,
+    /// How far blocks were certified at each recent heartbeat. The first should be final here.
+    certified: VecDeque<(Duration, Height)>,
+    is_draining: bool,
+}
+
+impl Health {
+    /// Runs at every heartbeat. `lateness` is how late that is.
+    pub(crate) fn review(
+        &mut self,
+        lateness: Duration,
+        certified: Height,
+        log: &Log,
+        cx: &Context<'_>,
+    ) {
+        let now = cx.now;
+        // What was certified meanwhile is not new, although it is news here.
+        if self.is_leaderless(now) {
+            self.certified.clear();
+        }
+        self.certified.push_back((now, certified));
+        let allowed =
+            if self.is_behind(log.chain().final_height()) { CAUGHT_UP } else { BEHIND_MAX };
+        while self.certified.get(1).is_some_and(|(at, _)| now - *at >= allowed) {
+            self.certified.pop_front();
+        }
+
+        let executing = now - log.chain().executing_since().unwrap_or(now);
+        let lag = lateness.max(executing).max(log.writer.lag(now));
+        // A backlog at any worker, the archive too, stops a leader from cutting blocks.
+        let lag = if log.is_backlogged(cx.tuning) { Duration::MAX } else { lag };
+        // One long pause is not slowness.
+        self.lag.add(lag.min(3 * SLOW_LAG));
+        let mut lags = Vec::from_iter(cx.peers.live(now).map(|(_, heartbeat)| heartbeat.lag));
+        lags.sort_unstable();
+        let (own, median) = (self.lag(), lags.get(lags.len() / 2));
+        if own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median) {
+            self.slow_until = self.slow_until.max(now + SLOW_HOLD);
+        }
+        self.slack = median.map_or(Duration::ZERO, |median| own.min(*median)) * SLACK_LAGS;
+    }
+
+    pub(crate) fn lag(&self) -> Duration {
+        self.lag.get()
+    }
+
+    /// Whether it has lately been much slower than the others, and so should not lead.
+    pub(crate) fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
+    /// It has given up the lead for its own fault.
+    pub(crate) fn stand_aside(&mut self, now: Duration) {
+        self.slow_until = now + ASIDE_FOR;
+    }
+
+    pub(crate) fn election_timeout(&self, tuning: &Tuning) -> Duration {
+        tuning.election_timeout + self.slack
+    }
+
+    pub(crate) fn note_led(&mut self, now: Duration) {
+        self.led_at = Some(now);
+    }
+
+    pub(crate) fn leaderless_for(&self, now: Duration) -> Duration {
+        self.led_at.map_or(Duration::MAX, |at| now - at)
+    }
+
+    pub(crate) fn is_leaderless(&self, now: Duration) -> bool {
+        self.leaderless_for(now) >= LEADERLESS_MAX
+    }
+
+    /// Whether a block that was certified a while ago is still not final here.
+    pub(crate) fn is_behind(&self, final_height: Height) -> bool {
+        self.certified.front().is_some_and(|(_, certified)| *certified > final_height)
+    }
+
+    /// The process is about to stop.
+    pub(crate) fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// The voters of `map` that could lead, best first.
+    pub(crate) fn successors(&self, map: &Map, cx: &Context<'_>) -> Vec<ReplicaId> {
+        let is_slow = |id| if id == cx.id() { self.is_slow(cx.now) } else { cx.peers.is_slow(id) };
+        let mut ids = map.voters().to_vec();
+        ids.retain(|id| *id != cx.id() || !self.is_draining);
+        ids.sort_by_cached_key(|id| (is_slow(*id), map.worst_floor(*id).as_millis(), *id));
+        ids
+    }
+}

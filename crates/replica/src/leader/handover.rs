@@ -1,0 +1,158 @@
+//! When a leader should make way: because it is stopping, slow or badly placed, or because it
+//! cannot get blocks certified. None of this bears on safety.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::{Height, ReplicaId};
+
+use crate::{context::Context, health::Health, log::Chain, message::Standing, placement::Map};
+
+/// A move must gain this much, besides what the measurements leave uncertain.
+const GAIN_MIN: Duration = Duration::from_micros(800);
+/// The reason for a move must hold this long.
+const CONFIRM_FOR: Duration = Duration::from_millis(600);
+/// Or this long, if it may be only that a replica is being restarted or is catching up.
+const CONFIRM_FOR_RESTART: Duration = Duration::from_secs(5);
+/// Or this long, if it is that the leader is slow. Anything shorter may be a hiccup.
+const CONFIRM_FOR_SLOW: Duration = Duration::from_secs(1);
+/// A move holds up this much time's worth of transfers, for about as long.
+const MOVE_STALL: Duration = Duration::from_millis(100);
+/// A leader gives up after this long without finality, if some replica is out of its reach.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// What the leader should do.
+pub(crate) enum Verdict {
+    Stay,
+    /// Tell this replica to stand for election at once.
+    HandOver(ReplicaId),
+    StepDown,
+}
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    /// The final height, and since when blocks have waited on top of it.
+    stalled_since: Option<(Height, Duration)>,
+    /// Since when a better leader has been known.
+    misplaced_since: Option<Duration>,
+    /// A peer counts as restarting until then: it is a voter only a round trip after it is back.
+    restart_until: Duration,
+    /// No block is cut until then, so that the successor's log is as long as any.
+    under_way_until: Option<Duration>,
+    /// Where the log ended at each heartbeat, for about the last [`CONFIRM_FOR`].
+    ends: VecDeque<(Duration, Height)>,
+    is_placed: bool,
+}
+
+impl Handover {
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.under_way_until.is_some()
+    }
+
+    /// Whether every live peer has been measured, and none would make a better leader.
+    pub(crate) fn is_placed(&self) -> bool {
+        self.is_placed
+    }
+
+    /// Runs at every heartbeat. `keeps_up` says whether a follower has been sent the whole log, and
+    /// has been taking what was sent.
+    pub(crate) fn review(
+        &mut self,
+        map: &Map,
+        chain: &Chain,
+        keeps_up: impl Fn(ReplicaId) -> bool,
+        health: &mut Health,
+        cx: &Context<'_>,
+    ) -> Verdict {
+        let now = cx.now;
+        self.ends.push_back((now, chain.end().height));
+        self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
+        if self.is_stalled(chain, cx) {
+            health.stand_aside(now);
+            return Verdict::StepDown;
+        }
+        if health.leaderless_for(now) > health.election_timeout(cx.tuning) {
+            return Verdict::StepDown;
+        }
+        self.under_way_until.take_if(|until| *until <= now);
+        if expects_a_return(cx) {
+            self.restart_until = now + CONFIRM_FOR;
+        }
+        let better = better_leader(map, health, cx);
+        self.is_placed = better.is_none() && map.is_complete();
+        let Some(to) = better.filter(|_| !self.is_under_way()) else {
+            self.misplaced_since = None;
+            return Verdict::Stay;
+        };
+        let since = *self.misplaced_since.get_or_insert(now);
+        let confirm_for = match health.is_slow(now) {
+            true => CONFIRM_FOR_SLOW,
+            false if now < self.restart_until => CONFIRM_FOR_RESTART,
+            false => CONFIRM_FOR.max(self.payback_time(map, to, cx)),
+        };
+        let is_time = now - since >= confirm_for && self.is_within_call(to, cx);
+        if !keeps_up(to) || !(is_time || health.is_draining()) {
+            return Verdict::Stay;
+        }
+        if health.is_slow(now) {
+            health.stand_aside(now);
+        }
+        self.under_way_until = Some(now + 2 * cx.tuning.election_timeout);
+        Verdict::HandOver(to)
+    }
+
+    /// How long staying takes to cost members as much as moving would. Waiting that long never costs
+    /// more than twice the best choice, whether or not the replica that tipped the map tips it back.
+    fn payback_time(&self, map: &Map, to: ReplicaId, cx: &Context<'_>) -> Duration {
+        let gain = map.worst_floor(cx.id()).saturating_sub(map.worst_floor(to)).max(GAIN_MIN);
+        let is_busy = self.ends.front().map(|it| it.1) != self.ends.back().map(|it| it.1);
+        let stall = if is_busy { MOVE_STALL } else { Duration::ZERO };
+        stall.mul_f64(stall.div_duration_f64(gain))
+    }
+
+    /// Whether the blocks on their way to `follower` are so recent that the word to take over, which
+    /// goes behind them, would arrive before this leader gives up and cuts more. Too late, it would
+    /// unseat the leader for a candidate that cannot win.
+    fn is_within_call(&self, follower: ReplicaId, cx: &Context<'_>) -> bool {
+        let Some(heartbeat) = cx.peers.live_heartbeat(follower, cx.now) else { return false };
+        let allowed =
+            cx.peers.round_trip(follower).unwrap_or_default() + cx.tuning.election_timeout;
+        let mut overdue = self.ends.iter().filter(|(at, _)| cx.now - *at > allowed);
+        overdue.all(|(_, end)| heartbeat.ordered >= *end)
+    }
+
+    /// Whether this leader should let another try. A majority that answers its heartbeats, and so
+    /// elects nobody else, may still be unable to certify: one of them may have a stuck disk, say.
+    /// A leader that also reaches the replicas that this one cannot might not need that one.
+    fn is_stalled(&mut self, chain: &Chain, cx: &Context<'_>) -> bool {
+        if chain.blocks() == 0 || cx.peers.absent(cx.now).next().is_none() {
+            self.stalled_since = None;
+            return false;
+        }
+        self.stalled_since.take_if(|(height, _)| *height != chain.final_height());
+        let (_, since) = *self.stalled_since.get_or_insert((chain.final_height(), cx.now));
+        cx.now - since >= STALLED_AFTER
+    }
+}
+
+fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<ReplicaId> {
+    let me = cx.id();
+    if health.is_draining() {
+        return health.successors(&map.clone().without(me), cx).first().copied();
+    }
+    let best = *health.successors(map, cx).first().filter(|best| **best != me)?;
+    if health.is_slow(cx.now) {
+        return Some(best).filter(|best| !cx.peers.is_slow(*best));
+    }
+    let margin = GAIN_MIN + 2 * cx.peers.uncertainty(cx.now);
+    let gains = map.worst_floor(best).saturating_add(margin) < map.worst_floor(me);
+    (cx.tuning.place_leader && map.is_complete() && gains).then_some(best)
+}
+
+/// Whether some peer was last heard to be stopping, or is catching up, or is slow, as it is for a
+/// moment after that.
+fn expects_a_return(cx: &Context<'_>) -> bool {
+    let mut last = cx.peers.others().filter_map(|id| cx.peers.last_heartbeat(id));
+    let mut live = cx.peers.live(cx.now);
+    last.any(|heartbeat| heartbeat.standing == Standing::Draining)
+        || live.any(|(_, heartbeat)| heartbeat.standing != Standing::Active || heartbeat.is_slow)
+}

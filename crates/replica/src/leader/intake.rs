@@ -1,0 +1,127 @@
+//! What gateways have sent for one term, from its arrival until it is in a block.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kestrel_types::{Incarnation, Parcel, ReplicaId, Term, Ticket};
+use rangemap::RangeSet;
+
+use crate::{
+    flow::{Budget, FairQueue},
+    message::{Endpoint, Forward, Forwarded},
+};
+
+/// A candidate has one too, so that batches which travel with the votes are in its first blocks.
+pub(crate) struct Intake {
+    term: Term,
+    /// The numbers of each gateway that need not be sent again in this term.
+    received: BTreeMap<(ReplicaId, Incarnation), RangeSet<u64>>,
+    /// One encoded batch in each, or nothing for a barrier.
+    queue: FairQueue<(Ticket, Bytes)>,
+    /// How many of the queue's transfers came through each gateway.
+    transfers: BTreeMap<ReplicaId, u64>,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl Intake {
+    /// It takes no more while it holds `bytes_max`. Gateways then send again.
+    pub(crate) fn new(term: Term, bytes_max: usize) -> Self {
+        let (received, queue, transfers) = Default::default();
+        Self { term, received, queue, transfers, bytes: 0, bytes_max }
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Queues what is new in a message.
+    pub(crate) fn receive(&mut self, message: Forward) {
+        let Some(end) = message.end().filter(|_| message.term == self.term) else { return };
+        if self.bytes >= self.bytes_max {
+            return;
+        }
+        let Forward { after, first, batches, mut bytes, .. } = message;
+        let received = self.received.entry((first.replica, first.incarnation)).or_default();
+        for (batch, number) in batches.into_iter().zip(first.number..) {
+            let bytes = bytes.split_to(batch.map_or(0, |batch| batch.size as usize));
+            if received.contains(&number) {
+                continue;
+            }
+            self.bytes += size(&bytes);
+            let item = (Ticket { number, ..first }, bytes);
+            match batch {
+                Some(Forwarded { member, weight, transfers, .. }) => {
+                    *self.transfers.entry(first.replica).or_default() += u64::from(transfers);
+                    self.queue.push(member, weight, transfers.into(), item);
+                }
+                None => self.queue.push_front(item),
+            }
+        }
+        received.insert(after..end);
+    }
+
+    /// The number below which nothing more is needed from this gateway.
+    pub(crate) fn acknowledged(&self, gateway: Endpoint) -> u64 {
+        let received = self.received.get(&(gateway.replica, gateway.incarnation));
+        received.and_then(|received| received.get(&0)).map_or(0, |prefix| prefix.end)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(super) fn transfers(&self) -> u64 {
+        self.transfers.values().sum()
+    }
+
+    /// Whether most of what is queued came through `gateway`.
+    pub(super) fn is_mostly_from(&self, gateway: ReplicaId) -> bool {
+        self.transfers.get(&gateway).is_some_and(|theirs| 2 * theirs > self.transfers())
+    }
+
+    /// Whether members that use less than their share have batches waiting in front of a backlog
+    /// that fills the budget.
+    pub(super) fn has_light_before_backlog(&self, budget: Budget) -> bool {
+        self.queue.is_next_light() && self.transfers() > budget.transfers
+    }
+
+    /// Takes batches until they reach the budget, and perhaps `only_light` members'. Returns them as
+    /// parcels, and what they come to.
+    pub(super) fn take(&mut self, budget: Budget, only_light: bool) -> (Vec<Parcel>, Budget) {
+        let (mut batches, mut taken) = (Vec::new(), Budget { transfers: 0, bytes: 0 });
+        let mut parcel_bytes = 0;
+        while taken.transfers < budget.transfers
+            && taken.bytes < budget.bytes
+            && (!only_light || self.queue.is_next_light())
+            && let Some(((ticket, bytes), transfers)) = self.queue.pop()
+        {
+            *self.transfers.entry(ticket.replica).or_default() -= transfers;
+            taken.transfers += transfers;
+            taken.bytes += bytes.len();
+            parcel_bytes += size(&bytes);
+            batches.push((ticket, bytes));
+        }
+        self.bytes -= parcel_bytes;
+        batches.sort_unstable_by_key(|(ticket, _)| *ticket);
+        (batches.chunk_by(continues).map(parcel).collect(), taken)
+    }
+}
+
+/// Whether two batches can share a ticket. A barrier takes no bytes, so only its own shows it.
+fn continues((last, before): &(Ticket, Bytes), (next, after): &(Ticket, Bytes)) -> bool {
+    *next == Ticket { number: last.number + 1, ..*last } && !before.is_empty() && !after.is_empty()
+}
+
+fn parcel(run: &[(Ticket, Bytes)]) -> Parcel {
+    let bytes = match run {
+        [(_, only)] => only.clone(),
+        _ => Vec::from_iter(run.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
+    };
+    Parcel { ticket: run[0].0, bytes }
+}
+
+/// What a batch takes in the queue.
+fn size(bytes: &Bytes) -> usize {
+    size_of::<(Ticket, Bytes)>() + bytes.len()
+}

@@ -1,0 +1,170 @@
+//! The leader: the role that cuts blocks. A [`Leader`] exists only while its replica leads, so
+//! nothing of one term is carried into the next.
+//!
+//! Batches arrive in the `intake` and leave it in blocks, as fast as the flow controller allows.
+//! `handover` says when another replica should lead.
+
+mod handover;
+mod intake;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_types::{Block, BlockTime, Height, ReplicaId, Support};
+
+pub(crate) use self::{
+    handover::{Handover, Verdict},
+    intake::Intake,
+};
+use crate::{
+    config::{Pipeline, Tuning},
+    context::Context,
+    flow::{Admission, Budget, FlowController, Limits, Report},
+    log::Log,
+    message::Forward,
+    placement::Map,
+};
+
+pub(crate) struct Leader {
+    intake: Intake,
+    flow: FlowController,
+    pub(crate) handover: Handover,
+    /// The gateway with the longest way, and what has come from it.
+    farthest: Option<ReplicaId>,
+    heard: Heard,
+    /// Whether the last block left out batches that there was time for, so that the next goes at once.
+    is_continued: bool,
+}
+
+/// A transfer is batched twice, at its gateway and here. The farthest gateway has no time to spare
+/// for that, so a block is cut the moment that its message arrives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Heard {
+    /// Its message is in the queue, and the block should go.
+    Now,
+    /// So the next is about due, and the block should wait for it.
+    InLastBlock,
+    NotLately,
+}
+
+impl Leader {
+    pub(crate) fn new(intake: Intake, log: &Log, cx: &Context<'_>) -> Self {
+        let mut leader = Self {
+            intake,
+            flow: FlowController::new(limits(cx.tuning, cx.peers.replicas())),
+            handover: Handover::default(),
+            farthest: None,
+            heard: Heard::NotLately,
+            is_continued: false,
+        };
+        leader.review(&Map::new(cx.peers, cx.now), log, cx);
+        leader
+    }
+
+    pub(crate) fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
+    pub(crate) fn receive(&mut self, message: Forward) {
+        if Some(message.first.replica) == self.farthest {
+            self.heard = Heard::Now;
+        }
+        self.intake.receive(message);
+    }
+
+    /// Runs at every heartbeat.
+    pub(crate) fn review(&mut self, map: &Map, log: &Log, cx: &Context<'_>) {
+        // Without speculation, a block goes round once to be committed and again to be certified.
+        let rounds = if cx.tuning.pipeline == Pipeline::Speculative { 1 } else { 2 };
+        let theirs = cx.peers.live(cx.now).map(|(replica, heartbeat)| {
+            let votes = map.voters().contains(&replica) && !heartbeat.is_slow;
+            let vote_time = votes.then(|| cx.peers.round_trip_or_far(replica) * rounds);
+            let is_source = heartbeat.is_serving && self.intake.is_mostly_from(replica);
+            Report { replica, capacity: heartbeat.capacity, vote_time, is_source }
+        });
+        let capacity = log.chain().capacity();
+        let own = Report {
+            replica: cx.id(),
+            capacity,
+            vote_time: Some(Duration::ZERO),
+            is_source: false,
+        };
+        self.flow.update(&Vec::from_iter(theirs.chain([own])), cx.quorum());
+        self.farthest = map.farthest_gateway(cx.id()).map(|(gateway, _)| gateway);
+    }
+
+    pub(crate) fn admission(&self, log: &Log) -> Admission {
+        self.flow.admission(log.chain().execution_rate(), self.intake.transfers())
+    }
+
+    /// When the next block is to be cut, if anything is waiting and may go.
+    ///
+    /// A new leader's empty block comes from Raft itself, and so passes a full window: one that is
+    /// full of inherited blocks becomes final only through it.
+    pub(crate) fn block_due(&self, log: &Log, now: Duration, tuning: &Tuning) -> Option<Duration> {
+        if self.intake.is_empty() || self.handover.is_under_way() || !log.has_room(tuning) {
+            return None;
+        }
+        self.flow.budget(&log.chain().executor(now))?;
+        let (usual, leeway) = (self.flow.batch_due(), tuning.block_interval / 2);
+        let due = match self.heard {
+            _ if self.is_continued => Duration::ZERO,
+            Heard::Now => usual.saturating_sub(leeway),
+            Heard::InLastBlock => usual + leeway,
+            Heard::NotLately => usual,
+        };
+        Some(due.max(self.flow.paced_until()))
+    }
+
+    /// Makes the block that is due, to follow the end of the log. Its salt is drawn from `entropy`.
+    pub(crate) fn cut(
+        &mut self,
+        time: BlockTime,
+        entropy: &[u8; 32],
+        log: &Log,
+        cx: &Context<'_>,
+    ) -> Bytes {
+        let chain = log.chain();
+        let budget = self.flow.budget(&chain.executor(cx.now)).expect("a block is due");
+        let bytes = budget.bytes.min(cx.tuning.block_bytes_max);
+        // No transfer is final before its whole block is executed. So under overload, light members
+        // get a small block of their own, right in front of the large one.
+        let only_light = !self.is_continued
+            && cx.tuning.pipeline != Pipeline::Serial
+            && self.intake.has_light_before_backlog(budget);
+        let (parcels, taken) = self.intake.take(Budget { bytes, ..budget }, only_light);
+        let has_left_room = only_light && taken.transfers < budget.transfers;
+        self.is_continued = has_left_room || taken.bytes >= cx.tuning.block_bytes_max;
+        let height = chain.end().height.next();
+        let position = [self.intake.term().0, height.0].map(u64::to_le_bytes);
+        let salt = blake3::keyed_hash(entropy, position.as_flattened());
+        let block = Block::pack_with(time, salt.as_bytes(), &attest(log, cx), &parcels);
+
+        let held = Budget { bytes: block.len(), ..taken };
+        self.flow.on_cut(cx.now, height, held, chain.execution_rate());
+        self.heard = if self.heard == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
+        block
+    }
+
+    pub(crate) fn on_final(&mut self, height: Height, now: Duration) {
+        self.flow.on_final(now, height);
+    }
+}
+
+fn limits(tuning: &Tuning, replicas: usize) -> Limits {
+    // With one block at a time nothing can queue behind it, so it should hold all that there is.
+    let quantum = match tuning.pipeline {
+        Pipeline::Speculative | Pipeline::Ordered => tuning.block_work_max,
+        Pipeline::Serial => tuning.election_timeout,
+    };
+    let followers = replicas as u64 - 1;
+    let link_rate = tuning.link_bytes_per_second.and_then(|rate| rate.checked_div(followers));
+    Limits { interval: tuning.block_interval, quantum, link_rate }
+}
+
+/// Which rules the replicas can run. That takes room in a block only during an upgrade.
+fn attest(log: &Log, cx: &Context<'_>) -> Support {
+    let support = cx.peers.support(cx.now);
+    let in_force = Some(log.chain().final_header().next_rules);
+    if support.0.iter().any(|newest| *newest > in_force) { support } else { Support::default() }
+}

@@ -1,0 +1,192 @@
+//! This replica's copy of the replicated log, with Raft's hard state.
+//!
+//! Every change goes through [`Log`], which keeps its two halves in step: `speculate` holds the
+//! blocks that are not final and has them executed, and `persist` has them written to disk.
+
+mod persist;
+mod speculate;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kestrel_types::{
+    Block, Certificate, Executed, FinalBlock, Header, Height, Promise, Record, ReplicaId, Term,
+};
+
+pub(crate) use self::{persist::Writer, speculate::Chain};
+use crate::{
+    config::Tuning,
+    context::Context,
+    interface::{ArchiveJob, Command, ExecutionJob, Notice, WriteId},
+};
+
+/// How long a block's sync waits for its execution.
+const HEADER_WAIT_MAX: Duration = Duration::from_millis(2);
+
+pub(crate) struct Log {
+    /// Its term is at least that of every block, and never falls.
+    hard_state: Promise,
+    chain: Chain,
+    pub(crate) writer: Writer,
+    /// The final blocks that the archive has yet to take, with their sizes.
+    unarchived: VecDeque<(Height, usize)>,
+    unarchived_bytes: usize,
+}
+
+impl Log {
+    pub(crate) fn new(hard_state: Promise, chain: Chain) -> Self {
+        assert!(chain.end().term <= hard_state.term, "a term is recorded before its blocks");
+        let (writer, unarchived) = Default::default();
+        Self { hard_state, chain, writer, unarchived, unarchived_bytes: 0 }
+    }
+
+    pub(crate) fn hard_state(&self) -> Promise {
+        self.hard_state
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        self.hard_state.term
+    }
+
+    pub(crate) fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub(crate) fn set_hard_state(&mut self, hard_state: Promise) {
+        if hard_state != self.hard_state {
+            assert!(hard_state.term >= self.term(), "terms never fall");
+            self.hard_state = hard_state;
+            self.writer.write(Record::Promise(hard_state));
+        }
+    }
+
+    /// Puts a block into the log, in place of any other at its height and all above that one.
+    pub(crate) fn append(&mut self, block: Block, cx: &mut Context<'_>) {
+        assert!(block.id.term <= self.term(), "a term is recorded before its blocks");
+        if self.chain.contains(block.id) {
+            return;
+        }
+        let parent = block.id.height.previous();
+        let undone = self.chain.truncate(parent);
+        if undone > 0 {
+            cx.command(Command::Execute(ExecutionJob::Rollback(parent)));
+            cx.notice(Notice::RolledBack { blocks: undone });
+        }
+        self.writer.write(Record::Block(block.clone()));
+        self.chain.push(block, cx.now);
+    }
+
+    /// Appends consecutive blocks that came by another way than Raft's. Their parent is in the log.
+    pub(crate) fn adopt(&mut self, blocks: Vec<Block>, cx: &mut Context<'_>) {
+        for block in blocks {
+            self.enter_decided_term(block.id.term, cx.id());
+            self.append(block, cx);
+        }
+    }
+
+    /// Starts afresh from a snapshot's header, which a certificate of `term` proves.
+    pub(crate) fn skip_to(&mut self, header: Header, term: Term, cx: &mut Context<'_>) {
+        self.enter_decided_term(term, cx.id());
+        if !self.chain.skip_to(header, cx.now) {
+            self.writer.write(Record::Restart(header.id()));
+        }
+        cx.command(Command::Archive(ArchiveJob::SkipTo(header)));
+    }
+
+    /// Hands the blocks up to `height` to the execution worker.
+    pub(crate) fn execute_through(&mut self, height: Height, cx: &mut Context<'_>) {
+        while let Some(block) = self.chain.dispatch(height, cx.now) {
+            cx.command(Command::Execute(ExecutionJob::Execute(block)));
+        }
+    }
+
+    pub(crate) fn on_executed(&mut self, executed: Arc<Executed>, now: Duration) {
+        if self.chain.awaits(executed.block.id) {
+            let write = self.writer.write(Record::Header(executed.header));
+            self.chain.on_executed(executed, write, now);
+        }
+    }
+
+    /// When the log worker is to get what has been written. A vote needs a block and its header on
+    /// disk. Execution is usually quicker than a sync, so a block waits a moment for its header, and
+    /// one sync does for both.
+    pub(crate) fn write_due(&self) -> Option<Duration> {
+        let only_blocks = |records: &[Record]| {
+            records.iter().all(|it| matches!(it, Record::Block(_) | Record::Certificate(_)))
+        };
+        let pending = Some(self.writer.pending()).filter(|pending| !pending.is_empty())?;
+        let executing_since = self.chain.executing_since().filter(|_| only_blocks(pending));
+        Some(executing_since.map_or(Duration::ZERO, |since| since + HEADER_WAIT_MAX))
+    }
+
+    pub(crate) fn on_synced(&mut self, write: WriteId, cx: &mut Context<'_>) {
+        self.writer.on_synced(write, cx);
+        self.chain.on_synced(write, cx.now);
+    }
+
+    /// The next header that is on disk with its block, and was not returned before.
+    pub(crate) fn next_durable(&mut self) -> Option<Header> {
+        self.chain.next_durable()
+    }
+
+    /// Makes the certified block final, with all below it. They have been executed.
+    pub(crate) fn finalize(
+        &mut self,
+        certificate: Certificate,
+        cx: &mut Context<'_>,
+    ) -> Arc<[FinalBlock]> {
+        let (certified, mut blocks) = (certificate.claim.block, Vec::new());
+        assert!(self.chain.contains(certified), "only a block of this log becomes final");
+        while self.chain.final_height() < certified.height {
+            let executed = self.chain.pop_final(cx.now);
+            self.unarchived.push_back((executed.header.height, executed.block.bytes.len()));
+            self.unarchived_bytes += executed.block.bytes.len();
+            let own = (executed.block.id == certified).then(|| certificate.clone());
+            blocks.push(FinalBlock { executed, certificate: own });
+        }
+        self.writer.write_lazily(Record::Certificate(certificate), cx);
+        let blocks: Arc<[FinalBlock]> = blocks.into();
+        // In this order: a read that the archive lets through must find the state as far along.
+        cx.command(Command::Execute(ExecutionJob::Finalize(blocks.clone())));
+        cx.command(Command::Archive(ArchiveJob::Append(blocks.clone())));
+        blocks
+    }
+
+    pub(crate) fn on_archived(&mut self, height: Height) {
+        while let Some((_, bytes)) = self.unarchived.pop_front_if(|(at, _)| *at <= height) {
+            self.unarchived_bytes -= bytes;
+        }
+    }
+
+    /// Runs at every heartbeat.
+    pub(crate) fn review(&mut self, now: Duration) {
+        self.chain.review(now);
+    }
+
+    /// Whether this replica's own workers are so far behind that it should take no more blocks. Their
+    /// queues have no other bound. They catch up without anybody's help, so this cannot deadlock.
+    pub(crate) fn is_backlogged(&self, tuning: &Tuning) -> bool {
+        let (bytes_max, blocks_max) = (tuning.window_bytes_max, tuning.window_blocks_max);
+        let unexecuted = self.chain.unexecuted_blocks();
+        unexecuted > 2 * blocks_max
+            || (unexecuted > 0 && self.chain.bytes() > 2 * bytes_max)
+            || self.writer.unsynced_bytes() > 2 * bytes_max
+            || self.unarchived.len() as u64 > 4 * blocks_max
+            || self.unarchived_bytes > 2 * bytes_max
+    }
+
+    /// Whether a leader may add a block: its term is on disk, and memory allows. A lone replica wins
+    /// before its term is on disk, and after a crash could win that term again.
+    pub(crate) fn has_room(&self, tuning: &Tuning) -> bool {
+        self.writer.is_hard_state_synced()
+            && self.chain.blocks() < tuning.window_blocks()
+            && self.chain.bytes() < tuning.window_bytes_max
+            && !self.is_backlogged(tuning)
+    }
+
+    /// Enters a later term, whose election is over, without a vote to give.
+    fn enter_decided_term(&mut self, term: Term, me: ReplicaId) {
+        if term > self.term() {
+            self.set_hard_state(Promise { term, voted_for: Some(me) });
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! Order: Raft, from raft-rs. No other module sees that crate. This one reaches into its progress
+//! tracker, so its version is pinned exactly.
+//!
+//! One entry is one block, and an entry's index is the block's height. raft-rs is never ticked:
+//! the `voter` says when to stand and when to send heartbeats, so its random timeouts play no part.
+//! Nor does it ever send a snapshot. A follower that has fallen behind the leader's memory stops
+//! its Raft instance, pulls what it lacks (see `catch_up`), and starts another, which to Raft looks
+//! like a restart.
+
+mod early;
+mod entries;
+mod wire;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kestrel_types::{BlockId, Height, Promise, ReplicaId, Term};
+use raft::{
+    INVALID_ID, ProgressState, RawNode, StateRole,
+    eraftpb::{self, Entry, MessageType},
+};
+
+use self::{
+    early::Early,
+    entries::Entries,
+    wire::{raft_id, replica_id},
+};
+use crate::{
+    config::{Pipeline, Tuning},
+    context::Context,
+    interface::WriteId,
+    log::Log,
+    message::{Message, RaftKind, RaftMessage, Standing},
+};
+
+/// Appends that may be on their way to one follower: a second's worth at the default interval.
+const APPENDS_IN_FLIGHT_MAX: usize = 512;
+
+pub(crate) struct Order {
+    node: RawNode<Entries>,
+    /// raft-rs's numbers for its batches of output, each with the write that makes it durable.
+    unsynced: VecDeque<(WriteId, u64)>,
+    early: Early,
+}
+
+/// Raft's role. A replica that only asks for pre-votes has promised nothing, and is a follower.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    Follower,
+    Candidate,
+    Leader,
+}
+
+impl Order {
+    pub(crate) fn new(id: ReplicaId, replicas: usize, log: &Log, tuning: &Tuning) -> Self {
+        let log = Entries::new(replicas, log.hard_state(), log.chain());
+        let config = raft::Config {
+            id: raft_id(id),
+            applied: log.base().height.0,
+            pre_vote: true,
+            // On a link that has been idle, a follower must see blocks arrive before it gives up.
+            max_size_per_msg: tuning.block_bytes_max as u64 / 16,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Speculation learns of finality from votes, and has no use for the commit index.
+            skip_bcast_commit: tuning.pipeline == Pipeline::Speculative,
+            ..raft::Config::default()
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
+        Self { node, unsynced: VecDeque::new(), early: Early::default() }
+    }
+
+    /// Takes a peer's message.
+    pub(crate) fn receive(&mut self, from: ReplicaId, message: RaftMessage) {
+        self.early.offer(from, &message, self.end().height);
+        self.step(from, message);
+        while let Some((from, message)) = self.early.take(self.end().height) {
+            if message.term == self.term() {
+                self.step(from, message);
+            }
+        }
+    }
+
+    /// Writes what Raft has decided to the log, and sends its messages.
+    pub(crate) fn flush(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            // A leader's messages may overtake its own disk. Anybody else's speak for what is on it.
+            let after_sync = ready.messages().is_empty();
+            let messages =
+                if after_sync { ready.take_persisted_messages() } else { ready.take_messages() };
+            let blocks = Vec::from_iter(ready.take_entries().into_iter().map(wire::block));
+            let number = ready.number();
+            self.node.mut_store().append(&blocks);
+            self.node.advance_append_async(ready);
+            self.node.advance_apply();
+
+            log.set_hard_state(self.hard_state());
+            blocks.into_iter().for_each(|block| log.append(block, cx));
+            let write = log.writer.all_written();
+            let messages = messages.into_iter().map(|message| self.trim_probe(message));
+            let mut messages = Vec::from_iter(messages.filter_map(wire::from_raft));
+            // raft-rs walks its followers in the order of a hash table; a seeded run must repeat.
+            messages.sort_by_key(|(to, _)| *to);
+            for (to, message) in messages {
+                send(to, message, if after_sync { write } else { WriteId::default() }, log, cx);
+            }
+            self.unsynced.push_back((write, number));
+            self.on_synced(log.writer.synced());
+        }
+        assert_eq!(self.end(), log.chain().end(), "Raft and the log end alike");
+    }
+
+    /// Lets go of the oldest blocks up to `final_height`. Those above `wanted` are kept longer.
+    pub(crate) fn compact(&mut self, final_height: Height, wanted: Height, tuning: &Tuning) {
+        let done = final_height.min(Height(self.node.raft.raft_log.applied));
+        self.node.mut_store().compact(done, wanted, tuning);
+    }
+
+    pub(crate) fn state(&self) -> State {
+        match self.node.raft.state {
+            StateRole::Follower | StateRole::PreCandidate => State::Follower,
+            StateRole::Candidate => State::Candidate,
+            StateRole::Leader => State::Leader,
+        }
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        Term(self.node.raft.term)
+    }
+
+    pub(crate) fn leader(&self) -> Option<ReplicaId> {
+        replica_id(self.node.raft.leader_id)
+    }
+
+    /// The leader, or else the candidate that has this replica's vote.
+    pub(crate) fn leader_or_choice(&self) -> Option<(Term, ReplicaId)> {
+        let raft = &self.node.raft;
+        let spent = raft.vote == raft.id && raft.state != StateRole::Candidate;
+        let choice = replica_id(raft.vote).filter(|_| !spent);
+        Some((self.term(), self.leader().or(choice)?))
+    }
+
+    pub(crate) fn committed(&self) -> Height {
+        Height(self.node.raft.raft_log.committed)
+    }
+
+    pub(crate) fn propose(&mut self, block: Bytes) {
+        let raft = &mut self.node.raft;
+        let appended = raft.append_entry(&mut [Entry { data: block, ..Entry::default() }]);
+        assert!(appended, "Raft is given no bound on uncommitted entries");
+        raft.bcast_append();
+    }
+
+    /// Asks for pre-votes, and then for votes if a majority agrees.
+    pub(crate) fn stand(&mut self) {
+        // A lone replica wins at once, and raft-rs insists that a winner's log is durable.
+        let log = &self.node.raft.raft_log;
+        if log.persisted == log.last_index() {
+            self.node.campaign().expect("standing cannot fail");
+        }
+    }
+
+    /// Stops asking for pre-votes. Nothing has been promised to anyone yet.
+    pub(crate) fn withdraw(&mut self) {
+        if self.node.raft.state == StateRole::PreCandidate {
+            self.step_down();
+        }
+    }
+
+    pub(crate) fn heartbeat(&mut self) {
+        self.node.ping();
+        // A follower that waits for the commit index may have missed it, and heartbeats lack it.
+        if self.node.raft.should_bcast_commit() {
+            self.node.raft.bcast_append();
+        }
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(raft.term, INVALID_ID);
+    }
+
+    /// Whether the whole log has been sent to `follower`, and it has been taking what was sent.
+    pub(crate) fn keeps_up(&self, follower: ReplicaId) -> bool {
+        let raft = &self.node.raft;
+        raft.prs().get(raft_id(follower)).is_some_and(|progress| {
+            progress.state == ProgressState::Replicate
+                && progress.matched > 0
+                && progress.next_idx > raft.raft_log.last_index()
+        })
+    }
+
+    /// Forgets all that an earlier incarnation of `peer` has said.
+    pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        self.early = Early::default();
+        self.probe(peer);
+    }
+
+    /// Forgets what `follower` was believed to hold, and asks it afresh.
+    pub(crate) fn probe(&mut self, follower: ReplicaId) {
+        self.probe_at(follower, Height(self.node.raft.raft_log.last_index()));
+    }
+
+    pub(crate) fn on_synced(&mut self, synced: WriteId) {
+        while let Some((_, number)) = self.unsynced.pop_front_if(|(write, _)| *write <= synced) {
+            self.node.on_persist_ready(number);
+        }
+    }
+
+    fn hard_state(&self) -> Promise {
+        Promise { term: self.term(), voted_for: replica_id(self.node.raft.vote) }
+    }
+
+    fn step(&mut self, from: ReplicaId, message: RaftMessage) {
+        let to = replica_id(self.node.raft.id).expect("this replica has an id");
+        if self.node.raft.state == StateRole::Leader && message.term == self.term() {
+            self.correct_progress(from, &message.kind);
+        }
+        if let Some(message) = wire::to_raft(from, to, message, self.end()) {
+            // The only errors are for kinds of message that `wire` cannot make.
+            let _ = self.node.step(message);
+        }
+    }
+
+    /// Sends `follower` all that follows `parent`, in place of a new leader's probe. A wrong guess
+    /// costs only a rejection.
+    pub(crate) fn stream_after(&mut self, follower: ReplicaId, parent: Height) {
+        let (to, last) = (raft_id(follower), self.end().height.0);
+        let next = parent.max(self.node.store().base().height).next();
+        let raft = &mut self.node.raft;
+        raft.msgs.retain(|sent| (sent.to, sent.msg_type) != (to, MessageType::MsgAppend));
+        let progress = raft.mut_prs().get_mut(to).expect("every replica is a voter");
+        progress.become_replicate();
+        progress.next_idx = next.0;
+        while raft.prs().get(to).is_some_and(|it| it.next_idx <= last && !it.is_paused()) {
+            raft.send_append(to);
+        }
+    }
+
+    /// raft-rs expects that a follower never loses an entry, and that a snapshot helps one that is
+    /// far behind. Here a follower's own word counts.
+    fn correct_progress(&mut self, follower: ReplicaId, kind: &RaftKind) {
+        let Some(progress) = self.node.raft.prs().get(raft_id(follower)) else { return };
+        match *kind {
+            // Once it has matched anything, raft-rs knows where to resume, and which rejections
+            // are stale. Heeding those would send the same blocks again and again.
+            RaftKind::Mismatch { height, .. }
+                if progress.state == ProgressState::Replicate && progress.matched == 0 =>
+            {
+                self.probe_at(follower, height);
+            }
+            RaftKind::HeartbeatReply if progress.next_idx <= self.node.store().base().height.0 => {
+                self.probe(follower);
+            }
+            _ => {}
+        }
+    }
+
+    fn probe_at(&mut self, follower: ReplicaId, parent: Height) {
+        let next = parent.min(self.end().height).next();
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(follower)) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next.0);
+        }
+    }
+
+    pub(crate) fn end(&self) -> BlockId {
+        let log = &self.node.raft.raft_log;
+        BlockId { term: Term(log.last_term()), height: Height(log.last_index()) }
+    }
+
+    /// raft-rs repeats a probe at every heartbeat until it is answered, so several times in each
+    /// round trip. Full ones would jam the link with copies. It needs one block to see any progress.
+    fn trim_probe(&self, mut message: eraftpb::Message) -> eraftpb::Message {
+        let progress = self.node.raft.prs().get(message.to);
+        if progress.is_some_and(|progress| progress.state == ProgressState::Probe) {
+            message.entries.truncate(1);
+        }
+        message
+    }
+}
+
+fn send(to: ReplicaId, message: RaftMessage, after: WriteId, log: &mut Log, cx: &mut Context<'_>) {
+    let standing = cx.peers.standing(to, cx.now);
+    if message.carries_blocks()
+        && matches!(standing, Some(Standing::Suspect | Standing::CatchingUp))
+    {
+        return;
+    }
+    // These speak for no more than the term. Behind a slow disk they would cause elections.
+    let after = match message.kind {
+        RaftKind::HeartbeatReply
+        | RaftKind::Canvass { pre: true, .. }
+        | RaftKind::Ballot { pre: true, .. } => log.writer.hard_state_written(),
+        _ => after,
+    };
+    log.writer.send_after(after, to, Message::Raft(message), cx);
+}

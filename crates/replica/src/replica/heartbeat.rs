@@ -1,0 +1,165 @@
+//! The heartbeat: what a replica tells its peers, and who gets each part of what they tell it.
+
+use std::time::Duration;
+
+use kestrel_types::ReplicaId;
+
+use super::{Replica, report_resent};
+use crate::{
+    catch_up::CatchUp,
+    flow::Admission,
+    interface::Notice,
+    leader::Leader,
+    message::{Leading, Pulse},
+    mode::Mode,
+    placement::Map,
+    voter::Voter,
+};
+
+impl Replica {
+    /// Brings the next heartbeat forward.
+    pub(super) fn heartbeat_soon(&mut self) {
+        self.heartbeat_due = self.heartbeat_due.min(self.shell.clock.monotonic);
+    }
+
+    /// Makes a new leader or standing known at once.
+    pub(super) fn announce(&mut self) {
+        let (now, term, me) = (self.shell.clock.monotonic, self.log.term(), self.shell.peers.me());
+        let is_durable =
+            |id: &ReplicaId| *id != me.replica || self.log.writer.is_hard_state_synced();
+        if let Some(leader) = self.mode.voter().and_then(Voter::leader).filter(is_durable)
+            && self.leader.replace((term, leader)) != Some((term, leader))
+        {
+            self.health.note_led(now);
+            self.shell.context().notice(Notice::Leader { leader, term });
+            self.heartbeat_soon();
+        }
+        let state = (self.standing(), self.mode.voter().is_some());
+        if std::mem::replace(&mut self.announced, state) != state {
+            self.heartbeat_soon();
+        }
+    }
+
+    /// Has every stage review its situation, and sends the heartbeats.
+    pub(super) fn on_heartbeat_timer(&mut self) {
+        let rate = self.admission().map(|admission| admission.rate);
+        let cx = &mut self.shell.context();
+        let (now, certified) = (cx.now, self.certifier.certified());
+        let lateness =
+            now - std::mem::replace(&mut self.heartbeat_due, now + cx.tuning.pulse_interval);
+        self.log.review(now);
+        self.health.review(lateness, certified.height, &self.log, cx);
+        let map = Map::new(cx.peers, now);
+        if let Some(voter) = self.mode.voter_mut() {
+            voter.review(&map, &mut self.health, &mut self.log, cx);
+            if let Some(leader) = voter.as_leader() {
+                let received = leader.intake().acknowledged(cx.peers.me());
+                self.gateway.forwarder.on_acknowledged(self.log.term(), received, now);
+            }
+            if let Some(behind) = voter.left_behind(certified, &self.log, cx) {
+                self.mode = Mode::CatchingUp(CatchUp::new(certified.height));
+                cx.notice(Notice::CatchingUp { behind });
+            }
+        }
+        self.gateway.review(rate, self.health.is_leaderless(now), cx);
+        report_resent(self.gateway.forwarder.review(now), cx);
+        self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
+        self.review_floors(&map);
+        self.send_heartbeats();
+    }
+
+    pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Pulse) {
+        let now = self.shell.clock.monotonic;
+        if let Some(certificate) = heartbeat.certificate.take() {
+            self.certifier.learn(certificate, self.certifier.certified().height);
+        }
+        if let Some(vote) = heartbeat.vote {
+            self.certifier.count(from, vote);
+        }
+        if let Some(recovery) = self.mode.recovery_mut() {
+            recovery.on_generations(
+                &heartbeat.generations,
+                &mut self.disks,
+                &mut self.shell.context(),
+            );
+        }
+        self.disks.generations.learn(&heartbeat.generations, &mut self.log.writer);
+        if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
+            self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+        }
+        let time = heartbeat.time;
+        let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };
+        if let Some(age) = news.round_trip {
+            self.ledger_clock.hear(from, time, age, now);
+        }
+        if let Some(voter) = self.mode.voter_mut().filter(|_| news.has_returned) {
+            voter.on_return(from);
+        }
+    }
+
+    /// The leader's flow control, by its last word.
+    pub(super) fn admission(&self) -> Option<Admission> {
+        let voter = self.mode.voter()?;
+        match voter.as_leader() {
+            Some(leader) => Some(leader.admission(&self.log)),
+            None => {
+                Some(self.shell.peers.last_heartbeat(self.leader_in_touch()?)?.leads?.admission)
+            }
+        }
+    }
+
+    /// Works out how long a transfer takes through each gateway. Only the farthest has no time to
+    /// spare, so the others send to the leader less often.
+    fn review_floors(&mut self, map: &Map) {
+        let Some((_, leader)) = self.leader else { return };
+        for (gateway, floor) in self.shell.peers.all().zip(&mut self.floors) {
+            *floor = map.floor(gateway, leader).unwrap_or(*floor);
+        }
+        let (me, tuning) = (self.shell.peers.me().replica, &self.shell.tuning);
+        let farthest = map.farthest_gateway(leader);
+        let spare = match farthest {
+            // The leader cuts its blocks as this gateway's messages arrive.
+            Some((gateway, _)) if gateway == me => tuning.block_interval,
+            Some((_, floor)) => floor.saturating_sub(self.floors[me.index()]),
+            None => Duration::ZERO,
+        };
+        self.gateway
+            .forwarder
+            .set_interval(spare.min(tuning.block_interval).max(tuning.parcel_interval));
+        self.farthest = farthest.map(|(gateway, _)| gateway);
+    }
+
+    fn send_heartbeats(&mut self) {
+        let (clock, chain) = (self.shell.clock, self.log.chain());
+        let (now, header) = (clock.monotonic, chain.final_header());
+        let heartbeat = Pulse {
+            sent: now,
+            time: self.ledger_clock.report(clock.wall, now),
+            echo: None,
+            standing: self.standing(),
+            is_serving: self.is_serving(now),
+            provenance: self.disks.provenance,
+            generations: self.disks.generations.durable(),
+            rules_max: self.shell.peers.rules_max(),
+            leads: None,
+            follows: self.leader_in_touch().map(|_| self.log.term()),
+            ordered: chain.end().height,
+            final_height: header.height,
+            final_requests: header.requests_total,
+            vote: self.certifier.open_vote(),
+            certificate: self.certifier.newest().cloned(),
+            round_trips: self.shell.peers.round_trips(),
+            lag: self.health.lag(),
+            is_slow: self.health.is_slow(now),
+            capacity: chain.capacity(),
+        };
+        let leader = self.mode.voter().and_then(Voter::as_leader);
+        let leading = |leader: &Leader, gateway| Leading {
+            term: self.log.term(),
+            admission: leader.admission(&self.log),
+            acknowledged: leader.intake().acknowledged(gateway),
+        };
+        let address = |to| Pulse { leads: leader.map(|it| leading(it, to)), ..heartbeat.clone() };
+        self.shell.peers.send_heartbeats(now, address, &mut self.shell.commands);
+    }
+}

@@ -1,0 +1,426 @@
+//! Wires the stages together: each event goes to the stage that it is for, and each stage is given
+//! the parts that it needs. Nothing is decided here.
+
+mod heartbeat;
+mod status;
+
+use std::{mem, time::Duration};
+
+use kestrel_types::{Finality, ReplicaId, Term};
+
+use crate::{
+    certify::Certifier,
+    config::{Config, Pipeline, Recovered, Tuning},
+    context::Context,
+    gateway::{Gateway, Target},
+    health::Health,
+    interface::{
+        ArchiveJob, CallId, Clock, Command, Event, Notice, Patience, Reply, Retry, SnapshotJob,
+        Tick,
+    },
+    ledger_time::LedgerClock,
+    log::{Chain, Log},
+    message::{Endpoint, Envelope, Forward, Message, RollCall, Standing},
+    mode::Mode,
+    peers::{Peers, Screened},
+    recency::Recency,
+    recovery::{self, Disks, GenerationTracker, Recovery},
+    timer::Timer,
+    voter::Voter,
+};
+
+/// The time between the [`Tick`]s that workers get.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One replica. Give it events with [`handle`](Self::handle), then [`poll`](Self::poll) it and do
+/// what it says; poll it again at its [`deadline`](Self::deadline) at the latest.
+pub struct Replica {
+    shell: Shell,
+    log: Log,
+    mode: Mode,
+    gateway: Gateway,
+    certifier: Certifier,
+
+    disks: Disks,
+    health: Health,
+    recency: Recency,
+    ledger_clock: LedgerClock,
+    entropy: [u8; 32],
+
+    /// What the peers were last told, so that they hear of a change at once.
+    announced: (Standing, bool),
+    /// The last leader that was known.
+    leader: Option<(Term, ReplicaId)>,
+    /// By gateway, under that leader.
+    floors: Vec<Duration>,
+    /// The gateway with the longest way, which gets each vote first.
+    farthest: Option<ReplicaId>,
+    heartbeat_due: Duration,
+    tick_due: Duration,
+    deadline: Duration,
+    is_halted: bool,
+}
+
+/// The parts that a [`Context`] is made of.
+struct Shell {
+    clock: Clock,
+    tuning: Tuning,
+    peers: Peers,
+    commands: Vec<Command>,
+}
+
+impl Shell {
+    fn context(&mut self) -> Context<'_> {
+        let Self { clock, tuning, peers, commands } = self;
+        Context { now: clock.monotonic, tuning, peers, commands }
+    }
+}
+
+impl Replica {
+    /// A replica that carries on from what its disk holds.
+    pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
+        let Config { id, incarnation, entropy, signer, verifier, rules_max, tuning } = config;
+        let Recovered { provenance, promise, generations, final_header, certificate, blocks } =
+            recovered;
+        let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
+        let replicas = verifier.replicas();
+        Self {
+            log: Log::new(promise, Chain::new(final_header, blocks, now)),
+            mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
+            gateway: Gateway::new(me, final_header.height, &tuning),
+            certifier: Certifier::new(signer, verifier, certificate, &tuning),
+            disks: Disks { provenance, generations: GenerationTracker::new(id, generations) },
+            health: Health::default(),
+            recency: Recency::default(),
+            ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
+            entropy,
+            announced: (Standing::Suspect, false),
+            leader: None,
+            floors: vec![Duration::ZERO; replicas],
+            farthest: None,
+            heartbeat_due: now,
+            tick_due: now,
+            deadline: now,
+            is_halted: false,
+            shell: Shell {
+                clock,
+                peers: Peers::new(me, replicas, rules_max, &tuning),
+                tuning,
+                commands: Vec::new(),
+            },
+        }
+    }
+
+    /// Takes note of one event. What follows from it comes out of the next [`poll`](Self::poll).
+    pub fn handle(&mut self, clock: Clock, event: Event) {
+        if self.is_halted {
+            return;
+        }
+        self.shell.clock = clock;
+        let (now, standing) = (clock.monotonic, self.standing());
+        let cx = &mut self.shell.context();
+        match event {
+            Event::Submit(batch) if standing != Standing::Active => {
+                refuse(batch.call, standing, cx)
+            }
+            Event::Read(call, _) if standing != Standing::Active => refuse(call, standing, cx),
+            Event::Submit(batch) => {
+                self.gateway.admit(batch, self.log.chain().final_header().next_rules, cx);
+            }
+            Event::Read(call, freshness) => self.gateway.read(call, freshness, cx),
+            Event::Message(envelope) => self.on_message(envelope),
+            Event::Reconnected(peer) => {
+                report_resent(self.gateway.forwarder.on_reconnected(peer, now), cx);
+                self.heartbeat_soon();
+            }
+            Event::Executed(executed) => self.log.on_executed(executed, now),
+            Event::Synced(write) => {
+                self.log.on_synced(write, cx);
+                self.disks.generations.on_synced(write);
+                if let Some(voter) = self.mode.voter_mut() {
+                    voter.on_synced(&mut self.log, cx);
+                }
+            }
+            Event::Resolved(call) => self.gateway.on_resolved(call),
+            Event::Archived(height) => {
+                self.log.on_archived(height);
+                self.gateway.on_archived(height, cx);
+            }
+            Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
+            Event::Vouch => {
+                if let Some(recovery) = self.mode.recovery_mut() {
+                    recovery.on_vouch(&self.disks, &mut self.log, cx);
+                }
+            }
+            Event::Bootstrap => self.disks.bootstrap(cx),
+            Event::Drain => self.health.drain(),
+        }
+    }
+
+    /// Moves every stage as far as it can go, and returns what must be done, in order.
+    pub fn poll(&mut self, clock: Clock) -> Vec<Command> {
+        self.shell.clock = clock;
+        // The far end of the pipeline goes first: what leaves it makes room for what enters.
+        if !self.is_halted {
+            self.certify();
+        }
+        if self.is_halted {
+            self.deadline = Duration::MAX;
+            return mem::take(&mut self.shell.commands);
+        }
+        self.mode.advance(&mut self.disks, &mut self.log, &mut self.shell.context());
+        if self.mode.recovery_mut().is_some_and(|it| it.is_fencing())
+            && self.gateway.forwarder.is_idle()
+        {
+            self.gateway.forwarder.barrier();
+        }
+        self.fire_if_due(Timer::Election);
+        self.fire_if_due(Timer::Forward);
+        self.forward();
+        while self.fire_if_due(Timer::Block) {}
+        self.speculate();
+        self.announce();
+        self.fire_if_due(Timer::Heartbeat);
+        self.fire_if_due(Timer::Tick);
+        self.fire_if_due(Timer::Write);
+        let timers = Timer::ALL.map(|timer| self.due(timer));
+        self.deadline = timers.into_iter().flatten().fold(Duration::MAX, Duration::min);
+        mem::take(&mut self.shell.commands)
+    }
+
+    /// When to poll again if nothing happens before, on the monotonic clock.
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    /// What it need not be woken for before its [`deadline`](Self::deadline). That is nothing,
+    /// unless it is going to wake for its next message to the leader.
+    pub fn patience(&self) -> Option<Patience> {
+        let due = self.gateway.forwarder.due(self.shell.clock.monotonic);
+        due.map(|_| Patience { certified: self.certifier.certified().height })
+    }
+
+    fn due(&mut self, timer: Timer) -> Option<Duration> {
+        let cx = &self.shell.context();
+        match timer {
+            Timer::Election => self.mode.voter()?.election_due(&self.health, cx),
+            Timer::Forward => self.gateway.forwarder.due(cx.now),
+            Timer::Block => {
+                let leader =
+                    self.mode.voter()?.as_leader().filter(|_| self.ledger_clock.is_set())?;
+                leader.block_due(&self.log, cx.now, cx.tuning)
+            }
+            Timer::Heartbeat => Some(self.heartbeat_due),
+            // It goes with a heartbeat, and so costs no wake-up of its own.
+            Timer::Tick => Some(self.tick_due).filter(|due| *due <= cx.now),
+            Timer::Write => self.log.write_due(),
+        }
+    }
+
+    fn fire_if_due(&mut self, timer: Timer) -> bool {
+        let Clock { monotonic: now, wall } = self.shell.clock;
+        if self.due(timer).is_none_or(|due| now < due) {
+            return false;
+        }
+        let cx = &mut self.shell.context();
+        match (timer, self.mode.voter_mut()) {
+            (Timer::Election, Some(voter)) => voter.stand(&mut self.log, cx),
+            (Timer::Block, Some(voter)) => {
+                voter.cut(self.ledger_clock.stamp(wall, now), &self.entropy, &mut self.log, cx);
+            }
+            (Timer::Election | Timer::Block, None) => unreachable!("only a voter has these timers"),
+            (Timer::Forward, _) => self.gateway.forwarder.seal(now),
+            (Timer::Heartbeat, _) => self.on_heartbeat_timer(),
+            (Timer::Tick, _) => {
+                self.tick_due = now + TICK_INTERVAL;
+                let peers =
+                    cx.peers.nearest_first(now).into_iter().filter_map(|id| cx.peers.route(id));
+                let tick = Tick { now, peers: peers.collect() };
+                cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
+                cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
+            }
+            (Timer::Write, _) => self.log.writer.flush(cx),
+        }
+        true
+    }
+
+    fn on_message(&mut self, envelope: Envelope) {
+        let Envelope { route, message } =
+            match self.shell.peers.screen(envelope, &mut self.shell.commands) {
+                Screened::Current(envelope) => envelope,
+                Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
+                Screened::Dropped => return,
+            };
+        let (from, back, cx) = (route.from.replica, route.reversed(), &mut self.shell.context());
+        match message {
+            Message::Hello(_) | Message::Welcome(_) => {}
+            Message::Pulse(heartbeat) => self.on_heartbeat(from, *heartbeat),
+            Message::Forward(batches) => self.on_forward(batches),
+            Message::Relay(batches) => {
+                if let Some(leader) = self.leader_in_touch() {
+                    self.shell.context().send(leader, Message::Forward(batches));
+                }
+            }
+            Message::Raft(message) => {
+                if let Some(voter) = self.mode.voter_mut() {
+                    voter.on_raft(from, message, &mut self.log, cx);
+                }
+            }
+            Message::Vote(vote) => self.certifier.count(from, vote),
+            Message::FinalBlocks(run) => {
+                if let Some(catch_up) = self.mode.catch_up_mut() {
+                    catch_up.on_final_blocks(from, run, &mut self.log, &mut self.certifier, cx);
+                }
+            }
+            Message::RollCall(step) => self.on_recovery_round(from, step),
+            Message::Pull(after) => cx.command(Command::Archive(ArchiveJob::Serve(back, after))),
+            Message::Archive(bytes) => {
+                cx.command(Command::Archive(ArchiveJob::Message(back, bytes)))
+            }
+            Message::Snapshot(bytes) => {
+                cx.command(Command::Snapshot(SnapshotJob::Message(back, bytes)));
+            }
+        }
+    }
+
+    fn on_new_incarnation(&mut self, peer: ReplicaId) {
+        match &mut self.mode {
+            Mode::Recovering(recovery, _) => recovery.abandon_round(self.shell.clock.monotonic),
+            Mode::Voting(voter) => voter.forget(peer),
+            Mode::CatchingUp(_) | Mode::Syncing => {}
+        }
+        self.heartbeat_soon();
+    }
+
+    fn on_forward(&mut self, batches: Forward) {
+        if let Some(voter) = self.mode.voter_mut() {
+            voter.on_forward(batches);
+        }
+    }
+
+    fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
+        let (cx, term) = (&mut self.shell.context(), self.log.term());
+        recovery::answer(from, &step, &mut self.log, cx);
+        if self.mode.voter().is_some() && self.log.term() > term {
+            self.mode = Mode::Syncing;
+        } else if let Mode::Recovering(recovery, catch_up) = &mut self.mode
+            && recovery.on_answer(from, step, &mut self.log, cx)
+        {
+            catch_up.rewind(self.log.chain().final_height());
+        }
+    }
+
+    fn on_snapshot_fetched(&mut self, finality: Option<Finality>) {
+        let catch_up = self.mode.catch_up_mut().expect("a catch-up waits for its snapshot");
+        let cx = &mut self.shell.context();
+        if catch_up.on_snapshot_fetched(finality, &mut self.log, &mut self.certifier, cx) {
+            self.gateway.forwarder.renumber();
+        }
+    }
+
+    /// Sends the leader what the gateway has for it.
+    fn forward(&mut self) {
+        if let Some(target) = self.target() {
+            let cx = &mut self.shell.context();
+            report_resent(self.gateway.forwarder.follow(target, cx.now), cx);
+        }
+        while let Some((Target { replica, relays, .. }, batches)) =
+            self.gateway.forwarder.next_message()
+        {
+            let cx = &mut self.shell.context();
+            match (relays, replica == cx.id()) {
+                (true, _) => cx.send(replica, Message::Relay(batches)),
+                (false, false) => cx.send(replica, Message::Forward(batches)),
+                (false, true) => self.on_forward(batches),
+            }
+        }
+    }
+
+    /// The leader or, during an election, the candidate that this replica voted for: batches that
+    /// travel with the vote are in the new leader's first blocks, a round trip sooner.
+    ///
+    /// A leader needs only a majority, so it may stay in office although this replica cannot reach
+    /// it. Batches then go through the nearest follower that can. A recovering replica's never do:
+    /// the leader must know of its new incarnation before it orders its barrier.
+    fn target(&self) -> Option<Target> {
+        let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
+        if self.health.is_leaderless(now)
+            && !self.mode.is_recovering()
+            && peers.claimed_leader(now).is_none()
+            && let Some((term, replica)) = peers.nearest_follower(now)
+        {
+            return Some(Target { term, replica, relays: true });
+        }
+        let known =
+            self.mode.voter().map_or_else(|| peers.claimed_leader(now), Voter::leader_or_choice);
+        known.map(|(term, replica)| Target { term, replica, relays: false })
+    }
+
+    fn speculate(&mut self) {
+        let until = match (self.mode.voter(), self.shell.tuning.pipeline) {
+            (Some(voter), Pipeline::Ordered | Pipeline::Serial) => voter.committed(),
+            _ => self.log.chain().end().height,
+        };
+        self.log.execute_through(until, &mut self.shell.context());
+    }
+
+    /// Votes for what has become durable, and answers for what has become final.
+    fn certify(&mut self) {
+        let cx = &mut self.shell.context();
+        if !self.mode.is_recovering() {
+            self.certifier.vote(&mut self.log, self.farthest, cx);
+        }
+        while let Some(finalized) = self.certifier.finalize_next(&mut self.log, cx) {
+            let blocks = match finalized {
+                Ok(blocks) => blocks,
+                Err(divergence) => {
+                    self.is_halted = true;
+                    return cx.command(Command::Halt(divergence));
+                }
+            };
+            let own = blocks.iter().filter(|block| self.gateway.answer(block, cx)).count();
+            match &mut self.mode {
+                Mode::Recovering(recovery, _) if own > 0 => {
+                    recovery.on_barrier_final(&mut self.disks, &mut self.log);
+                }
+                // A vouch may have come with a move, of which the peers have not heard.
+                _ if own > 0 => {
+                    self.disks.renew(self.log.chain().final_header().id(), &mut self.log)
+                }
+                _ => {}
+            }
+            if let Some(voter) = self.mode.voter_mut() {
+                voter.on_final(self.log.chain().final_height(), cx);
+            }
+        }
+    }
+
+    /// The leader, if that is another replica and each of the two hears the other.
+    fn leader_in_touch(&self) -> Option<ReplicaId> {
+        let Shell { clock, peers, .. } = &self.shell;
+        self.mode
+            .voter()?
+            .leader()
+            .filter(|id| peers.live_heartbeat(*id, clock.monotonic).is_some())
+    }
+
+    fn standing(&self) -> Standing {
+        match self.mode {
+            Mode::Recovering(..) => Standing::Suspect,
+            Mode::CatchingUp(_) => Standing::CatchingUp,
+            Mode::Syncing | Mode::Voting(_) if self.health.is_draining() => Standing::Draining,
+            Mode::Syncing | Mode::Voting(_) => Standing::Active,
+        }
+    }
+}
+
+fn refuse(call: CallId, standing: Standing, cx: &mut Context<'_>) {
+    let why = if standing == Standing::Draining { Retry::Draining } else { Retry::CatchingUp };
+    cx.reply(Reply::Retry(call, why));
+}
+
+fn report_resent(batches: usize, cx: &mut Context<'_>) {
+    if batches > 0 {
+        cx.notice(Notice::Resent { parcels: batches as u64 });
+    }
+}

@@ -1,0 +1,83 @@
+//! Gathers a [`Status`] from the stages.
+
+use std::time::Duration;
+
+use kestrel_types::{Height, quorum};
+
+use super::Replica;
+use crate::{
+    interface::Clock,
+    message::Standing,
+    recovery::is_majority_lost,
+    status::{PeerStatus, Status},
+    voter::Voter,
+};
+
+impl Replica {
+    /// The replica's view of itself and its peers.
+    pub fn status(&self, clock: Clock) -> Status {
+        let (now, peers, chain) = (clock.monotonic, &self.shell.peers, self.log.chain());
+        let (id, voter, serving) = (peers.me().replica, self.mode.voter(), self.is_serving(now));
+        let peer = |id| PeerStatus {
+            id,
+            standing: peers.standing(id, now),
+            final_height: peers.last_heartbeat(id).map_or(Height(0), |it| it.final_height),
+            round_trip: peers.round_trip(id),
+        };
+        let serves = |gateway| match peers.live_heartbeat(gateway, now) {
+            Some(heartbeat) => heartbeat.is_serving,
+            None => gateway == id && serving,
+        };
+        let floors = peers.all().zip(&self.floors);
+        let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies());
+        let is_irreplaceable = peers.trusted(now) < quorum(peers.replicas());
+        let is_succeeded = leader.is_some_and(|leader| leader != id);
+        let disk = Some(self.disks.provenance).filter(|_| self.mode.is_recovering());
+        Status {
+            id,
+            standing: self.standing(),
+            provenance: self.disks.provenance,
+            serving,
+            drained: self.health.is_draining()
+                && self.gateway.is_idle()
+                && (is_succeeded || is_irreplaceable || voter.is_none()),
+            term: self.log.term(),
+            leader,
+            leader_placed: voter
+                .and_then(Voter::as_leader)
+                .is_some_and(|it| it.handover.is_placed()),
+            ordered: chain.end().height,
+            ordered_term: chain.end().term,
+            executed: chain.executed(),
+            durable: chain.durable(),
+            certified: self.certifier.certified().height,
+            final_header: *chain.final_header(),
+            current_at: self.recency.current_at(),
+            archived: self.gateway.archived(),
+            execute_wait: latencies.executed.get(),
+            durable_wait: latencies.durable.get(),
+            final_wait: latencies.finalized.get(),
+            admission: self.admission(),
+            credit: self.gateway.credit(),
+            gateways: floors.map(|(gateway, floor)| serves(gateway).then_some(*floor)).collect(),
+            gateway_bytes: self.gateway.bytes(),
+            window_bytes: chain.bytes(),
+            waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
+            support: peers.support(now),
+            bootstrapped: self.disks.generations.is_bootstrapped(),
+            majority_lost: is_majority_lost(disk, peers, now),
+            peers: peers.others().map(peer).collect(),
+        }
+    }
+
+    /// Whether members should use this replica.
+    pub(super) fn is_serving(&self, now: Duration) -> bool {
+        let peers = &self.shell.peers;
+        self.standing() == Standing::Active
+            && !self.is_halted
+            && peers.trusted(now) + 1 >= quorum(peers.replicas())
+            && !self.health.is_leaderless(now)
+            && !self.health.is_behind(self.log.chain().final_height())
+            && !self.gateway.forwarder.is_stalled(now)
+    }
+}

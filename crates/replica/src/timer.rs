@@ -1,0 +1,24 @@
+//! The replica's timers.
+
+/// Everything for which a replica wakes although nothing has happened. Whatever needs no finer
+/// timer than the heartbeat is looked at then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timer {
+    /// A follower has not heard from a leader for too long.
+    Election,
+    /// The gateway sends the leader what it has admitted.
+    Forward,
+    /// The leader cuts a block.
+    Block,
+    /// Each stage reviews its situation, and every peer is sent a heartbeat.
+    Heartbeat,
+    /// The archive and snapshot workers are told the time, and who is there.
+    Tick,
+    /// The log worker gets what has been written.
+    Write,
+}
+
+impl Timer {
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Election, Self::Forward, Self::Block, Self::Heartbeat, Self::Tick, Self::Write];
+}

@@ -1,0 +1,194 @@
+//! Members that run the real client, on replicas whose work costs CPU time. The limits are the
+//! product's targets (`docs/performance.md`).
+
+use std::time::Duration;
+
+use kestrel_replica::{Pipeline, Tuning};
+use kestrel_sim::timed::{Cluster, Costs, Payment, Setup};
+
+use crate::{MS, assert_within};
+
+const MEMBERS: u64 = 210;
+/// The smallest member. It sits at site 0, which is one of the two farthest.
+const FLOODER: u64 = MEMBERS;
+
+/// Machines with cores to spare, which execute two million transfers a second.
+fn large() -> Setup {
+    let half = Duration::from_nanos(500);
+    let costs = Costs { execute: half, archive: half, ..Costs::MEASURED };
+    Setup { costs, cores: 8, members: MEMBERS, ..Setup::default() }
+}
+
+/// Machines with two cores, which execute 100,000 a second.
+fn small() -> Setup {
+    Setup { costs: Costs { execute: MS / 100, ..Costs::MEASURED }, cores: 2, ..large() }
+}
+
+/// A cluster that has been carrying `rate` transfers a second for a while.
+fn warm(setup: Setup, rate: u64) -> Cluster {
+    let mut cluster = Cluster::with(setup);
+    cluster.run(1000 * MS, |cluster| cluster.offer(rate));
+    cluster
+}
+
+/// Runs `load` for `time`, and returns the p99 of the chosen payments that were due meanwhile. The
+/// load goes on until they have had time to be answered.
+fn p99_under(
+    cluster: &mut Cluster,
+    time: Duration,
+    load: impl FnMut(&mut Cluster),
+    chosen: impl Fn(&Payment) -> bool,
+) -> Duration {
+    let period = cluster.now..cluster.now + time;
+    cluster.run(time + 600 * MS, load);
+    cluster.worst_p99(|payment| period.contains(&payment.due_at) && chosen(payment))
+}
+
+#[test]
+fn at_peak_flow_control_adds_nothing() {
+    let mut cluster = warm(large(), 60_000);
+    assert_within(p99_under(&mut cluster, 1000 * MS, |it| it.offer(60_000), |_| true), 115..=122);
+}
+
+#[test]
+fn a_step_to_a_million_a_second_is_let_in_at_once() {
+    let mut cluster = warm(large(), 15_000);
+    assert_within(p99_under(&mut cluster, 600 * MS, |it| it.offer(1_000_000), |_| true), 0..=250);
+}
+
+#[test]
+fn a_file_of_200_000_settles_within_450_ms_and_hardly_delays_the_others() {
+    let mut cluster = warm(large(), 60_000);
+    cluster.pay(FLOODER, 200_000);
+    let others =
+        p99_under(&mut cluster, 450 * MS, |it| it.offer(60_000), |it| it.member != FLOODER);
+    assert_within(others, 0..=150);
+    let own = cluster.payments.iter().filter(|payment| payment.member == FLOODER);
+    let due = cluster.now - 1000 * MS;
+    assert_within(
+        own.filter(|it| it.due_at < due).map(|it| it.latency.unwrap()).max().unwrap(),
+        0..=450,
+    );
+}
+
+#[test]
+fn the_others_do_not_notice_how_many_members_flood() {
+    // On two cores a flooder's gateway has less left for execution than the others, and the rate
+    // swings around what it can do. That misses the target of 150 ms, but keeps the promise of 250.
+    for (flooders, cores, p99_ms_max) in
+        [(1, 8, 150), (10, 8, 150), (20, 8, 150), (1, 2, 250), (20, 2, 250)]
+    {
+        let mut cluster = warm(Setup { cores, ..small() }, 10_000);
+        let load = |cluster: &mut Cluster| {
+            cluster.offer(10_000);
+            (0..flooders).for_each(|n| cluster.offer_from(FLOODER - n, 400_000 / flooders));
+        };
+        let others = p99_under(&mut cluster, 2000 * MS, load, |it| it.member <= FLOODER - flooders);
+        assert_within(others, 0..=p99_ms_max);
+        assert_eq!(cluster.failovers(), 0);
+    }
+}
+
+#[test]
+fn under_overload_goodput_holds_and_the_excess_waits_at_the_clients() {
+    let setup = || Setup { cores: 4, ..small() };
+    let loads: [fn(&mut Cluster); 2] =
+        [|it| it.offer(400_000), |it| it.offer_from(FLOODER, 400_000)];
+    for load in loads {
+        let mut cluster = warm(setup(), 10_000);
+        cluster.run(5000 * MS, load);
+        let goodput = cluster.goodput(2000 * MS, |_| true);
+        assert!(goodput >= 90_000, "only {goodput} a second");
+        // Seven gateways' budgets of 400 ms, and a batch beyond its credit for each member. The rest of
+        // the 15 s that were offered in excess must wait at the clients.
+        let queue = cluster.status(3).admission.expect("it leads").queue_delay;
+        assert_within(queue, 0..=7 * 400 + u128::from(MEMBERS) * 1024 / 100);
+    }
+}
+
+#[test]
+fn members_share_by_the_weights_that_the_operator_has_set() {
+    // The first two use one gateway.
+    let flooders = [(FLOODER, 1), (FLOODER - 7, 3), (FLOODER - 1, 4)];
+    let mut cluster = warm(small(), 1000);
+    flooders.into_iter().for_each(|(member, weight)| cluster.set_weight(member, weight));
+    cluster
+        .run(3000 * MS, |it| flooders.into_iter().for_each(|(id, _)| it.offer_from(id, 100_000)));
+    let total = cluster.goodput(2000 * MS, |_| true);
+    for (member, weight) in flooders {
+        let (own, due) =
+            (cluster.goodput(2000 * MS, |it| it.member == member), total * u64::from(weight) / 8);
+        assert!(own.abs_diff(due) <= due / 10, "member {member} got {own} of {total}");
+    }
+}
+
+#[test]
+fn the_pipelines_that_do_not_speculate_are_not_taken_for_overloaded() {
+    for (pipeline, p99_ms_max) in [(Pipeline::Ordered, 206), (Pipeline::Serial, 469)] {
+        let mut cluster =
+            warm(Setup { tuning: Tuning { pipeline, ..Tuning::default() }, ..large() }, 250_000);
+        let p99 = p99_under(&mut cluster, 1000 * MS, |it| it.offer(250_000), |_| true);
+        assert_within(p99, 0..=p99_ms_max);
+    }
+}
+
+/// The others' p99 from `after` into a flood, when every link carries 100 Mbit/s.
+fn beside_a_flood_on_narrow_links(is_configured: bool, after: Duration) -> Duration {
+    const LINK: u64 = 100_000_000 / 8;
+    let tuning =
+        Tuning { link_bytes_per_second: is_configured.then_some(LINK), ..Tuning::default() };
+    let mut cluster = warm(Setup { tuning, ..large() }, 10_000);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(LINK));
+    let load = |cluster: &mut Cluster| {
+        cluster.offer(10_000);
+        cluster.offer_from(FLOODER, 400_000);
+    };
+    cluster.run(after, load);
+    p99_under(&mut cluster, 1000 * MS, load, |it| it.member != FLOODER)
+}
+
+#[test]
+fn a_flood_does_not_fill_a_link_whose_speed_is_configured() {
+    assert_within(beside_a_flood_on_narrow_links(true, 500 * MS), 0..=250);
+}
+
+#[test]
+fn a_link_whose_speed_is_not_configured_is_found_to_be_the_bottleneck() {
+    assert_within(beside_a_flood_on_narrow_links(false, 4000 * MS), 0..=250);
+}
+
+#[test]
+fn a_delay_that_heartbeats_do_not_show_does_not_choke_the_peak() {
+    let mut cluster = warm(large(), 60_000);
+    cluster.sites.iter_mut().for_each(|site| site.jam = 30 * MS);
+    cluster.run(3000 * MS, |it| it.offer(60_000));
+    // Three hops, each 30 ms longer.
+    assert_within(
+        p99_under(&mut cluster, 1000 * MS, |it| it.offer(60_000), |_| true),
+        0..=122 + 90,
+    );
+}
+
+#[test]
+fn members_leave_a_paused_gateway_within_half_a_second_even_after_a_false_alarm() {
+    let mut cluster = warm(large(), 15_000);
+    cluster.hold_up_members(5, 1500 * MS);
+    cluster.run(3000 * MS, |it| it.offer(15_000));
+    cluster.pause(5, 5000 * MS);
+    // It takes 170 ms or less to settle a transfer elsewhere.
+    assert_within(
+        p99_under(&mut cluster, 300 * MS, |it| it.offer(15_000), |_| true),
+        0..=500 + 170,
+    );
+}
+
+#[test]
+fn members_leave_a_gateway_whose_batches_do_not_reach_the_leader() {
+    let mut cluster = warm(large(), 15_000);
+    cluster.sites[5].uplink = Some(1);
+    let start = cluster.now;
+    cluster.run(3500 * MS, |it| it.offer(15_000));
+    let late = cluster.payments.iter().filter(|it| it.due_at < start + 100 * MS);
+    // Two seconds to notice, a keep-alive to say so, and a trip through another gateway.
+    assert_within(late.map(|it| it.latency.expect("it is answered")).max().unwrap(), 0..=2300);
+}
