@@ -85,3 +85,5 @@ prototypes that came before the first commit.
 | [Answering a repeat](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Versions of the rules](versions.md) | named in each header, attested by the leader, activated through the log, and pinned by golden files |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates |
+| [The attacks](attacks.md) | 28 attackers in processes of their own, and what each did before and after the defences |
+| [What the operator sees](seeing-abuse.md) | latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest |

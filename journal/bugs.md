@@ -184,3 +184,5 @@ that failed first.
 | A reference could run as a formula after a space or a semicolon, and could command a terminal through CSV or JSON. | Only the first character was checked, and JSON escapes only the ASCII controls. | All output is escaped (`no_output_passes_on_a_payers_terminal_escapes_or_formulas`). |
 | Any web page could read the admin port by DNS rebinding. | It ignored `Host`. | It answers only to addresses and its own names (`the_admin_port_answers_only_to_an_address_or_a_name_of_its_own`). |
 | HTTP/2 resets wrote 100 KB/s of log. | `h2` warns of each. | Its warnings are off, and every statement that logs has a rate limit. |
+| Members waited 5.8 s while the histogram showed 25 ms and `status` said "healthy". | The clock started after the wait, and health ignored latency. | [Latency counts from arrival](seeing-abuse.md), and late members make a cluster degraded. |
+| With the first budgets, a flood of handshakes kept newcomers out for 15 s or more. | Accepting queued behind the handshakes, so the kernel's backlog filled. | Accepting has a budget of its own, and handshakes begin a few at a time (`floods_of_handshakes`). |

@@ -159,3 +159,4 @@ bounded, a refusal of any other member fails the test too.
 | A keep-alive may carry a credit in `a_replica_without_a_majority_says_so_keeps_talking_and_answers_later` | Every response does. | All other fields must still be empty. | not yet reviewed |
 | The new check for metastable failure, corrected twice before it first passed | It began its 2 s while the fault was still in force, and then while the replica that had been away was still catching up. | Both now count as backlog, within the deadline that it had. So every replica must serve again by then, which it did not demand. | not yet reviewed |
 | Three new scenarios, corrected before they first passed | Memory was to grow by under a quarter in 2 s, but members near their share reach their credit only slowly. Copies of a file were counted without the change of leader. The target of 150 ms beside flooders, which is for ample cores, was demanded of two (157 ms). | The queue is held to the bound that the credits imply. One copy is allowed for each new leader. 150 ms is demanded of eight cores, and the promised 250 of two. | not yet reviewed |
+| The outsider's check lets `/status` and `/metrics` show a member's id in the rankings of the heaviest and the most refused. `every_alert_has_its_metrics_and_a_runbook` passes over the ranking of refusals | The promise changed on purpose: [metrics and status must name members](seeing-abuse.md). That ranking has no series until somebody is refused | **Looser in exactly that:** an id, a fixed word and a rate, in one exact form for each page. The rest of each page is searched as before, and now for every member's id, an account of each and every key, where it was one id. `abuse.rs` demands the ranking's series | not yet reviewed |

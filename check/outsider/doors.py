@@ -5,6 +5,7 @@ It runs after the faults, when every replica is up. An admin port on another mac
 
 import datetime
 import http.client
+import re
 import socket
 import ssl
 import tempfile
@@ -22,6 +23,11 @@ from .traffic import Cast
 
 TIMEOUT_S = 20
 OPERATORS_PATHS = ["/v1/operator/status", "/v1/operator/balances?cursor=0", "/v1/operator/log?from_height=1"]
+# All that a keyless page may say of a member: its id, beside a rate of use or of refusals.
+RANKED = {
+    "/status": rb'\{"member":\d+(,"what":"[a-z_]+"|,"per_second":[\d.]+){2}\}',
+    "/metrics": rb'(?m)^kestrel_(heaviest|most_refused)_per_second\{member="\d+",(resource|reason)="[a-z_]+"\} [\d.]+$',
+}
 
 
 def _status(connection, path, secret=None, method="GET") -> tuple[int, bytes]:
@@ -98,9 +104,13 @@ def _admin_port(connection, cast: Cast):
         yield "no key can vouch", _status(connection, "/vouch", secret, "POST")[0] in (401, 403)
     for path in ("/v1/transfers", "/v1/batches"):
         yield "the console only reads", _status(connection, path, cast.operator.text, "POST")[0] in (403, 404, 405)
+    keys = [*cast.keys, cast.modest, cast.flooder, cast.hoarder]
+    private = ["outsider", *(str(key.member) for key in keys), *(key.text[-32:] for key in [*keys, cast.operator])]
+    private += [str(cast.account(key.member, 0)) for key in keys]
     for path in ("/", "/status", "/metrics", "/healthz", "/readyz"):
         page = _status(connection, path)[1]
-        yield f"{path} tells nothing of a member", b"outsider" not in page and str(member.member).encode() not in page
+        rest = re.sub(RANKED[path], b"", page) if path in RANKED else page
+        yield f"{path} tells nothing of a member but its rank", not any(text.encode() in rest for text in private)
     yield "the console opens to the operator", _status(connection, "/console/overview", cast.operator.text)[0] == 200
 
 
