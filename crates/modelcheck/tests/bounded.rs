@@ -1,0 +1,72 @@
+//! The model checker's share of the test suite. Each bug is found within the very bounds in which
+//! the protocol itself holds, so those bounds are wide enough to show something.
+//! `examples/explore.rs` goes further.
+
+use kestrel_modelcheck::{Fault::*, *};
+
+const THREADS: usize = 4;
+
+/// A minority may lose its disks, and nobody vouches.
+fn bounds(replicas: u8, terms: u8, blocks: u8, faults: &[Fault], faults_max: u8) -> Bounds {
+    let (victims, lost_max, faults) = (replicas / 2, replicas / 2, faults.into());
+    Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching: false }
+}
+
+fn assert_holds(bounds: &Bounds) {
+    let verdict = Protocol { bounds: bounds.clone(), bug: None }.check(&PROPERTIES, THREADS);
+    assert!(verdict.violation.is_none(), "{verdict:#?}");
+}
+
+fn assert_breaks(bounds: &Bounds, bug: Bug, property: &'static str) {
+    let verdict = Protocol { bounds: bounds.clone(), bug: Some(bug) }.check(&[property], THREADS);
+    assert!(verdict.violation.is_some(), "{bug:?} is missed in {} states", verdict.states);
+}
+
+#[test]
+fn figure_eight_forks_the_log_only_if_blocks_of_earlier_terms_are_signed() {
+    let bounds = bounds(3, 4, 2, &[], 0);
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::SignOlderTerm, AGREEMENT);
+}
+
+#[test]
+fn a_move_and_a_return_lose_a_block_only_if_the_peers_cannot_tell() {
+    let bounds = bounds(3, 2, 2, &[Move], 2);
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::MarkerAlone, AGREEMENT);
+    assert_breaks(&bounds, Bug::AnnounceToFew, AGREEMENT);
+}
+
+#[test]
+fn a_recovery_round_loses_a_block_only_if_it_copies_the_longest_log() {
+    let bounds = bounds(3, 4, 2, &[Wipe], 1);
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::LongestLog, COMPLETENESS);
+}
+
+#[test]
+fn a_majority_of_empty_disks_starts_again_only_if_it_is_let() {
+    let bounds = Bounds { victims: 3, lost_max: 3, ..bounds(3, 3, 1, &[Wipe], 2) };
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::EmptyMajority, AGREEMENT);
+}
+
+#[test]
+fn any_two_faults_leave_three_replicas_safe() {
+    let faults = [Restart, Reboot, Wipe, Restore, Move];
+    assert_holds(&Bounds { vouching: true, ..bounds(3, 2, 1, &faults, 2) });
+}
+
+#[test]
+fn two_of_five_that_move_and_return_cannot_confirm_each_other() {
+    let bounds = bounds(5, 1, 1, &[Move], 4);
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::StaleHeartbeat, CURRENT_MARKER);
+}
+
+#[test]
+fn a_move_is_not_forgotten_with_the_disk_of_a_peer_that_acknowledged_it() {
+    let bounds = bounds(5, 1, 2, &[Move, Wipe], 3);
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::StaleHeartbeat, CURRENT_MARKER);
+}
