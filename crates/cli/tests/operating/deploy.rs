@@ -16,6 +16,7 @@ fn init_keeps_secrets_private_and_never_overwrites_a_cluster() -> Result<()> {
     let secrets = [
         "keys/operator.key",
         "keys/member-2.key",
+        "bootstrap.key",
         "authority/ca.key",
         "replica-2/tls.key",
         "replica-2/signing.key",

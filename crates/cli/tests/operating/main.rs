@@ -1,6 +1,7 @@
 //! Each procedure of `docs/operating.md`, followed on real processes.
 
 mod abuse;
+mod bootstrap;
 mod certificates;
 mod deploy;
 mod dev;
@@ -13,7 +14,7 @@ mod watch;
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Output},
     sync::{
         Arc,
@@ -24,7 +25,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kestrel_client::{Client, Freshness, Options, Profile};
-use kestrel_lab::cluster::{Cluster, PATIENCE, Spec};
+use kestrel_lab::cluster::{Cluster, PATIENCE, Spec, eventually};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::sleep};
@@ -33,8 +34,12 @@ const PAYER: AccountId = AccountId(10);
 const PAYEE: AccountId = AccountId(20);
 
 /// Member 1 owns both accounts, and all the money is the payer's.
+fn spec(replicas: usize) -> Spec {
+    Spec::with_accounts(replicas, &[(PAYER.0, 1, 1 << 40), (PAYEE.0, 1, 0)])
+}
+
 async fn launch(replicas: usize) -> Result<Cluster> {
-    Cluster::launch(Spec::with_accounts(replicas, &[(PAYER.0, 1, 1 << 40), (PAYEE.0, 1, 0)])).await
+    Cluster::launch(spec(replicas)).await
 }
 
 /// Member 1's client, from the profile as it is on disk now.
@@ -115,6 +120,14 @@ fn kestrel_json(dir: &Path, arguments: &str) -> Result<Value> {
     let output = kestrel(dir, &format!("{arguments} --json"))?;
     ensure!(output.status.success(), "kestrel {arguments}: {}", text(&output));
     Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+/// Waits until `kestrel status` says this, and returns its exit code.
+async fn status_says(cluster: &Cluster, words: &str) -> Option<i32> {
+    let ask = || kestrel(&cluster.dir(), "status --dir .").expect("the binary runs");
+    let said = eventually(|| async { Some(ask()).filter(|output| text(output).contains(words)) });
+    let said = said.await.unwrap_or_else(|| panic!("never said `{words}`:\n{}", text(&ask())));
+    said.status.code()
 }
 
 fn text(output: &Output) -> String {

@@ -1,19 +1,10 @@
 //! Each way of coming back.
 
-use kestrel_lab::cluster::eventually;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
 use kestrel_store::RealDisk;
 use kestrel_types::{Currency, KeyId};
 
 use super::*;
-
-/// Waits until `kestrel status` says this, and returns its exit code.
-async fn status_says(cluster: &Cluster, words: &str) -> Option<i32> {
-    let ask = || kestrel(&cluster.dir(), "status --dir .").expect("the binary runs");
-    let said = eventually(|| async { Some(ask()).filter(|output| text(output).contains(words)) });
-    let said = said.await.unwrap_or_else(|| panic!("never said `{words}`:\n{}", text(&ask())));
-    said.status.code()
-}
 
 /// The way by which a replica became trusted, in its latest life.
 async fn trusted_because(cluster: &Cluster, id: ReplicaId) -> Result<String> {
@@ -40,6 +31,44 @@ async fn a_crashed_a_rebooted_a_wiped_and_a_restored_replica_each_come_back_alon
     let paid = load.finish().await?;
     assert_eq!(received(&cluster, id).await?, paid);
     assert_eq!(status_says(&cluster, "is healthy").await, Some(0));
+    Ok(())
+}
+
+/// A boot marker that was put on a real disk by mistake outlives a reboot, and an image of the
+/// machine would bring it back together with an old disk. It must name the kernel's own boot, which
+/// is all that tells the two apart, and the store's tests show that no other boot believes it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_boot_marker_names_the_boot_of_the_kernel_that_it_was_written_under() -> Result<()> {
+    let cluster = launch(1).await?;
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let marker = fs::read(cluster.marker_dir(ReplicaId(0)).join("witness"))?;
+    let name = blake3::hash(boot_id.trim().as_bytes());
+    assert!(marker.windows(blake3::OUT_LEN).any(|bytes| bytes == name.as_bytes()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_disk_that_was_left_behind_is_named_and_nobody_can_vouch_for_it() -> Result<()> {
+    let (cluster, moved) = (launch(3).await?, ReplicaId(1));
+    cluster.move_away(moved)?;
+    cluster.start(moved)?;
+    cluster.serving(moved).await?;
+    cluster.kill(ReplicaId(2));
+    let paid = pay_a_while(&cluster).await?;
+
+    cluster.move_back(moved)?;
+    cluster.start(moved)?;
+    assert_eq!(status_says(&cluster, "or one that is out of date").await, Some(1));
+    assert!(cluster.log(moved).contains("this replica has run on another since"));
+    cluster.kill(moved);
+    cluster.start(moved)?;
+    cluster.status_until(moved, |_| true).await?;
+    let refused = cluster.command("vouch", moved)?.output()?;
+    assert!(!refused.status.success() && text(&refused).contains("nobody can vouch"));
+
+    cluster.start_all()?;
+    assert_eq!(received(&cluster, moved).await?, paid);
     Ok(())
 }
 

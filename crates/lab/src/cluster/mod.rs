@@ -294,7 +294,8 @@ impl Cluster {
         copy_dir(&left.join("marker"), &self.marker_dir(id))
     }
 
-    fn marker_dir(&self, id: ReplicaId) -> PathBuf {
+    /// Where a replica keeps its boot marker.
+    pub fn marker_dir(&self, id: ReplicaId) -> PathBuf {
         self.sandbox.volatile_dir().join(format!("witness-{id}"))
     }
 
