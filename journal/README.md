@@ -87,3 +87,6 @@ prototypes that came before the first commit.
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates |
 | [The attacks](attacks.md) | 28 attackers in processes of their own, and what each did before and after the defences |
 | [What the operator sees](seeing-abuse.md) | latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest |
+| [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
+| [A cluster comes into being once](bootstrap.md) | A majority of empty disks refuses to serve. The key that bootstraps it is bound to those disks, and used up. |
+| [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |

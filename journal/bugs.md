@@ -186,3 +186,5 @@ that failed first.
 | HTTP/2 resets wrote 100 KB/s of log. | `h2` warns of each. | Its warnings are off, and every statement that logs has a rate limit. |
 | Members waited 5.8 s while the histogram showed 25 ms and `status` said "healthy". | The clock started after the wait, and health ignored latency. | [Latency counts from arrival](seeing-abuse.md), and late members make a cluster degraded. |
 | With the first budgets, a flood of handshakes kept newcomers out for 15 s or more. | Accepting queued behind the handshakes, so the kernel's backlog filled. | Accepting has a budget of its own, and handshakes begin a few at a time (`floods_of_handshakes`). |
+| **A replica that moved to another host and back made a majority that had lost an acknowledged transfer.** | Its old host's boot marker still matched the disk that it had left there. | [Generations](recovery.md), which its peers remember. |
+| **Seven emptied disks started the ledger again from its genesis**, as the message about a divergence led them to. | A recovery round could not tell wiped disks from new ones. | [`kestrel bootstrap`](bootstrap.md), once. |

@@ -18,7 +18,7 @@ It checks that certified blocks form one chain, that a leader holds them, that a
 left behind is believed.
 
 A model can pass because its bounds are too tight for anything to go wrong. So the tests put each bug back, and demand that it is found
-within the very bounds in which the protocol holds. They take about two and a half minutes of CPU together.
+within the very bounds in which the protocol holds. They take about three minutes of CPU together.
 
 | Replicas | Terms | Blocks | Faults | States | Found when put back |
 |---|---|---|---|---|---|
