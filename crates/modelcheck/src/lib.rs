@@ -6,9 +6,9 @@
 //!
 //! | Module | What it models | In `kestrel-replica` |
 //! |---|---|---|
-//! | `election` | standing, voting and winning | `elect`, `order` |
+//! | `election` | standing, voting and winning | `voter`, `order` |
 //! | `replication` | cutting, appending, signing and pulling blocks | `order`, `certify`, `catch_up` |
-//! | `recovery` | boot markers, barriers, recovery rounds, generations, vouching | `rejoin`, `generations` |
+//! | `recovery` | boot markers, barriers, recovery rounds, generations, vouching | `recovery` |
 //! | `faults` | restarts, reboots, and old, empty and moved disks | |
 //!
 //! There are no timers, so any step may come at any time, and a replica that is down or cut off is
