@@ -6,7 +6,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use kestrel_lab::cluster::eventually;
+use kestrel_lab::cluster::{NO_NAMESPACE, eventually};
 use serde_json::Value;
 
 const SMALL: &str = "--accounts 5000 --members 20 --threads 2 --patience 120";
@@ -53,6 +53,21 @@ fn the_benchmark_answers_everything_through_the_leaders_death() {
         assert!(report[field].is_number(), "{field}");
     }
     // No protocol can beat a round trip from site 6 to its nearest majority.
+    assert!(report["sites"][6]["p50_ms"].as_f64().unwrap() >= 106.0);
+}
+
+#[test]
+fn the_benchmark_answers_everything_under_packet_loss_or_says_that_it_cannot_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let probe = "bench --packets --wan none --replicas 1 --seconds 0 --accounts 50 --members 2";
+    let refusal = String::from_utf8(lab(probe, dir.path()).output().unwrap().stderr).unwrap();
+    if refusal.contains(NO_NAMESPACE) {
+        return eprintln!("skipped: {refusal}");
+    }
+    let network = "--loss 2 --jitter-ms 2 --link-mbit 100 --fault 1:isolate-leader --fault 3:heal";
+    let report = report(&format!("bench {SMALL} --rate 1000 --seconds 4 {network}"), dir.path());
+    assert_eq!([&report["offered"], &report["answered"], &report["wrong"]], [4000, 4000, 0]);
+    assert!(report["leaders"].as_array().unwrap().len() > 1, "the cut had no effect");
     assert!(report["sites"][6]["p50_ms"].as_f64().unwrap() >= 106.0);
 }
 

@@ -4,17 +4,13 @@ use std::{
     collections::VecDeque,
     io::{ErrorKind, IoSlice, Write},
     net::Shutdown,
-    num::NonZeroU64,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::{Duration, Instant},
+    sync::Arc,
+    time::Instant,
 };
 
 use mio::net::TcpStream;
 
-use crate::precision;
+use crate::{path::Path, precision};
 
 /// Plays the part of TCP's window: 200 MB/s over the longest reference link.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
@@ -23,34 +19,6 @@ const CHUNK_OVERHEAD_BYTES: usize = 64;
 /// The most that one turn writes, so that a busy pipe does not make the others late.
 const TURN_BYTES_MAX: usize = 256 << 10;
 const TURN_CHUNKS_MAX: usize = 32;
-
-/// One direction of a link, shared by all its connections.
-pub(crate) struct Path {
-    pub(crate) delay: Duration,
-    pub(crate) jitter: Duration,
-    pub(crate) uplink: Option<Arc<Uplink>>,
-    pub(crate) cut: AtomicBool,
-}
-
-/// A site's way out, which sends one chunk at a time at a fixed rate.
-pub(crate) struct Uplink {
-    bits_per_second: NonZeroU64,
-    free_at: Mutex<Instant>,
-}
-
-impl Uplink {
-    pub(crate) fn new(bits_per_second: NonZeroU64) -> Self {
-        Self { bits_per_second, free_at: Mutex::new(Instant::now()) }
-    }
-
-    /// Queues `bytes`, and says when the last of them will have left.
-    fn send(&self, now: Instant, bytes: usize) -> Instant {
-        let sending = Duration::from_nanos(bytes as u64 * 8_000_000_000 / self.bits_per_second);
-        let mut free_at = self.free_at.lock().expect("nothing panics under this lock");
-        *free_at = now.max(*free_at) + sending;
-        *free_at
-    }
-}
 
 /// What one read gave. Empty for the end of the stream, which travels like data.
 struct Chunk {
@@ -118,7 +86,7 @@ impl Pipe {
     }
 
     fn next_due(&self) -> Option<Instant> {
-        let open = self.writable && !self.path.cut.load(Ordering::SeqCst);
+        let open = self.writable && !self.path.is_cut();
         self.chunks.front().filter(|_| open).map(|chunk| chunk.due)
     }
 
@@ -133,10 +101,7 @@ impl Pipe {
         self.readable = self.closing || length == scratch.len();
         self.source_ended = length == 0;
 
-        let Path { delay, jitter, uplink, .. } = &*self.path;
-        let sent = uplink.as_ref().map_or(arrived, |uplink| uplink.send(arrived, length));
-        let extra = if jitter.is_zero() { Duration::ZERO } else { jitter.mul_f64(rand::random()) };
-        let due = sent.max(self.opens_at) + *delay + extra;
+        let due = self.path.depart(arrived, length).max(self.opens_at) + self.path.transit();
         self.in_flight_bytes += length + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(Chunk { due, bytes: scratch[..length].into() });
     }

@@ -2,20 +2,15 @@
 
 use std::{
     io,
-    net::{SocketAddr, TcpListener},
-    num::NonZeroU64,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-        mpsc,
-    },
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    sync::{Arc, atomic::Ordering, mpsc},
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use crate::{
-    Delays, Site,
-    pipe::{Path, Uplink},
+    Conditions, Site,
+    datagrams::{self, Tunnel},
+    path::{Path, Topology},
     relay::{Entrance, Mailbox, Order, Relay},
 };
 
@@ -25,27 +20,9 @@ pub const THREAD_NAME: &str = "wan";
 /// Enough that a burst on one link seldom delays another.
 const THREADS_MAX: usize = 4;
 
-/// What the network does to every byte.
-#[derive(Clone, Debug)]
-pub struct Conditions {
-    /// The least time from site to site.
-    pub delays: Delays,
-    /// A random extra of up to this much. Bytes of one connection never pass each other.
-    pub jitter: Duration,
-    /// What each site can send over all its links together.
-    pub uplink_bits_per_second: Option<NonZeroU64>,
-}
-
-impl From<Delays> for Conditions {
-    fn from(delays: Delays) -> Self {
-        Self { delays, jitter: Duration::ZERO, uplink_bits_per_second: None }
-    }
-}
-
 /// A running proxy. Dropping it closes every link.
 pub struct Wan {
-    conditions: Conditions,
-    uplinks: Vec<Option<Arc<Uplink>>>,
+    topology: Topology,
     relays: Vec<(Mailbox, JoinHandle<()>)>,
     links: usize,
 }
@@ -62,17 +39,16 @@ pub enum Direction {
 /// An address at one site that leads to a server at another.
 #[derive(Clone)]
 pub struct Link {
-    address: SocketAddr,
-    paths: [Arc<Path>; 2],
-    mailbox: Mailbox,
+    pub(crate) address: SocketAddr,
+    pub(crate) paths: [Arc<Path>; 2],
+    /// Of the thread that holds back what a cut stops. The shaper holds nothing back.
+    pub(crate) mailbox: Option<Mailbox>,
 }
 
 impl Wan {
     /// Starts the proxy's threads. They need no async runtime, and sleep while nothing flows.
     pub fn start(conditions: Conditions) -> io::Result<Self> {
-        let uplink = |_| conditions.uplink_bits_per_second.map(Uplink::new).map(Arc::new);
-        let uplinks = (0..conditions.delays.sites()).map(uplink).collect();
-        let mut wan = Self { conditions, uplinks, relays: Vec::new(), links: 0 };
+        let mut wan = Self { topology: Topology::new(conditions), relays: Vec::new(), links: 0 };
         for _ in 0..thread::available_parallelism()?.get().div_ceil(4).min(THREADS_MAX) {
             let (orders, inbox) = mpsc::channel();
             let (relay, waker) = Relay::new(inbox)?;
@@ -90,20 +66,29 @@ impl Wan {
         listener: TcpListener,
         target: SocketAddr,
     ) -> io::Result<Link> {
-        let path = |from: Site, to| Path {
-            delay: self.conditions.delays.one_way(from, to),
-            jitter: self.conditions.jitter,
-            uplink: self.uplinks[from].clone(),
-            cut: AtomicBool::new(false),
-        };
-        let paths = [path(from, to), path(to, from)].map(Arc::new);
+        let paths = [self.topology.path(from, to), self.topology.path(to, from)];
         let address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let listener = mio::net::TcpListener::from_std(listener);
         let mailbox = self.relays[self.links % self.relays.len()].0.clone();
         self.links += 1;
         mailbox.send(Order::Open(Entrance { listener, target, paths: paths.clone() }));
-        Ok(Link { address, paths, mailbox })
+        Ok(Link { address, paths, mailbox: Some(mailbox) })
+    }
+
+    /// Likewise for both TCP and UDP, from a port that is free for both.
+    pub fn link_with_udp(&mut self, from: Site, to: Site, target: SocketAddr) -> io::Result<Link> {
+        let (listener, socket) = loop {
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+            match datagrams::bind(listener.local_addr()?) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                socket => break (listener, socket?),
+            }
+        };
+        let link = self.link(from, to, listener, target)?;
+        let mailbox = link.mailbox.as_ref().expect("the proxy's links have one");
+        mailbox.send(Order::Tunnel(Tunnel::new(socket, target, link.paths.clone())));
+        Ok(link)
     }
 }
 
@@ -125,6 +110,7 @@ impl Link {
 
     /// Lets nothing through in one direction, not even news of a close, and tells neither end.
     /// As with TCP over a dead cable, the bytes wait and the sender's buffers fill.
+    /// Datagrams are lost.
     pub fn cut(&self, direction: Direction) {
         self.paths[direction as usize].cut.store(true, Ordering::SeqCst);
     }
@@ -132,8 +118,8 @@ impl Link {
     /// Ends the cuts in both directions. What was held back arrives at once.
     pub fn heal(&self) {
         let healed = self.paths.each_ref().map(|path| path.cut.swap(false, Ordering::SeqCst));
-        if healed.contains(&true) {
-            self.mailbox.send(Order::Resume);
+        if let Some(mailbox) = self.mailbox.as_ref().filter(|_| healed.contains(&true)) {
+            mailbox.send(Order::Resume);
         }
     }
 }

@@ -20,12 +20,10 @@ use mio::{
 use rustix::event::{PollFd, PollFlags, Timespec};
 use slab::Slab;
 
-use crate::{
-    pipe::{Path, Pipe},
-    precision,
-};
+use crate::{datagrams::Tunnel, path::Path, pipe::Pipe, precision};
 
-/// Tokens below this are `2 * connection + side`; those from it on are entrances.
+/// Tokens below this are `2 * connection + side`. Tunnels follow, and then entrances.
+const FIRST_TUNNEL: usize = usize::MAX / 4;
 const FIRST_ENTRANCE: usize = usize::MAX / 2;
 const MAILBOX: Token = Token(usize::MAX);
 const READ_BYTES_MAX: usize = 128 << 10;
@@ -39,6 +37,7 @@ pub(crate) struct Entrance {
 
 pub(crate) enum Order {
     Open(Entrance),
+    Tunnel(Tunnel),
     /// A cut has healed.
     Resume,
     Stop,
@@ -71,6 +70,7 @@ pub(crate) struct Relay {
     poll: Poll,
     inbox: mpsc::Receiver<Order>,
     entrances: Vec<Entrance>,
+    tunnels: Vec<Tunnel>,
     connections: Slab<Connection>,
     alarms: BinaryHeap<Reverse<(Instant, usize, usize)>>,
     scratch: Vec<u8>,
@@ -84,6 +84,7 @@ impl Relay {
             poll,
             inbox,
             entrances: Vec::new(),
+            tunnels: Vec::new(),
             connections: Slab::new(),
             alarms: BinaryHeap::new(),
             scratch: vec![0; READ_BYTES_MAX],
@@ -95,12 +96,18 @@ impl Relay {
         precision::sharpen_timers();
         let mut events = Events::with_capacity(256);
         loop {
-            self.wait(&mut events);
+            let now = Instant::now();
+            let next_datagram = self.tunnels.iter_mut().filter_map(|it| it.write(now)).min();
+            self.wait(&mut events, next_datagram);
             for event in &events {
                 match event.token() {
                     MAILBOX if !self.obey() => return,
                     MAILBOX => {}
                     Token(token @ FIRST_ENTRANCE..) => self.accept(token - FIRST_ENTRANCE),
+                    token @ Token(FIRST_TUNNEL..) => {
+                        let tunnel = &mut self.tunnels[token.0 - FIRST_TUNNEL];
+                        tunnel.read(self.poll.registry(), token, &mut self.scratch);
+                    }
                     Token(token) => self.notice(token / 2, token % 2, event),
                 }
             }
@@ -109,9 +116,10 @@ impl Relay {
     }
 
     /// Sleeps until a socket is ready or an alarm is due. A signal only ends the sleep early.
-    fn wait(&mut self, events: &mut Events) {
+    fn wait(&mut self, events: &mut Events, next_datagram: Option<Instant>) {
         events.clear();
-        let timeout = self.alarms.peek().map(|Reverse((due, ..))| {
+        let next_alarm = self.alarms.peek().map(|Reverse((due, ..))| *due);
+        let timeout = next_alarm.into_iter().chain(next_datagram).min().map(|due| {
             let left = due.saturating_duration_since(Instant::now());
             Timespec::try_from(left).expect("no delay is that long")
         });
@@ -132,6 +140,12 @@ impl Relay {
                         .register(&mut entrance.listener, token, Interest::READABLE)
                         .expect("a fresh listener can be watched");
                     self.entrances.push(entrance);
+                }
+                Order::Tunnel(mut tunnel) => {
+                    let token = Token(FIRST_TUNNEL + self.tunnels.len());
+                    let registered = tunnel.register(self.poll.registry(), token);
+                    registered.expect("a fresh socket can be watched");
+                    self.tunnels.push(tunnel);
                 }
                 Order::Resume => {
                     let keys: Vec<_> = self.connections.iter().map(|(key, _)| key).collect();

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
+    net::{Shutdown, TcpListener, TcpStream, UdpSocket},
     num::NonZeroU64,
     thread,
     time::{Duration, Instant},
@@ -27,6 +27,27 @@ fn connect(conditions: Conditions) -> (Wan, Link, TcpStream, TcpStream) {
     let link = wan.link(0, 1, listen(), server.local_addr().unwrap()).unwrap();
     let near = TcpStream::connect(link.address()).unwrap();
     (wan, link, near, server.accept().unwrap().0)
+}
+
+#[test]
+fn datagrams_are_delayed_each_way_and_lost_in_a_cut() {
+    let [near, far] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut wan = Wan::start(conditions()).unwrap();
+    let link = wan.link_with_udp(0, 1, far.local_addr().unwrap()).unwrap();
+    let carry = |from: &UdpSocket, address, to: &UdpSocket, delay| {
+        let (sent, mut bytes) = (Instant::now(), [0; 8]);
+        from.send_to(b"new", address).unwrap();
+        let (length, sender) = to.recv_from(&mut bytes).unwrap();
+        assert!(&bytes[..length] == b"new" && sent.elapsed() >= delay);
+        sender
+    };
+    // The proxy learns of the port on its own thread, and the kernel queues until then.
+    let exit = carry(&near, link.address(), &far, 10 * MS);
+    link.cut(Direction::Out);
+    near.send_to(b"lost", link.address()).unwrap();
+    assert_eq!(carry(&far, exit, &near, 15 * MS), link.address());
+    link.heal();
+    carry(&near, link.address(), &far, 10 * MS);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What lies between the demo's replicas: nothing, or the reference network's delays.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
 use kestrel_server::{Config, Listen};
@@ -38,8 +38,7 @@ impl Network {
     ) -> Result<Vec<String>> {
         let way = |(to, target): (usize, SocketAddr)| match &mut self.wan {
             Some(wan) if to != site.index() => {
-                let entrance = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-                Ok(wan.link(site.index(), to, entrance, target)?.address().to_string())
+                Ok(wan.link_with_udp(site.index(), to, target)?.address().to_string())
             }
             _ => Ok(target.to_string()),
         };

@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, ops::RangeInclusive, path::PathBuf, str::FromStr, tim
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::MemberId;
-use kestrel_wan::Conditions;
+use kestrel_wan::{Conditions, Loss, Packets};
 
 use super::{
     attack::Attack,
@@ -12,7 +12,7 @@ use super::{
     faults::Fault,
     read_flood::Subject,
 };
-use crate::cluster::delays;
+use crate::cluster::{NO_NAMESPACE, delays};
 
 /// The flags of `kestrel-lab bench`.
 #[derive(Clone, clap::Args)]
@@ -137,6 +137,21 @@ pub(super) struct ClusterArgs {
     /// Cap what each site sends to the others, and tell the replicas so
     #[arg(long, value_name = "MBIT/S")]
     link_mbit: Option<u32>,
+    /// Lose this share of the packets, each way between sites. Implies --packets
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percent)]
+    loss: f64,
+    /// Lose them in outages of this length, rather than singly
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = milliseconds)]
+    loss_burst_ms: Duration,
+    /// Carry real packets of 1,500 bytes in a private network namespace, in place of the proxy
+    #[arg(long)]
+    packets: bool,
+    /// Drop all UDP between sites. Implies --packets
+    #[arg(long)]
+    block_udp: bool,
+    /// Force this on TCP between sites, as where BBR is not allowed. Implies --packets
+    #[arg(long, value_name = "cubic|reno")]
+    congestion_control: Option<String>,
     /// `ordered` executes only after commit; `serial` finishes one block before it starts the next
     #[arg(long, default_value = "speculative", value_parser = ["speculative", "ordered", "serial"])]
     pub(super) pipeline: String,
@@ -169,6 +184,7 @@ pub(super) struct RemoteArgs {
     pub(super) write_genesis: Option<PathBuf>,
     /// Drive the cluster of this cluster.toml and keys/. Nothing else may be sending to it
     #[arg(long = "cluster", value_name = "DIR", conflicts_with = "faults")]
+    #[arg(conflicts_with_all = ["loss", "packets", "block_udp", "congestion_control"])]
     pub(super) cluster_dir: Option<PathBuf>,
     /// Send only for the members of these sites. Give every load machine the same other flags
     #[arg(long = "site", value_delimiter = ',', requires_all = ["cluster_dir", "seed", "start_at"])]
@@ -187,6 +203,12 @@ pub(super) fn seconds(text: &str) -> Result<Duration> {
 
 fn milliseconds(text: &str) -> Result<Duration> {
     Ok(seconds(text)? / 1000)
+}
+
+fn percent(text: &str) -> Result<f64> {
+    let percent = f64::from_str(text)?;
+    ensure!((0.0..=100.0).contains(&percent), "it should be between 0 and 100");
+    Ok(percent / 100.0)
 }
 
 fn stream_of(start: Duration, length: Duration, rows: f64) -> Stream {
@@ -270,6 +292,23 @@ impl ClusterArgs {
         let uplink_bits_per_second =
             self.link_mbit.and_then(|mbit| NonZeroU64::new(u64::from(mbit) * 1_000_000));
         Ok(Conditions { delays, jitter: self.jitter_ms, uplink_bits_per_second })
+    }
+
+    /// `None` if the proxy will do.
+    pub(super) fn packets(&self) -> Option<Packets> {
+        let Self { loss, block_udp, congestion_control, .. } = self;
+        (self.packets || *loss > 0.0 || *block_udp || congestion_control.is_some()).then(|| {
+            Packets {
+                loss: Loss { share: *loss, burst: self.loss_burst_ms },
+                blocks_udp: *block_udp,
+                congestion_control: congestion_control.clone(),
+            }
+        })
+    }
+
+    /// Enters a network namespace if the flags need one. The process must have only one thread.
+    pub(super) fn prepare_network(&self) -> Result<()> {
+        self.packets().map_or(Ok(()), |_| kestrel_wan::enter_namespace().context(NO_NAMESPACE))
     }
 
     pub(super) fn settings(&self) -> Vec<String> {

@@ -61,6 +61,7 @@ pub fn run(args: &Args) -> Result<Report> {
     ensure!(bench.remote.cluster_dir.is_none(), "catchup needs a cluster of its own");
     ensure!(args.replica.index() < bench.cluster.replicas, "there is no replica {}", args.replica);
     bench.load.seconds += Duration::from_secs(args.blocks / BLOCKS_PER_SECOND_MIN);
+    bench.cluster.prepare_network()?;
     let script = async |cluster: &Cluster, tally: &Tally| fall_behind(args, cluster, tally).await;
     let (findings, episode) = crate::block_on(measure(&bench, script))?;
     let Range { start, end } = episode.catching_up_us;

@@ -61,6 +61,7 @@ pub fn run(args: &Args) -> Result<Option<Report>> {
     let is_measured = args.trace.is_some() || args.load.measure_from <= args.load.seconds;
     ensure!(is_measured, "--measure-from is later than --seconds");
     args.faults.iter().try_for_each(|fault| fault.validate(args.cluster.replicas))?;
+    args.cluster.prepare_network()?;
     let (findings, ()) = crate::block_on(measure(args, async |_, _| Ok(())))?;
     findings.report().map(Some)
 }

@@ -40,6 +40,7 @@ impl Venue {
         let cluster = Cluster::init(Spec {
             replicas: args.cluster.replicas,
             network: args.cluster.network(args.cluster.replicas)?,
+            packets: args.cluster.packets(),
             genesis,
             members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
             is_unlimited: args.trace.is_some() || !args.load.fits_default_limits(),

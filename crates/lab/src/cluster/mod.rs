@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 
 pub use self::{
     direct::Direct,
-    network::Network,
+    network::{NO_NAMESPACE, Network},
     ports::{Addresses, Ports},
     power::{Lost, Machine},
     process::kestrel_binary,
@@ -89,7 +89,7 @@ impl Cluster {
         let dir = sandbox.dir().join("cluster");
         run_init(&dir, spec.genesis, spec.members, spec.is_unlimited, &addresses)?;
 
-        let network = Network::lay(spec.network, &addresses)?;
+        let network = Network::lay(spec.network, spec.packets.as_ref(), &addresses)?;
         let replica = |id| {
             let witness = sandbox.volatile_dir().join(format!("witness-{id}"));
             let mut settings = vec![

@@ -11,9 +11,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kestrel_types::ReplicaId;
-use kestrel_wan::{Conditions, Delays, Direction, Link, Site, Wan};
+use kestrel_wan::{Conditions, Delays, Direction, Link, Packets, Plane, Shaper, Site, Wan};
 
 use super::Addresses;
+
+/// What the lab says where it may not make a network of real packets.
+pub const NO_NAMESPACE: &str = "--loss and --packets need a private network namespace, which this \
+    machine does not allow. It takes Linux, root or user namespaces, /dev/net/tun and iproute2";
 
 /// The delays that `--wan FILE|none` asks for: by default those of the reference network.
 pub(crate) fn delays(wan: Option<&Path>, replicas: usize) -> anyhow::Result<Delays> {
@@ -26,37 +30,60 @@ pub(crate) fn delays(wan: Option<&Path>, replicas: usize) -> anyhow::Result<Dela
     Ok(delays)
 }
 
-/// A delay proxy for every way from one site to another.
+/// A link for every way from one site to another.
 pub struct Network {
     /// By the replica that dials, then the one dialled.
     peers: Vec<Vec<Link>>,
     /// By the members' site, then the replica.
     gateways: Vec<Vec<SocketAddr>>,
-    _wan: Wan,
+    _carrier: Carrier,
+}
+
+enum Carrier {
+    Proxy(Wan),
+    Shaper(Shaper),
+}
+
+impl Carrier {
+    fn link(&mut self, from: Site, to: Site, plane: Plane, target: SocketAddr) -> io::Result<Link> {
+        match (self, plane) {
+            (Self::Shaper(shaper), _) => Ok(shaper.link(from, to, plane, target.port())),
+            (Self::Proxy(wan), Plane::Peers) => wan.link_with_udp(from, to, target),
+            (Self::Proxy(wan), Plane::Members) => {
+                wan.link(from, to, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, target)
+            }
+        }
+    }
 }
 
 impl Network {
-    pub(super) fn lay(conditions: Conditions, replicas: &[Addresses]) -> io::Result<Self> {
-        let mut wan = Wan::start(conditions)?;
-        let mut link = |from, to, target| {
-            wan.link(from, to, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, target)
+    pub(super) fn lay(
+        conditions: Conditions,
+        packets: Option<&Packets>,
+        replicas: &[Addresses],
+    ) -> anyhow::Result<Self> {
+        let mut carrier = match packets {
+            None => Carrier::Proxy(Wan::start(conditions)?),
+            Some(packets) => {
+                Carrier::Shaper(Shaper::start(conditions, packets).context(NO_NAMESPACE)?)
+            }
         };
         let mut peers = vec![Vec::new(); replicas.len()];
         let mut gateways = vec![Vec::new(); replicas.len()];
         let ways =
             || (0..replicas.len()).flat_map(|from| (0..replicas.len()).map(move |to| (from, to)));
         for (from, to) in ways() {
-            peers[from].push(link(from, to, replicas[to].peers)?);
+            peers[from].push(carrier.link(from, to, Plane::Peers, replicas[to].peers)?);
         }
         for (from, to) in ways() {
             let direct = replicas[to].clients;
             gateways[from].push(if from == to {
                 direct
             } else {
-                link(from, to, direct)?.address()
+                carrier.link(from, to, Plane::Members, direct)?.address()
             });
         }
-        Ok(Self { peers, gateways, _wan: wan })
+        Ok(Self { peers, gateways, _carrier: carrier })
     }
 
     pub(super) fn peers_of(&self, id: ReplicaId) -> Vec<SocketAddr> {

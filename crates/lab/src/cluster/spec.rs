@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_wan::{Conditions, Delays};
+use kestrel_wan::{Conditions, Delays, Packets};
 
 use super::{Addresses, copy_dir, kestrel_binary};
 use crate::model::Opening;
@@ -26,6 +26,9 @@ pub struct Spec {
     pub replicas: usize,
     /// The network between the sites.
     pub network: Conditions,
+    /// Makes it a network of real packets in place of a proxy. The process must have
+    /// [a namespace of its own](kestrel_wan::enter_namespace).
+    pub packets: Option<Packets>,
     /// The accounts that it starts with.
     pub genesis: Genesis,
     /// Members 1 to this get keys, as do all who own an account.
@@ -61,6 +64,7 @@ impl Spec {
         Self {
             replicas,
             network: Delays::none(replicas).into(),
+            packets: None,
             genesis: Genesis::Written(Box::new(|file| Opening::write_all(openings, file))),
             members: 1,
             is_unlimited: false,
