@@ -6,11 +6,15 @@
 //! between the steps of those that have begun, so a flood of either kind leaves a genuine caller the
 //! few round trips that it needs to show who it is.
 //!
-//! Accepting never waits for handshakes. If it did, the queue would stand in the kernel, which
-//! cannot tell one address from another, and whose dropped SYNs are retried only after seconds.
+//! When the queue is full, either accepting pauses or somebody is evicted. Pausing extends the queue
+//! into the kernel, which cannot tell one address from another. Evicting can, but within one address
+//! it favours whoever dials again the fastest. So a connection from a [`KnownAddresses`] entry keeps its
+//! place once it has spoken, and any other can be evicted. Only a flood from a known address makes
+//! accepting pause.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
     io::Interest,
@@ -29,6 +33,8 @@ const HANDSHAKE_BURST: Duration = Duration::from_millis(250);
 /// New connections that may queue for the CPU budget at once. A handshake that has begun waits behind
 /// no more of them, which is some milliseconds.
 const GATE_PLACES: usize = 64;
+/// Several for each member that we design for.
+const KNOWN_ADDRESSES_MAX: usize = 1 << 16;
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
@@ -39,6 +45,26 @@ pub(crate) struct Listener {
     pub(crate) cpu: Arc<CpuBudget>,
     accepting: CpuBudget,
     pub(crate) usage: Usage,
+    pub(crate) known: KnownAddresses,
+}
+
+/// The addresses from which somebody has proved who it is. Clones share the set.
+#[derive(Clone, Default)]
+pub(crate) struct KnownAddresses(Arc<Mutex<HashSet<Party>>>);
+
+impl KnownAddresses {
+    /// A full set starts afresh. To be forgotten costs a caller only its advantage in a flood.
+    pub(crate) fn add(&self, address: IpAddr) {
+        let mut known = self.0.lock();
+        if known.len() == KNOWN_ADDRESSES_MAX {
+            known.clear();
+        }
+        known.insert(Party::Address(address).canonical());
+    }
+
+    fn contains(&self, address: IpAddr) -> bool {
+        self.0.lock().contains(&Party::Address(address).canonical())
+    }
 }
 
 /// How many connections of strangers a port keeps.
@@ -67,7 +93,14 @@ impl Listener {
         tcp::prefer_cubic(&SockRef::from(&socket));
         socket.set_nonblocking(true).expect("a listening socket can be made non-blocking");
         let budget = || CpuBudget::new(cores, HANDSHAKE_BURST);
-        Self { socket, limits, cpu: Arc::new(budget()), accepting: budget(), usage }
+        Self {
+            socket,
+            limits,
+            cpu: Arc::new(budget()),
+            accepting: budget(),
+            usage,
+            known: KnownAddresses::default(),
+        }
     }
 
     /// Calls `serve` for each connection once it has sent something, in a task of its own.
@@ -75,9 +108,9 @@ impl Listener {
         self,
         serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
     ) {
-        let Self { socket, limits, cpu, accepting, usage } = self;
+        let Self { socket, limits, cpu, accepting, usage, known } = self;
         let socket = TcpListener::from_std(socket).expect("the runtime has an IO driver");
-        let gate = Arc::new(Gate { cpu, usage, places: Semaphore::new(GATE_PLACES) });
+        let gate = Arc::new(Gate { cpu, usage, known, places: Semaphore::new(GATE_PLACES) });
         let serve = Arc::new(serve);
         // An evicted connection keeps its file until its task has run, and accepting can be faster.
         // So evicting begins before the files run out, and then accepting waits for it.
@@ -113,6 +146,7 @@ impl Listener {
 struct Gate {
     cpu: Arc<CpuBudget>,
     usage: Usage,
+    known: KnownAddresses,
     places: Semaphore,
 }
 
@@ -125,8 +159,10 @@ impl Gate {
         occupant: &Occupant,
         slot: Slot,
     ) -> Result<(), &'static str> {
+        let mut slot = Some(slot);
         let queue = async {
             stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
+            slot.take_if(|_| self.known.contains(occupant.address));
             self.places.acquire().await.ok()
         };
         let _place = occupant.unless_evicted(queue).await?.ok_or(HUNG_UP)?;
@@ -135,5 +171,47 @@ impl Gate {
         drop(self.cpu.turn().await);
         let is_open = stream.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed());
         (is_open && stream.set_nodelay(true).is_ok()).then_some(()).ok_or(HUNG_UP)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        sync::mpsc,
+        time::{sleep, timeout},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_known_address_keeps_its_place_in_the_queue_and_one_that_hangs_up_gets_no_handshake()
+    {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        rustix::net::listen(&socket, 1024).unwrap();
+        let (address, limits) = (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0 });
+        let listener = Listener::new(socket, limits, 1.0, Usage::default());
+        listener.known.add(Ipv4Addr::LOCALHOST.into());
+        let (cpu, (sender, mut served)) = (listener.cpu.clone(), mpsc::unbounded_channel());
+        let busy = cpu.exclusive_turn().await;
+        tokio::spawn(listener.run(move |mut stream, _| {
+            let sender = sender.clone();
+            async move { _ = sender.send(stream.read_u8().await.unwrap()) }
+        }));
+        let mut callers = Vec::new();
+        for name in 0..=u8::MAX {
+            callers.push(TcpStream::connect(address).await.unwrap());
+            callers.last_mut().unwrap().write_u8(name).await.unwrap();
+        }
+        let _odd_ones = Vec::from_iter(callers.into_iter().skip(1).step_by(2));
+        // It lets the runtime see the others hang up.
+        sleep(Duration::from_millis(10)).await;
+        drop(busy);
+        for _ in 0..128 {
+            let name = timeout(Duration::from_secs(120), served.recv()).await;
+            assert_eq!(name.expect("none was evicted").unwrap() % 2, 1);
+        }
     }
 }

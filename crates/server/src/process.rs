@@ -118,6 +118,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
                 reading: reading.handle().clone(),
             },
             connections: board.metrics.connections.clone(),
+            known: for_clients.known.clone(),
         };
         chores.spawn(port.serve(for_clients));
         chores.spawn(admin.clone().keep_reporting());

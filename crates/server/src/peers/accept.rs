@@ -26,15 +26,19 @@ impl Peers {
     /// Runs the handshakes here, on the listener's budget, and hands each link to the runtime `links`.
     pub(super) async fn keep_accepting(self: Arc<Self>, listener: Listener, links: Handle) {
         let strangers = Slots::new(listener.limits.strangers);
-        let shared = Arc::new((listener.cpu.clone(), listener.usage.clone(), links));
+        let shared =
+            Arc::new((listener.cpu.clone(), listener.usage.clone(), listener.known.clone(), links));
         let serve = move |stream, occupant| {
             let (peers, shared, slot) = (self.clone(), shared.clone(), strangers.take(&occupant));
             async move {
-                let ((cpu, usage, links), _slot) = (&*shared, slot);
+                let ((cpu, usage, known, links), _slot) = (&*shared, slot);
                 let greet = timeout(HANDSHAKE_MAX, cpu.meter(peers.greet(stream)));
                 let greeted = occupant.unless_evicted(greet).await.ok().and_then(Result::ok);
                 match greeted.unwrap_or(Err(Broken::Silent)) {
-                    Ok((stream, greeting)) => _ = links.spawn(peers.serve(stream, greeting)),
+                    Ok((stream, greeting)) => {
+                        known.add(occupant.address);
+                        links.spawn(peers.serve(stream, greeting));
+                    }
                     // Anyone can cause this as often as they like, so it is counted and not logged.
                     Err(why) => {
                         peers.turned_away.fetch_add(1, Ordering::Relaxed);

@@ -35,7 +35,7 @@ use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     budget::{Capacity, Meter, Occupant, Work},
-    listener::{Limits, Listener},
+    listener::{KnownAddresses, Limits, Listener},
     service::Service,
 };
 
@@ -52,6 +52,7 @@ pub(crate) struct ClientPort {
     pub(crate) routes: Router,
     pub(crate) runtimes: Runtimes,
     pub(crate) connections: Gauge,
+    pub(crate) known: KnownAddresses,
 }
 
 /// What the port's budgets allow, in a process that may have this many files open.
@@ -93,18 +94,19 @@ impl ClientPort {
         stream: TcpStream,
         connection: Arc<Connection>,
     ) -> Result<(), &'static str> {
-        let (settling, own) = (self.runtimes.settling.clone(), connection.clone());
+        let (port, own) = (self.clone(), connection.clone());
         let mut conversation = Box::pin(async move {
-            own.meter.run(Work::Settling, self.converse(&api, stream, &own)).await
+            own.meter.run(Work::Settling, port.converse(&api, stream, &own)).await
         });
         tokio::select! {
             biased;
             ended = &mut conversation => return ended,
             () = connection.identified.notified() => connection.valve.has_moved.store(true, Relaxed),
         }
+        self.known.add(connection.meter.occupant.address);
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
-        moved.spawn_on(conversation, &settling);
+        moved.spawn_on(conversation, &self.runtimes.settling);
         tokio::select! {
             Some(ended) = moved.join_next() => ended.unwrap_or(Ok(())),
             () = connection.until_revoked() => Err("key_revoked"),

@@ -16,7 +16,7 @@ use std::{
 pub use authority::{Authority, Credentials};
 use kestrel_types::{ClusterId, MemberId, ReplicaId};
 use rustls::{
-    CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
     crypto::ring::{self, cipher_suite},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -85,6 +85,8 @@ impl Tls {
         provider
             .cipher_suites
             .sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+        // The caller picks the group, and a flood would pick P-384, which costs several handshakes.
+        provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
         let provider = Arc::new(provider);
 
         let mut roots = RootCertStore::empty();
