@@ -53,7 +53,7 @@ const BLOCK_TRANSFERS_MIN: u64 = 256;
 /// What a replica reports of itself in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
-    /// The transfers that its executor gets through in a second of work.
+    /// The transfers that its executor can get through in a second.
     pub rate: u64,
     /// How long the block that it is executing had to wait for its turn.
     pub queue_delay: Duration,
@@ -202,9 +202,11 @@ impl FlowController {
         let (rate, _) = self.followers_rate();
         let backlog_max = amount_in(quantum.mul_f64(BACKLOG_QUANTA), executor.rate);
         let room = |limit: u64, used: u64| limit.max(BLOCK_TRANSFERS_MIN).saturating_sub(used);
+        // Waiting until half is free keeps blocks large however slowly the executor drains.
+        let backlog = Some(self.backlog(executor)).filter(|it| room(backlog_max, 2 * it) > 0)?;
         let transfers = room(amount_in(quantum, rate), 0)
             .min(room(amount_in(self.trip, rate), self.transfers_in_flight))
-            .min(room(backlog_max, self.backlog(executor)));
+            .min(room(backlog_max, backlog));
         let bytes = link_rate.map_or(usize::MAX, |rate| amount_in(quantum, rate).max(1) as usize);
         (transfers > 0).then_some(Budget { transfers, bytes })
     }
@@ -219,7 +221,7 @@ impl FlowController {
         self.paced_until
     }
 
-    /// Takes note of a block that was cut. `own_rate` is the capacity of the leader's executor.
+    /// Takes note of a block that was cut. `own_rate` is the mean rate of the leader's executor.
     pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Budget, own_rate: u64) {
         let (Limits { interval, quantum, link_rate }, transfers) = (self.limits, held.transfers);
         self.transfers_in_flight += transfers;

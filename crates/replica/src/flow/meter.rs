@@ -1,30 +1,56 @@
 //! Measures how many transfers an executor gets through in a second of work.
+//!
+//! From outside, time that the executor spends waiting for a core looks like work. That lowers the
+//! mean, though a larger block would have met the same wait. So capacity is the best recent sample,
+//! as bandwidth is in BBR: noise can only make a sample worse.
 
 use std::time::Duration;
 
 /// What is assumed until there is evidence: this many transfers in this many seconds. It weighs
 /// about as much as one block at peak.
 const PRIOR: (f64, f64) = (64.0, 0.000_256);
-/// The part of the evidence that is kept at each heartbeat.
+/// The part of the mean's evidence that is kept at each heartbeat.
 const KEPT: f64 = 7.0 / 8.0;
+/// For how many heartbeats the best sample is remembered.
+const PEAK_HEARTBEATS: usize = 16;
 
-/// Transfers over busy time, both decaying exponentially. Heavy work outweighs light, so the
-/// estimate follows a step in the load within a few blocks.
 #[derive(Default)]
 pub(crate) struct Meter {
+    /// Transfers and busy time, both decaying exponentially.
     transfers: f64,
     busy_seconds: f64,
     /// Busy time has been counted up to here.
     counted_until: Duration,
-    finished_at: Duration,
+    /// All the transfers that the executor has finished, and when it last finished any.
+    finished: Mark,
+    /// The best sample of each recent heartbeat, the present one first.
+    peaks: [u64; PEAK_HEARTBEATS],
+}
+
+/// How far the executor had got at some moment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    transfers: u64,
+    at: Duration,
 }
 
 impl Meter {
+    /// Where the sample of a block begins that the executor is given now. That is before the blocks
+    /// in front of it, if it works on any since `busy_since`, because it may report several at once.
+    pub(crate) fn mark(&self, now: Duration, busy_since: Option<Duration>) -> Mark {
+        Mark { at: busy_since.map_or(now, |since| since.max(self.finished.at)), ..self.finished }
+    }
+
     /// Takes note that the executor has finished a block that it was given at `since`.
-    pub(crate) fn record(&mut self, now: Duration, since: Duration, transfers: u64) {
+    pub(crate) fn record(&mut self, now: Duration, since: Duration, mark: Mark, transfers: u64) {
         self.count(now, since);
         self.transfers += transfers as f64;
-        self.finished_at = now;
+        self.finished = Mark { transfers: self.finished.transfers + transfers, at: now };
+        if now > mark.at {
+            let sample =
+                (self.finished.transfers - mark.transfers) as f64 / (now - mark.at).as_secs_f64();
+            self.peaks[0] = self.peaks[0].max(sample as u64);
+        }
     }
 
     /// Runs at every heartbeat. A block in hand counts as it goes, so that an executor which is
@@ -33,16 +59,23 @@ impl Meter {
         self.count(now, busy_since.unwrap_or(now));
         self.transfers *= KEPT;
         self.busy_seconds *= KEPT;
+        self.peaks.rotate_right(1);
+        self.peaks[0] = 0;
     }
 
     /// When the executor last finished a block.
     pub(crate) fn finished_at(&self) -> Duration {
-        self.finished_at
+        self.finished.at
     }
 
-    /// In transfers a second.
-    pub(crate) fn rate(&self) -> u64 {
+    /// What it has lately done in a second of work, waits included.
+    pub(crate) fn mean(&self) -> u64 {
         ((self.transfers + PRIOR.0) / (self.busy_seconds + PRIOR.1)) as u64
+    }
+
+    /// What it can do in a second.
+    pub(crate) fn capacity(&self) -> u64 {
+        self.peaks.into_iter().fold(self.mean(), u64::max)
     }
 
     fn count(&mut self, now: Duration, since: Duration) {
@@ -57,19 +90,33 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    /// An idle executor is given 10,000 transfers, and takes `time` over them.
+    fn execute(meter: &mut Meter, at: Duration, time: Duration) {
+        meter.record(at + time, at, meter.mark(at, None), 10_000);
+    }
+
     #[test]
-    fn idle_time_does_not_count_and_time_in_a_queue_counts_once() {
+    fn idle_time_does_not_count_and_blocks_that_are_reported_together_share_their_time() {
+        let (mut meter, start) = (Meter::default(), 1000 * MS);
+        let marks = [meter.mark(start, None), meter.mark(start + 199 * MS, Some(start))];
+        meter.record(start + 200 * MS, start, marks[0], 10_000);
+        meter.record(start + 200 * MS, start + 199 * MS, marks[1], 10_000);
+        assert_eq!((meter.mean() / 1000, meter.capacity() / 1000), (100, 100));
+    }
+
+    #[test]
+    fn a_wait_for_a_core_lowers_the_mean_and_not_the_capacity() {
         let mut meter = Meter::default();
-        meter.record(1100 * MS, 1000 * MS, 10_000);
-        meter.record(1200 * MS, 1000 * MS, 10_000);
-        assert_eq!(meter.rate() / 1000, 100);
+        execute(&mut meter, Duration::ZERO, 10 * MS);
+        execute(&mut meter, 20 * MS, 190 * MS);
+        assert_eq!((meter.mean() / 1000, meter.capacity() / 1000), (100, 1000));
     }
 
     #[test]
     fn an_executor_that_is_stuck_shows_as_slow() {
         let mut meter = Meter::default();
-        meter.record(100 * MS, Duration::ZERO, 100_000);
-        (1..=30).for_each(|beat| meter.decay(100 * MS + beat * 30 * MS, Some(100 * MS)));
-        assert!(meter.rate() < 10_000, "{}", meter.rate());
+        execute(&mut meter, Duration::ZERO, 10 * MS);
+        (1..=30).for_each(|beat| meter.decay(10 * MS + beat * 30 * MS, Some(10 * MS)));
+        assert!(meter.capacity() < 10_000, "{}", meter.capacity());
     }
 }

@@ -94,7 +94,7 @@ impl Leader {
     }
 
     pub(crate) fn admission(&self, log: &Log) -> Admission {
-        self.flow.admission(log.chain().execution_rate(), self.intake.transfers())
+        self.flow.admission(log.chain().execution().capacity(), self.intake.transfers())
     }
 
     /// When the next block is to be cut, if anything is waiting and may go.
@@ -141,7 +141,7 @@ impl Leader {
         let block = Block::pack_with(time, salt.as_bytes(), &attest(log, cx), &parcels);
 
         let held = Budget { bytes: block.len(), ..taken };
-        self.flow.on_cut(cx.now, height, held, chain.execution_rate());
+        self.flow.on_cut(cx.now, height, held, chain.execution().mean());
         self.heard = if self.heard == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         block
     }

@@ -192,6 +192,11 @@ impl Cluster {
         self.cpus[site].charge(self.now, Thread::Members, time);
     }
 
+    /// Keeps a replica's executor from running for a while, as a busy host does.
+    pub fn hold_up_execution(&mut self, site: usize, time: Duration) {
+        self.cpus[site].charge(self.now, Thread::Execution, time);
+    }
+
     /// What a replica says of itself.
     pub fn status(&self, site: usize) -> Status {
         self.sites[site].replica.status(self.clock())

@@ -170,6 +170,22 @@ fn a_delay_that_heartbeats_do_not_show_does_not_choke_the_peak() {
 }
 
 #[test]
+fn executors_that_often_wait_for_a_core_are_not_taken_for_slow() {
+    let mut cluster = warm(large(), 60_000);
+    let load = |cluster: &mut Cluster| {
+        cluster.offer(60_000);
+        // Each runs for 10 ms in every 50, in which it could execute 20,000 transfers.
+        let phase = cluster.now.as_millis() as usize % 50;
+        (0..7)
+            .filter(|site| phase == 7 * site)
+            .for_each(|site| cluster.hold_up_execution(site, 40 * MS));
+    };
+    cluster.run(2000 * MS, load);
+    // A transfer meets that wait at a voter, at its gateway, and perhaps in a longer batch interval.
+    assert_within(p99_under(&mut cluster, 1000 * MS, load, |_| true), 0..=122 + 2 * 40 + 10);
+}
+
+#[test]
 fn members_leave_a_paused_gateway_within_half_a_second_even_after_a_false_alarm() {
     let mut cluster = warm(large(), 15_000);
     cluster.hold_up_members(5, 1500 * MS);

@@ -56,7 +56,7 @@ fn the_leaders_executor_holds_little_more_than_a_quantum() {
     let mut controller = controller(LIMITS, |_| {});
     assert_eq!(transfers(controller.budget(&idle())), 12_500);
     cut(&mut controller, Duration::ZERO, 1, 12_500);
-    assert_eq!(controller.budget(&executor(1..=1, Duration::ZERO)), None);
+    assert_eq!(controller.budget(&executor(1..=1, 6 * MS)), None);
     assert_eq!(transfers(controller.budget(&executor(1..=1, 10 * MS))), 10_000);
     cut(&mut controller, 10 * MS, 2, 12_500);
     assert_eq!(controller.budget(&executor(1..=2, 500 * MS)), None, "it may be stuck");
