@@ -81,6 +81,7 @@ prototypes that came before the first commit.
 |---|---|
 | [Members' limits](member-limits.md) | no shared pools; spans of clients are retired; every gateway charges every final block to a token bucket |
 | [What a refusal may tell](private-refusals.md) | to learn that another's account can be paid, pay it |
+| [Blind spots](blind-spots.md) | oracles for time, feeds, receipts and retention; power cuts that lose names |
 | [Ledger time](ledger-time.md) | bounds on the true time, held over on the monotonic clock |
 | [Answering a repeat](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Versions of the rules](versions.md) | named in each header, attested by the leader, activated through the log, and pinned by golden files |

@@ -171,6 +171,7 @@ that failed first.
 | Any member could probe any account for free, and a payee could read its payers' refusals. | Other members' accounts were checked before the sender's funds, and every account that a request named could fetch its receipt. | [The order of the checks](private-refusals.md). |
 | With three replicas down and one clock an hour behind, a hold of 30 s was gone after 0.9 s. | Ledger time froze at the slow clock's, and jumped when a fifth replica returned. | [Bounds on the true time](ledger-time.md). |
 | Holds outlived their time by an hour. | The genesis took the time of the machine that ran `init`. | The genesis has time zero. |
+| A power cut just after `init` could take the whole new directory. | It synced all that it had written, but not the directory above. | Every directory is made durably (`a_new_cluster_survives_a_power_cut_and_does_not_take_the_time_from_its_maker`). |
 | Seed 11781: a healed majority still owed seven batches after 30 s. | One of its two gateways could reach the other but not the leader. It admitted batches and never answered one, and the other gateway's budget was too small for both. We had guessed that the next row was the cause, and it was not. | Such a gateway relays its parcels through a follower (`a_gateway_that_cannot_reach_the_leader_answers_what_it_has_admitted`). On the same schedule it then answers 168 batches, and all is paid in 24 s. |
 | A power cut just after a snapshot was fetched took final blocks out of the history. Found by reading. | The snapshot replaces the log, which stood in for what the history had not synced. | The history is synced before the snapshot goes on the shelf (`a_power_cut_after_a_fetch_loses_no_block_that_was_final_before_it`). |
 | The first half second of a flood delayed bystanders by 100 to 300 ms more when each block grew by a few bytes. | The throttle counted a block's framing as work, so a slow executor looked fast under light load. | It counts only parcels. |

@@ -46,8 +46,8 @@ reach at first.
 Only the last was built (`lab/src/cluster/power.rs`). It notes where each file's data ended before its first unsynced write, and after the kill
 the lab keeps a random part of what follows. (At first it went by the file's size, and went blind to the log once that grew in
 strides of zeros.) `power-cut` also makes syncs stick for up to 0.6 s first, since a sync
-otherwise ends long before a vote arrives anywhere. It loses only what was appended: renames, and writes over other data, are left to
-the simulator.
+otherwise ends long before a vote arrives anywhere. It loses what was appended, and [a directory's unsynced names](blind-spots.md#names-on-real-disks).
+Writes over other data are left to the simulator. The same library sets the wall clock, for the fault `clock`.
 
 **What it found.** The first run of `hunt` on the unplanted binary, meant only as a control, never finished: retries
 had made the history's search quadratic ([bugs](bugs.md)). The simulator could not see that, since a search costs it no
