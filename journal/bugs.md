@@ -173,6 +173,7 @@ that failed first.
 | Holds outlived their time by an hour. | The genesis took the time of the machine that ran `init`. | The genesis has time zero. |
 | A power cut just after `init` could take the whole new directory. | It synced all that it had written, but not the directory above. | Every directory is made durably (`a_new_cluster_survives_a_power_cut_and_does_not_take_the_time_from_its_maker`). |
 | Seed 11781: a healed majority still owed seven batches after 30 s. | One of its two gateways could reach the other but not the leader. It admitted batches and never answered one, and the other gateway's budget was too small for both. We had guessed that the next row was the cause, and it was not. | Such a gateway relays its parcels through a follower (`a_gateway_that_cannot_reach_the_leader_answers_what_it_has_admitted`). On the same schedule it then answers 168 batches, and all is paid in 24 s. |
+| Seed 10967, with relaying: a gateway that was stuck catching up starved the healthy ones. | It never saw its relayed parcels final, and sent them for ever. The leader forgot a parcel once it was final, and so ordered each copy. | The rebuilt leader remembers how far it has received each gateway's batches (`a_relaying_gateway_that_never_sees_its_batch_final_has_it_ordered_once`). |
 | A power cut just after a snapshot was fetched took final blocks out of the history. Found by reading. | The snapshot replaces the log, which stood in for what the history had not synced. | The history is synced before the snapshot goes on the shelf (`a_power_cut_after_a_fetch_loses_no_block_that_was_final_before_it`). |
 | The first half second of a flood delayed bystanders by 100 to 300 ms more when each block grew by a few bytes. | The throttle counted a block's framing as work, so a slow executor looked fast under light load. | It counts only parcels. |
 | After ten seconds of overload, a million transfers of the largest members were never answered, while the archive threads ran at 100%. | A repeat decoded and sorted the whole block of its first attempt, the cache held five such blocks, and a merged retry spans hundreds. That outlasted the client's timeout, so each gateway in turn was given the same work. | [A repeat reads only its own batch](repeats.md), on a thread of its own (`a_repeat_reads_little_however_large_its_block`). |

@@ -17,3 +17,17 @@ fn a_gateway_that_cannot_reach_the_leader_answers_what_it_has_admitted() {
         assert!(calls.iter().all(|call| cluster.calls[*call].latency().is_some()), "{broken:?}");
     }
 }
+
+/// No acknowledgement reaches such a gateway, so it sends its batches again and again.
+#[test]
+fn a_relaying_gateway_that_never_sees_its_batch_final_has_it_ordered_once() {
+    let (gateway, leader) = (0, 3);
+    let mut cluster = Cluster::new(&Tuning::default());
+    cluster.sites[gateway].unreachable.push(leader);
+    cluster.sites[leader].unreachable.push(gateway);
+    cluster.sites[gateway].jam = 60_000 * MS;
+    let call = cluster.submit(gateway, 9, 1);
+    cluster.run(10_000 * MS, |_| {});
+    assert_eq!(cluster.calls[call].reply, None);
+    assert_eq!(cluster.status(leader).final_header.requests_total, 1);
+}
