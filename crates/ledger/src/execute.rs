@@ -6,8 +6,8 @@
 //! executed twice, and a hot account is the cheapest of all.
 
 use kestrel_types::{
-    AccountId, Batch, Block, Body, Currencies, Effect, Identity, MemberId, Operation, Outcome,
-    Request, RulesVersion,
+    AccountId, Batch, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
+    RulesVersion,
 };
 
 use crate::{
@@ -58,10 +58,12 @@ impl Prepared {
 pub(crate) fn execute(rules: &mut Rules<'_>, prepared: &Prepared) -> Vec<Effect> {
     let Prepared { body, guesses } = prepared;
     warm_up(rules, prepared);
-    admit(rules, body, guesses, |rules, sender, operation, guesses, _| {
+    admit(rules, body, guesses, |rules, sender, operation, guesses, index| {
         let upcoming = guesses.iter().skip(LOOKAHEAD).take(operation.transfers().len());
         upcoming.for_each(|guess| prefetch(rules, guess));
-        rules.apply(sender, operation, guesses)
+        rules.apply(sender, operation, guesses)?;
+        rules.note_currencies(index, operation, guesses);
+        Ok(())
     })
 }
 
@@ -133,22 +135,6 @@ fn bar(rules: &Rules<'_>, &Batch { client, key, .. }: &Batch) -> Option<Effect> 
     } else {
         rules.is_overdue(member).then_some(Effect::OverBound)
     }
-}
-
-/// The currency of each amount that the block settled. An account's currency never changes.
-pub(crate) fn currencies(rules: &Rules<'_>, prepared: &Prepared, effects: &[Effect]) -> Currencies {
-    let (mut currencies, mut guesses) = (Currencies::default(), &prepared.guesses[..]);
-    for (index, (_, Request { operation, .. })) in prepared.body.requests().enumerate() {
-        if effects[index] == Effect::Recorded(Outcome::Settled) {
-            for (leg, account) in operation.denominating_accounts().enumerate() {
-                let guess = guesses.get(leg).map_or(0, |[payer, _]| *payer);
-                let slot = rules.find(account, guess).expect("the request settled");
-                currencies.push(index, leg, rules.state.accounts[slot].currency);
-            }
-        }
-        guesses = &guesses[operation.transfers().len()..];
-    }
-    currencies
 }
 
 pub(crate) fn recorded(verdict: Verdict) -> Effect {

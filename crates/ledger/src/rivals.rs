@@ -159,6 +159,8 @@ fn execute(
     });
     flush(rules, &mut waiting);
     verdicts.into_iter().for_each(|(index, verdict)| effects[index] = recorded(verdict));
+    let settled = body.requests().enumerate().filter(|(nth, _)| effects[*nth] == recorded(Ok(())));
+    settled.for_each(|(nth, (_, request))| rules.note_currencies(nth, &request.operation, &[]));
     effects
 }
 

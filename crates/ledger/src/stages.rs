@@ -24,7 +24,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::{
     digest::Forest,
-    execute::{Prepared, currencies},
+    execute::Prepared,
     lanes::Lanes,
     rules::{Openings, Rules},
     state::{State, TABLES},
@@ -116,13 +116,13 @@ impl Stages<'_> {
                     now: time,
                     holds_from: time.max(prepared.body.holds_from),
                     openings,
+                    currencies: Currencies::default(),
                 };
                 rules.expire_holds();
                 let effects = executor(&mut rules, prepared, lanes);
                 let next_rules = rules.next_version;
                 let ends_run = next_rules != version;
-                let currencies = currencies(&rules, prepared, &effects);
-                let openings = rules.finish();
+                let (currencies, openings) = (rules.currencies, rules.openings.take());
                 let applied = Applied { time, next_rules, effects, currencies, openings };
                 let Applied { effects, currencies, .. } = progress.applied.get_or_init(|| applied);
                 let tree = RequestTree { body: &prepared.body, effects, currencies };

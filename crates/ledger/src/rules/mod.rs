@@ -16,7 +16,7 @@ mod holds;
 mod payments;
 
 use kestrel_types::{
-    Admin, MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp,
+    Admin, Currencies, MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp,
 };
 
 use crate::{
@@ -46,6 +46,8 @@ pub(crate) struct Rules<'a> {
     /// Where the lifetime of a new hold begins. Never before `now`.
     pub(crate) holds_from: Timestamp,
     pub(crate) openings: &'a mut Openings,
+    /// Those of the amounts that have settled so far.
+    pub(crate) currencies: Currencies,
 }
 
 impl Rules<'_> {
@@ -78,11 +80,19 @@ impl Rules<'_> {
         }
     }
 
-    /// Ends the block, and returns its openings. Only now do payments raise their accounts'
-    /// revisions, once each, so that a link that was reversed leaves no trace.
-    pub(crate) fn finish(self) -> Vec<Opening> {
-        self.openings.slots.iter().for_each(|slot| self.state.accounts.edit(*slot).revision += 1);
-        self.openings.take()
+    /// Notes the currency of each amount of the request at `index`, which has settled.
+    #[inline]
+    pub(crate) fn note_currencies(
+        &mut self,
+        index: usize,
+        operation: &Operation,
+        guesses: &[Guess],
+    ) {
+        for (leg, account) in operation.denominating_accounts().enumerate() {
+            let guess = guesses.get(leg).map_or(0, |[payer, _]| *payer);
+            let slot = self.find(account, guess).expect("the request settled");
+            self.currencies.push(index, leg, self.state.accounts[slot].currency);
+        }
     }
 }
 
@@ -96,7 +106,8 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    fn take(&mut self) -> Vec<Opening> {
+    /// Ends a block.
+    pub(crate) fn take(&mut self) -> Vec<Opening> {
         let next = Vec::with_capacity(self.list.len() * 9 / 8);
         let mut list = std::mem::replace(&mut self.list, next);
         list.shrink_to(2 * list.len());

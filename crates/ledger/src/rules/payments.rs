@@ -56,6 +56,9 @@ impl Rules<'_> {
             for payment in paid[..count].iter().rev() {
                 self.pay(Payment { amount: -payment.amount, ..*payment });
             }
+            for slot in &self.openings.slots[openings..] {
+                self.state.accounts.edit(*slot).revision -= 1;
+            }
             self.openings.truncate(openings);
         })
     }
@@ -133,7 +136,8 @@ impl Rules<'_> {
         }
     }
 
-    /// The one place where a balance changes. Returns the slot of the owner's position.
+    /// The one place where a balance changes. An account's first change in a block lists it among
+    /// the openings and raises its revision. Returns the slot of the owner's position.
     #[inline]
     pub(crate) fn credit(&mut self, slot: Slot, amount: i64) -> Slot {
         let account = self.state.accounts.edit(slot);
@@ -141,13 +145,14 @@ impl Rules<'_> {
             let AccountRow { id, owner, balance, .. } = *account;
             self.openings.list.push(Opening { account: id, owner, balance: Balance(balance) });
             self.openings.slots.push(slot);
+            account.revision += 1;
         }
         account.balance += amount;
         account.position
     }
 
     #[inline]
-    pub(crate) fn find(&self, id: AccountId, guess: Slot) -> Option<Slot> {
+    pub(super) fn find(&self, id: AccountId, guess: Slot) -> Option<Slot> {
         match self.state.accounts.rows().get(guess as usize) {
             Some(account) if account.id == id => Some(guess),
             _ => self.state.account(id),
