@@ -88,6 +88,10 @@ impl Clients {
         Self { all, last_errand: ErrandId(0), last_call: 0, gateways, restless: true }
     }
 
+    pub(crate) fn ids(&self) -> Vec<ClientId> {
+        self.all.iter().map(|client| client.id).collect()
+    }
+
     pub(crate) fn last_errand(&self) -> ErrandId {
         self.last_errand
     }
@@ -144,6 +148,15 @@ impl World {
             self.begin_batch(client, replica);
             self.begin_read(client, replica, Freshness::Linearizable);
         }
+    }
+
+    /// Has a client go on after the requests that it has `made`, and send the last few again.
+    pub(crate) fn resume(&mut self, client: usize, made: Vec<Request>, again: usize) {
+        if !made.is_empty() {
+            let last = made[made.len().saturating_sub(again)..].to_vec();
+            self.begin(client, self.clients.all[client].home, Errand::Settle(last));
+        }
+        self.clients.all[client].made = made;
     }
 
     fn begin_batch(&mut self, client: usize, replica: ReplicaId) {

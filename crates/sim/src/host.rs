@@ -48,7 +48,7 @@ impl World {
         };
         let options = self.scenario.options(machine.boot);
         let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
-        let genesis = || Ok(self.scenario.genesis_ledger());
+        let genesis = || Ok(self.genesis_ledger());
         let node = match kestrel_node::boot(config, options, disk, witness, genesis, clock) {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),

@@ -23,6 +23,7 @@ mod network;
 mod oracle;
 mod phases;
 mod process;
+mod restore;
 mod scenario;
 pub mod timed;
 mod trace;

@@ -79,6 +79,8 @@ marks! {
     Overloaded,
     /// A repeated request got the answer of its first attempt.
     RepeatAnswered,
+    /// The same, for a first attempt in the cluster that this one was restored from.
+    RepeatFromBackup,
     /// A number that was used for another operation got `conflict`.
     Conflict,
     /// A repeat reached a replica that had yet to fill in its history.

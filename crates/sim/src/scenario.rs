@@ -6,16 +6,14 @@ use std::{num::NonZero, time::Duration};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
-use kestrel_store::{History, HistoryOptions, LogOptions, Retention};
+use kestrel_store::{HistoryOptions, LogOptions, Retention};
 use kestrel_types::{
-    AccountId, Amount, Block, BlockId, ClusterId, Currency, Digest, Height, MemberId, MemberLimits,
-    Term, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Timestamp,
 };
 
 use crate::{
     agenda::Moment,
     dice::{Dice, ms, us},
-    machine::Machine,
     nemesis::Mischief,
     network::Weather,
     process::Lane,
@@ -36,7 +34,7 @@ pub(crate) struct Scenario {
     options: Options,
     limits: Limits,
     /// Whether the cluster was founded from a backup, and so begins at some height and term.
-    restored: bool,
+    pub(crate) restored: bool,
     pub(crate) real_signatures: bool,
     /// Whether messages are encoded and decoded on their way.
     pub(crate) through_codec: bool,
@@ -138,20 +136,8 @@ impl Scenario {
         }
     }
 
-    /// A machine as `kestrel init` or `kestrel restore` leaves it.
-    pub(crate) fn new_machine(&self, dice: &mut Dice) -> Machine {
-        let mut machine = Machine::default();
-        machine.wall.set_right(dice);
-        if self.restored {
-            let genesis = self.genesis_ledger().final_header().height;
-            History::open(machine.disk.clone(), self.options.history)
-                .and_then(|mut history| history.give_up_through(genesis))
-                .expect("a new disk works");
-        }
-        machine
-    }
-
-    pub(crate) fn genesis_ledger(&self) -> Ledger {
+    /// The ledger that `kestrel init` made, perhaps for a cluster that has since been restored.
+    pub(crate) fn first_ledger(&self) -> Ledger {
         let member = |id| GenesisMember {
             id,
             name: format!("member {id}").into(),
@@ -171,16 +157,7 @@ impl Scenario {
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
         };
-        let mut ledger = Ledger::genesis(genesis, self.options.ledger).expect("it is sound");
-        if !self.restored {
-            return ledger;
-        }
-        for height in (1..=7).map(Height) {
-            let id = BlockId { term: Term(4), height };
-            ledger.execute(&[Block { id, bytes: Default::default() }]);
-            ledger.finalize(height);
-        }
-        ledger.refound(CLUSTER)
+        Ledger::genesis(genesis, self.options.ledger).expect("it is sound")
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
     process::{Lane, Process},
+    restore::Past,
     scenario::{CLUSTER, Scenario},
     trace::Trace,
     upgrade::Upgrade,
@@ -26,7 +27,7 @@ use crate::{
 
 /// No sound run takes nearly this many steps.
 const STEPS_MAX: u64 = 20_000_000;
-const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
 /// An entry of the agenda. Those that name a `life` are void once that process has died.
 pub(crate) enum Happening {
@@ -56,6 +57,8 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     pub(crate) nemesis: Nemesis,
     pub(crate) upgrade: Upgrade,
+    /// What came before, if the cluster was restored from a backup.
+    pub(crate) past: Option<Past>,
     pub(crate) chain: Chain,
     pub(crate) answers: Answers,
     pub(crate) lifetimes: Lifetimes,
@@ -82,19 +85,29 @@ impl World {
             true => Keys::ed25519(CLUSTER, replicas),
             false => Keys::StandIn { replicas },
         };
+        let clients = Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect());
+        let draw_past = || Past::draw(scenario.first_ledger(), &clients.ids(), &mut dice);
+        let past = scenario.restored.then(draw_past);
+        let chain = Chain::new(scenario.first_ledger(), keys.replicas());
+        let new_machine = |dice: &mut Dice| {
+            let mut machine = Machine::default();
+            machine.wall.set_right(dice);
+            machine
+        };
         Self {
             agenda: Agenda::new(),
             phase: Phase::Storm,
             network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
-            machines: (0..replicas).map(|_| scenario.new_machine(&mut dice)).collect(),
-            clients: Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect()),
+            machines: (0..replicas).map(|_| new_machine(&mut dice)).collect(),
+            clients,
             nemesis: Nemesis::default(),
             upgrade,
-            chain: Chain::new(scenario.genesis_ledger(), keys.replicas()),
+            chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
             answers: Answers::default(),
             lifetimes: Lifetimes::default(),
             feed_cursors: BTreeMap::new(),
-            past_retention: Height(0),
+            past_retention: past.as_ref().map_or(Height(0), |past| past.floor),
+            past,
             keys: Arc::new(keys),
             marks: Marks::default(),
             steps: 0,
@@ -106,6 +119,7 @@ impl World {
 
     /// Runs until every phase is over or a promise is broken.
     pub(crate) fn run(&mut self) -> Checked {
+        self.restore();
         for replica in self.replicas() {
             self.agenda.after(self.dice.up_to(ms(50)), Happening::Start { replica, life: 0 });
         }

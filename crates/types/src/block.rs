@@ -225,3 +225,18 @@ pub struct FinalBlock {
     /// Its own certificate, or `None` if it became final through a descendant's.
     pub certificate: Option<Certificate>,
 }
+
+impl FinalBlock {
+    /// The empty block with a restored cluster's first header. It joins two clusters' histories.
+    pub fn founding(header: Header) -> Self {
+        let executed = Executed {
+            block: Block { id: header.id(), bytes: Bytes::new() },
+            body: Body::default(),
+            header,
+            effects: Vec::new(),
+            currencies: Currencies::default(),
+            openings: Vec::new(),
+        };
+        Self { executed: Arc::new(executed), certificate: None }
+    }
+}

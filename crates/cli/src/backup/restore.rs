@@ -11,17 +11,13 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
-    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
-use kestrel_types::{
-    Block, Body, Certificate, ClusterId, Digest, Executed, FinalBlock, Header, ReplicaId,
-    SigningKey, quorum,
-};
+use kestrel_types::{Certificate, ClusterId, Digest, FinalBlock, ReplicaId, SigningKey, quorum};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -96,7 +92,7 @@ fn refound(
         blocks.iter().try_for_each(|block| history.append(block))
     })?;
     let ledger = verified.ledger.refound(cluster);
-    history.append(&founding_block(*ledger.final_header()))?;
+    history.append(&FinalBlock::founding(*ledger.final_header()))?;
     history.sync()?;
     Ok(ledger)
 }
@@ -106,19 +102,6 @@ fn endorse(certificate: &mut Certificate, cluster: ClusterId, keys: &[SigningKey
     let signers = (0..).map(ReplicaId).zip(&keys[..quorum(keys.len())]);
     certificate.signatures =
         signers.map(|(id, key)| (id, certificate.claim.sign(cluster, key))).collect();
-}
-
-/// The empty block that joins the two clusters' histories.
-fn founding_block(header: Header) -> FinalBlock {
-    let executed = Executed {
-        block: Block { id: header.id(), bytes: Default::default() },
-        body: Body::default(),
-        header,
-        effects: Vec::new(),
-        currencies: Default::default(),
-        openings: Vec::new(),
-    };
-    FinalBlock { executed: Arc::new(executed), certificate: None }
 }
 
 fn copy_files(from: &RealDisk, to: &Path) -> Result<()> {

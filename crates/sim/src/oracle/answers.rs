@@ -70,7 +70,11 @@ impl Answers {
                 self.acknowledged += 1;
                 self.reveal(place.height);
                 let same = first == Some(&(request.operation.clone(), outcome, place));
-                (same, repeated.then_some(Mark::RepeatAnswered))
+                let mark = match place.height < chain.genesis() {
+                    true => Mark::RepeatFromBackup,
+                    false => Mark::RepeatAnswered,
+                };
+                (same, repeated.then_some(mark))
             }
             Answer::Conflict => {
                 (first.is_some_and(|first| first.0 != request.operation), Some(Mark::Conflict))

@@ -19,6 +19,7 @@ use kestrel_types::{
 
 use crate::{
     Mark, Marks,
+    scenario::CLUSTER,
     violation::{Checked, Promise, ensure},
     workload::ACCOUNTS_MAX,
 };
@@ -79,7 +80,9 @@ pub(crate) struct Fate {
 pub(crate) struct Chain {
     quorum: usize,
     reference: Ledger,
-    /// By height, from genesis.
+    /// The height that this cluster began at. Any blocks below it are those of a backup.
+    genesis: Height,
+    /// By height, from zero.
     links: Vec<Link>,
     /// By height. There is one for each term at most.
     candidates: BTreeMap<Height, Vec<Candidate>>,
@@ -91,7 +94,28 @@ impl Chain {
     pub(crate) fn new(reference: Ledger, replicas: usize) -> Self {
         let links = vec![Link::of(&reference)];
         let (candidates, fates, retired) = Default::default();
-        Self { quorum: quorum(replicas), reference, links, candidates, fates, retired }
+        Self {
+            quorum: quorum(replicas),
+            reference,
+            genesis: Height(0),
+            links,
+            candidates,
+            fates,
+            retired,
+        }
+    }
+
+    /// The chain of a cluster that was restored from a backup of these blocks.
+    pub(crate) fn restored(mut self, blocks: &[Arc<Executed>]) -> Self {
+        for executed in blocks {
+            let extended = self
+                .learn(ReplicaId(0), executed)
+                .and_then(|()| self.extend(executed, executed.header.term, &mut Marks::default()));
+            extended.expect("the old cluster kept its promises");
+        }
+        self.reference = self.reference.refound(CLUSTER);
+        self.links.push(Link::of(&self.reference));
+        Self { genesis: self.height(), ..self }
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -99,7 +123,7 @@ impl Chain {
     }
 
     pub(crate) fn genesis(&self) -> Height {
-        self.links[0].header.height
+        self.genesis
     }
 
     /// Depends on every final block.
@@ -195,7 +219,7 @@ impl Chain {
             claim.block
         );
         // A late vote can complete a certificate of an earlier term than the first one's.
-        let (term, known) = (claim.block.term, height.above(self.genesis()) as usize);
+        let (term, known) = (claim.block.term, height.0 as usize);
         let later = self.links[..=known].iter_mut().rev().take_while(|link| link.final_in > term);
         later.for_each(|link| link.final_in = term);
         ancestry.iter().rev().try_for_each(|executed| self.extend(executed, term, marks))
@@ -307,7 +331,7 @@ impl Chain {
     }
 
     pub(super) fn link(&self, height: Height) -> Option<&Link> {
-        self.links.get(height.0.checked_sub(self.genesis().0)? as usize)
+        self.links.get(height.0 as usize)
     }
 
     fn candidate(&self, height: Height, hash: Digest) -> Option<&Candidate> {

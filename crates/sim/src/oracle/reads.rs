@@ -81,7 +81,7 @@ impl World {
         let damaged = self.machines[replica.index()].taint.damaged;
         let mut staying = history.gaps();
         staying.retain(|gap| self.scenario.is_swamped() || self.may_stay(&history, gap));
-        for height in (self.chain.genesis().next().0..=history.newest().0).map(Height) {
+        for height in (1..=history.newest().0).map(Height) {
             match history.finality(height) {
                 Ok(finality) => {
                     self.chain.check_final(replica, &finality.header)?;

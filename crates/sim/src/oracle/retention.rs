@@ -23,7 +23,7 @@ impl World {
     /// rightly given them up. `baseline` was taken before its worker ran.
     pub(crate) fn check_retention(&mut self, replica: ReplicaId, baseline: i64) -> Checked {
         let given_up = self.process(replica).node.history.extent().oldest.previous();
-        if given_up <= self.past_retention.max(self.chain.genesis()) {
+        if given_up <= self.past_retention {
             return Ok(());
         }
         let Retention { bytes_max, age_max } = self.scenario.retention();
