@@ -190,3 +190,10 @@ that failed first.
 | With the first budgets, a flood of handshakes kept newcomers out for 15 s or more. | Accepting queued behind the handshakes, so the kernel's backlog filled. | Accepting has a budget of its own, and handshakes begin a few at a time (`floods_of_handshakes`). |
 | **A replica that moved to another host and back made a majority that had lost an acknowledged transfer.** | Its old host's boot marker still matched the disk that it had left there. | [Generations](recovery.md), which its peers remember. |
 | **Seven emptied disks started the ledger again from its genesis**, as the message about a divergence led them to. | A recovery round could not tell wiped disks from new ones. | [`kestrel bootstrap`](bootstrap.md), once. |
+| After a restore, two payments were told "settled" and one was made. A new `Sender` or logbook could do the same with a request in flight. | They took the next number from the ledger, which knows only a lower bound. | [Numbers come from whoever remembers them](who-numbers.md). |
+| An emptied logbook paid every invoice again. | A new file began wherever the ledger had got to. | A file claims its client number for ever. |
+| A logbook that had just been closed was reported as locked. | A child process that was being started shared the lock. | It is unlocked before it is closed. |
+| A restored cluster's receipts of old transfers were "a false proof". | They bore the old cluster's signatures. | `restore` signs the history with the new keys. |
+| An expired hold, and a link with its reversal hidden, verified as "settled". No receipt named a currency. | A receipt gave a request and an outcome, and not what they meant. | [A `Fact` for each meaning](what-proofs-say.md), and currencies in the leaves. |
+| A member recovered the amount of a payment from an account next to its own in the tree. | The same row always had the same blind. | A revision in each row. |
+| A payee could count its payer's requests. | Receipts showed sequence numbers. | They are sealed. |

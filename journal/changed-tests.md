@@ -160,3 +160,5 @@ bounded, a refusal of any other member fails the test too.
 | The new check for metastable failure, corrected twice before it first passed | It began its 2 s while the fault was still in force, and then while the replica that had been away was still catching up. | Both now count as backlog, within the deadline that it had. So every replica must serve again by then, which it did not demand. | not yet reviewed |
 | Three new scenarios, corrected before they first passed | Memory was to grow by under a quarter in 2 s, but members near their share reach their credit only slowly. Copies of a file were counted without the change of leader. The target of 150 ms beside flooders, which is for ample cores, was demanded of two (157 ms). | The queue is held to the bound that the credits imply. One copy is allowed for each new leader. 150 ms is demanded of eight cores, and the promised 250 of two. | not yet reviewed |
 | The outsider's check lets `/status` and `/metrics` show a member's id in the rankings of the heaviest and the most refused. `every_alert_has_its_metrics_and_a_runbook` passes over the ranking of refusals | The promise changed on purpose: [metrics and status must name members](seeing-abuse.md). That ranking has no series until somebody is refused | **Looser in exactly that:** an id, a fixed word and a rate, in one exact form for each page. The rest of each page is searched as before, and now for every member's id, an account of each and every key, where it was one id. `abuse.rs` demands the ranking's series | not yet reviewed |
+| The simulator's restored clusters have a past of 1 to 12 blocks of real requests, with all or part of its history, in place of seven empty blocks. Their seeds do something else | No number was ever used before a restore | No check was eased. The history is now checked from height 1, and giving up inherited blocks must be excused by retention like any other | not yet reviewed |
+| The outsider's check expects a payee's receipt to hide the sender's numbers, and spoils a receipt's seal where it has no blind | Receipts changed so | It demands the same of every other field, and now also the currency of each amount, with a doctored record for that | not yet reviewed |

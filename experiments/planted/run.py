@@ -2,7 +2,8 @@
 """Plants each bug of this directory in a scratch copy of HEAD, and reports which tests catch it.
 
 The bugs exist only as patches, so no binary built from the repository can contain one. The simulator must catch each,
-unless the text above its diff has a line "Caught by: " with the arguments for a `cargo test --workspace` that must.
+unless the text above its diff has a line "Caught by: " with the arguments for a `cargo test --workspace` that must,
+or with a `pytest` command for the Python client.
 Exits non-zero if a bug is missed, or if anything fails with none planted.
 """
 
@@ -33,6 +34,15 @@ def cargo_test(scratch, *arguments):
     if done.returncode and not failed:
         sys.exit(done.stderr)
     return failed
+
+
+def pytest(scratch, *arguments):
+    """The names of the Python client's tests that fail. They must need no cluster."""
+    venv, client = scratch / "target/venv", scratch / "clients/python"
+    run(sys.executable, "-m", "venv", venv, cwd=scratch)
+    run(venv / "bin/pip", "install", "--quiet", f"{client}[test]", cwd=scratch)
+    done = subprocess.run([venv / "bin/pytest", *arguments], cwd=client, capture_output=True, text=True)
+    return re.findall(r"^FAILED \S+::(\w+)", done.stdout, re.MULTILINE)
 
 
 def lab(scratch, *arguments):
@@ -73,7 +83,10 @@ def judge(scratch, patch, options):
     seeds, evidence = simulate(scratch, options.seeds)
     named = patch and named_tests(patch)
     arguments = WHOLE_SUITE if options.all_tests else named
-    failed = cargo_test(scratch, *arguments) if arguments else []
+    if named and named[0] == "pytest":
+        failed = pytest(scratch, *named[1:])
+    else:
+        failed = cargo_test(scratch, *arguments) if arguments else []
     shown = ", ".join(f"`{name}`" for name in failed[:NAMES_SHOWN]) or ("-" if arguments else "not run")
     if len(failed) > NAMES_SHOWN:
         shown += f" and {len(failed) - NAMES_SHOWN} more"

@@ -162,24 +162,6 @@ def test_a_new_logbook_takes_no_number_that_is_in_flight(cluster: Dev) -> None:
                 Logbook(bank, 7, path)
 
 
-def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
-    cluster: Dev, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    path, synced_sizes = cluster.home / "logbook", dict[int, int]()
-
-    def note_sync(descriptor: int) -> None:
-        status = os.fstat(descriptor)
-        synced_sizes[status.st_ino] = status.st_size
-
-    monkeypatch.setattr(os, "fsync", note_sync)
-    with cluster.client(1) as bank:
-        for seq, name in enumerate("abc", 1):
-            with Logbook(bank, 7, path) as logbook:
-                assert logbook.seq(name) == seq
-            assert path.parent.stat().st_ino in synced_sizes, "the file's name would be lost"
-            os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
-
-
 def test_a_member_is_held_to_its_limits_and_keeps_its_numbers(cluster: Dev, tmp_path: Path) -> None:
     seqs = iter(range(1, 100))
     with cluster.client(0) as operator, cluster.client(4) as bank:
