@@ -172,17 +172,17 @@ impl Postings {
         self.newest.extend(openings.iter().map(|opening| posting(Key::Account(opening.account))));
 
         // Members come many times in a block. Most of those repeats are caught here, with no branch
-        // to mispredict, and the rest at the seal.
-        let (mut seen, mut end) = ([Posting(u64::MAX); SEEN_MEMBERS], self.newest.len());
-        self.newest.resize(end + body.batches.len() + openings.len(), Posting(0));
-        let senders = body.batches.iter().map(|batch| batch.client.member);
-        senders.chain(openings.iter().map(|opening| opening.owner)).for_each(|member| {
-            let posting = posting(Key::Member(member));
-            self.newest[end] = posting;
-            let seen = &mut seen[member.0 as usize % SEEN_MEMBERS];
-            end += usize::from(std::mem::replace(seen, posting) != posting);
-        });
-        self.newest.truncate(end);
+        // to mispredict, and the rest at the seal. Each slot starts with an id that belongs in another.
+        let mut seen: [u64; SEEN_MEMBERS] = std::array::from_fn(|slot| !slot as u64);
+        let (mut members, mut end) = (vec![0; body.batches.len() + openings.len()], 0);
+        let mut note = |MemberId(member)| {
+            members[end] = member;
+            let seen = &mut seen[member as usize % SEEN_MEMBERS];
+            end += usize::from(std::mem::replace(seen, member) != member);
+        };
+        body.batches.iter().for_each(|batch| note(batch.client.member));
+        openings.iter().for_each(|opening| note(opening.owner));
+        self.newest.extend(members[..end].iter().map(|id| posting(Key::Member(MemberId(*id)))));
 
         self.last = self.last.max(header.height);
         if self.newest.len() >= CHUNK_POSTINGS {

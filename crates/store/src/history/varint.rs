@@ -2,10 +2,10 @@
 //! to go through serde.
 
 /// Lengths alternate unpredictably, so all but the largest numbers are written with no branch.
-#[inline]
+#[inline(always)]
 pub(super) fn put(number: u64, bytes: &mut Vec<u8>) {
     if number >> 56 != 0 {
-        return kestrel_types::codec::encode_into(&number, bytes);
+        return put_large(number, bytes);
     }
     // Moves each group of seven bits into a byte of its own.
     let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
@@ -13,6 +13,11 @@ pub(super) fn put(number: u64, bytes: &mut Vec<u8>) {
     let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
     let more = (word | 1).ilog2() / 8;
     put_word(word | 0x8080_8080_8080_8080 & !(u64::MAX << (8 * more)), 1 + more, bytes);
+}
+
+#[cold]
+fn put_large(number: u64, bytes: &mut Vec<u8>) {
+    kestrel_types::codec::encode_into(&number, bytes);
 }
 
 /// Appends the lowest bytes of a word.
