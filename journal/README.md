@@ -83,6 +83,7 @@ prototypes that came before the first commit.
 | [What a refusal may tell](private-refusals.md) | to learn that another's account can be paid, pay it |
 | [Blind spots](blind-spots.md) | oracles for time, feeds, receipts and retention; power cuts that lose names |
 | [Ledger time](ledger-time.md) | bounds on the true time, held over on the monotonic clock |
+| [A long history](long-history.md) | A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended. |
 | [Answering a repeat](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Versions of the rules](versions.md) | named in each header, attested by the leader, activated through the log, and pinned by golden files |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates |

@@ -26,7 +26,7 @@ would decode a hundred blocks for nothing in every 100 million transfers, agains
 **The price.** A lookup reads one bucket in *every* segment that it passes. That is 1 to 12 ms for 100 million transfers,
 and grows in step with the history: months of traffic would make the statement of an idle account, or the search for a very
 old request, take seconds, and longer from a cold disk. Searches for retries take turns, so that hurts only who asks. An
-index over the segments is the next step if it comes to matter.
+index over the segments is the next step if it comes to matter. (It did: see [repeats](repeats.md) and [a long history](long-history.md).)
 
 **What it comes to.** `kestrel-lab history`, 100 million transfers:
 

@@ -32,4 +32,7 @@ piece. A retry of a whole batch is one lookup and one read, and the cache of att
 request cost that, so lookups have a thread of their own, the resolver, and members take turns of 256 KiB read. Appending never waits for
 them, even on a cold disk, and another member's retry waits one turn (`scattered_repeats_delay_another_member_by_one_turn`).
 
+**Afterwards** the same command with the paused leader answered all 20 million transfers rightly in three runs of three, on a machine that was shared at
+load averages of 55 to 105. In the one that we watched, no resolver took more than 1% of a core.
+
 **A wrong guess.** We expected the plain command to reproduce it every time. Our first run changed no gateway, made no repeats and answered everything.
