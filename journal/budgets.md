@@ -54,8 +54,40 @@ Until it has shown a key, an honest connection looks like any other, and in our 
 keep the queue in front of it short. Silent sockets wait apart, so they no longer evict a peer in the middle of its handshake, which is
 what kept a restarted replica out. A connection that has been refused, or has sent 2 KiB without a key, moves to a second, smaller budget.
 
+When handshakes are asked for faster than they can be done, the queue must stand somewhere. The table gives the slowest new connection
+and the restarted replica's rejoining, in ms, with attacker and members on one address. These are single runs of three replicas on a busy
+machine, with `docs/figures/attacks KIND -- --replicas 3 --rate 1000`.
+
+| A full queue | `handshakes` | `peer-handshakes`, rejoining | `slow-headers` | `fake-key+stalled-calls+unread-documents` |
+|---|---|---|---|---|
+| Evicts, first from the address with the most (`experiments/edge/always-evict.patch`) | 5,460 | 3,715 | 1,339 | 8,733 |
+| Pauses accepting, so that the kernel's backlog extends it (`always-pause.patch`) | 1,506 | 986 | 1,619 | 13,712 |
+| **Pauses only for an address that has proved itself before**, and no P-384 | 162 | 559 | 56 | 263 |
+
+Evicting protects other addresses, but on one address it favours whoever dials again the fastest. Pausing is fair, but blind to addresses. The
+third row does each where it wins. With the attacker on four other addresses it gave 1,098, 472, 62 and 1,023.
+
+**A wrong guess.** We spent two designs on the queue before we took a profile. Over a third of the handshake threads' time was P-384, which the
+caller may choose for the key exchange, and which our attacker happened to offer. The replica no longer accepts it. That came in the same
+commit as the third row, and is probably most of its gain.
+
 Not built: a proof of the key in the TLS hello, which would let members and peers pass a flood of handshakes altogether. Only our own
 clients could send it.
+
+## What it achieved, and what it costs
+
+The first version, cb06436, met 21 of the lab's attacks on a quiet 32-core machine: each for 5 s, on all seven gateways, at 60,000/s.
+Every honest transfer was answered, and the restarted replica rejoined within 3.3 s. No replica passed 825 MiB. The worst site's honest p99 was
+122 to 131 ms, save under attacks with thousands of connections, where it was 133 to 145. We suspect the kernel's doubling of the file table, which
+is now done at the start. That version had the kernel's backlog as its only queue for handshakes, and failed there: a new connection took up to 9.8 s
+under `handshakes`, and 2 of 35 never got in under `slow-headers`. The section above is what followed.
+
+**The good day costs a little more, which misses our aim.** Its p99 stayed at 122 ms. A follower took 1.21 to 1.27 cores in three runs, against 1.16 to 1.20
+before. No function of ours stands out, so we think that it is the cache: each message touches more of a cold connection's state. We then took the timers
+and the eviction out of the task that wakes for every message, and one of three readings of the clock. Side by side on a busy machine, at one
+gateway's share of the peak, the settling thread still took 5 to 12% more than without budgets, or 0.01 to 0.03 of a core.
+
+Each new test was seen to fail with its defence taken out.
 
 ## Client certificates
 

@@ -197,3 +197,4 @@ that failed first.
 | An expired hold, and a link with its reversal hidden, verified as "settled". No receipt named a currency. | A receipt gave a request and an outcome, and not what they meant. | [A `Fact` for each meaning](what-proofs-say.md), and currencies in the leaves. |
 | A member recovered the amount of a payment from an account next to its own in the tree. | The same row always had the same blind. | A revision in each row. |
 | A payee could count its payer's requests. | Receipts showed sequence numbers. | They are sealed. |
+| New connections waited up to 14 s during a flood of connections. | The flood chose P-384 for its key exchange, and evicted honest connections from the queue. | [No P-384, and a known address keeps its place](budgets.md#letting-a-new-connection-in). |
