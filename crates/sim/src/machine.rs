@@ -156,7 +156,7 @@ impl Machine {
         self.ever_trusted
     }
 
-    /// All replicas are trusted at once.
+    /// All replicas are trusted at once, and in touch with each other.
     pub(crate) fn forgive(&mut self) {
         self.lost_lately = false;
     }

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_replica::{Standing, Status};
+use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_store::{HistoryReader, SimDisk, history::Unavailable};
 use kestrel_types::{Height, ReplicaId, quorum};
 
@@ -122,10 +122,13 @@ impl World {
         Some(process.node.replica.status(self.clock(replica, process.started)))
     }
 
-    /// A replica counts as a failure until it is trusted and has filled in its history.
+    /// Whether a replica is trusted, has filled in its history, and hears that all its peers are
+    /// trusted too. Only once that holds of all do the disks that went back stop counting.
     fn is_whole(&self, replica: ReplicaId) -> bool {
         let process = self.machines[replica.index()].process.as_ref();
+        let is_trusted = |peer: &PeerStatus| peer.standing.is_some_and(|it| it != Standing::Suspect);
         process.is_some_and(|it| it.trusted && it.node.history.extent().missing_blocks == 0)
+            && self.status(replica).is_some_and(|status| status.peers.iter().all(is_trusted))
     }
 
     fn heal_a_majority(&mut self) -> Demand {
