@@ -126,7 +126,8 @@ impl World {
     /// trusted too. Only once that holds of all do the disks that went back stop counting.
     fn is_whole(&self, replica: ReplicaId) -> bool {
         let process = self.machines[replica.index()].process.as_ref();
-        let is_trusted = |peer: &PeerStatus| peer.standing.is_some_and(|it| it != Standing::Suspect);
+        let is_trusted =
+            |peer: &PeerStatus| peer.standing.is_some_and(|it| it != Standing::Suspect);
         process.is_some_and(|it| it.trusted && it.node.history.extent().missing_blocks == 0)
             && self.status(replica).is_some_and(|status| status.peers.iter().all(is_trusted))
     }

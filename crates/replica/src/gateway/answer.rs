@@ -77,7 +77,7 @@ impl Gateway {
             self.release(&batch);
             cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
         }
-        self.forwarder.renumber();
+        self.forwarder.renumber(cx.now);
     }
 
     fn finish(&mut self, number: u64) -> Option<Submission> {

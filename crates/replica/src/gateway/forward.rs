@@ -6,7 +6,7 @@
 //! however long it queues. A new term's leader gets all that is not final. That is harmless even if
 //! it is in the log already, since the ledger applies each request at most once.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use kestrel_types::{ReplicaId, Term, Ticket};
 
@@ -45,6 +45,9 @@ pub(crate) struct Forwarder {
     outstanding: BTreeMap<u64, Option<Submission>>,
     /// The newest barrier. It does the job of all earlier ones, so no other is kept.
     barrier: u64,
+    /// The numbers that were [replaced](Self::renumber), oldest first. Each moved up by the length
+    /// of its range.
+    replaced: Vec<Range<u64>>,
     target: Option<Target>,
     /// The target needs nothing below this number. It is at most `sent`.
     acknowledged: u64,
@@ -66,6 +69,7 @@ impl Forwarder {
             next_number: 0,
             outstanding: BTreeMap::new(),
             barrier: u64::MAX,
+            replaced: Vec::new(),
             target: None,
             acknowledged: 0,
             sent: 0,
@@ -138,6 +142,10 @@ impl Forwarder {
 
     /// Runs at every heartbeat. Returns how much is to be sent again.
     pub(crate) fn review(&mut self, now: Duration) -> usize {
+        let moved_below = self.replaced.last().map_or(0, |range| range.end + length(range));
+        if self.outstanding.range(..moved_below).next().is_none() {
+            self.replaced.clear();
+        }
         let is_overdue = self.waiting_since.max(self.resent_at) + RESEND_AFTER <= now;
         if is_overdue && self.is_waiting() { self.go_back(now) } else { 0 }
     }
@@ -166,9 +174,21 @@ impl Forwarder {
 
     /// Sends all that is not final once more, under new numbers. The leader may have ordered it in a
     /// block that this replica will never read.
-    pub(crate) fn renumber(&mut self) {
-        self.is_barrier_wanted |= self.outstanding.contains_key(&self.barrier);
-        self.unsealed.splice(..0, mem::take(&mut self.outstanding).into_values().flatten());
+    ///
+    /// The old numbers stay good. The leader may as well have them in its queue, in front of the new
+    /// ones, and a gateway that renumbers again before it gets to those would never answer.
+    pub(crate) fn renumber(&mut self, now: Duration) {
+        let Some((&first, _)) = self.outstanding.first_key_value() else { return };
+        let replaced = first..self.next_number;
+        let shift = length(&replaced);
+        if replaced.contains(&self.barrier) {
+            self.barrier += shift;
+        }
+        let outstanding = mem::take(&mut self.outstanding).into_iter();
+        self.outstanding = outstanding.map(|(number, batch)| (number + shift, batch)).collect();
+        self.next_number += shift;
+        self.replaced.push(replaced);
+        self.waiting_since = now;
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -184,8 +204,11 @@ impl Forwarder {
         (ticket.replica, ticket.incarnation) == (self.me.replica, self.me.incarnation)
     }
 
-    /// Lets go of a batch that is final.
-    pub(super) fn finish(&mut self, number: u64) -> Option<Submission> {
+    /// Lets go of a batch that is final under this number, which may since have been replaced.
+    pub(super) fn finish(&mut self, mut number: u64) -> Option<Submission> {
+        for range in &self.replaced {
+            number += if range.contains(&number) { length(range) } else { 0 };
+        }
         self.outstanding.remove(&number).flatten()
     }
 
@@ -208,5 +231,70 @@ impl Forwarder {
     fn go_back(&mut self, now: Duration) -> usize {
         (self.sent, self.resent_at) = (self.acknowledged, now);
         self.outstanding.range(self.sent..).count()
+    }
+}
+
+fn length(range: &Range<u64>) -> u64 {
+    range.end - range.start
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{Batch, ClientId, Incarnation, KeyId, MemberId};
+
+    use super::*;
+    use crate::interface::CallId;
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn send(forwarder: &mut Forwarder, call: u64) {
+        let client = ClientId { member: MemberId(1), number: 0 };
+        let batch = Batch { client, key: KeyId(0), requests: Vec::new() };
+        forwarder.push(Submission::new(CallId(call), &batch));
+        forwarder.seal(NOW);
+    }
+
+    /// The number and the call of each batch that is not final.
+    fn outstanding(forwarder: &Forwarder) -> Vec<(u64, CallId)> {
+        let batches = forwarder.outstanding.iter();
+        batches.filter_map(|(number, batch)| Some((*number, batch.as_ref()?.call))).collect()
+    }
+
+    /// A forwarder that has renumbered three times, and every number that it ever gave to a batch.
+    fn renumbered() -> (Forwarder, Vec<(u64, CallId)>) {
+        let me = Endpoint { replica: ReplicaId(0), incarnation: Incarnation(1) };
+        let (mut forwarder, mut tickets) = (Forwarder::new(me, &Tuning::default()), Vec::new());
+        for round in 0..3 {
+            forwarder.barrier();
+            (0..3).for_each(|nth| send(&mut forwarder, 3 * round + nth));
+            tickets.extend(outstanding(&forwarder));
+            forwarder.finish(outstanding(&forwarder)[round as usize].0);
+            forwarder.renumber(NOW);
+            forwarder.seal(NOW);
+            forwarder.review(NOW);
+        }
+        tickets.extend(outstanding(&forwarder));
+        (forwarder, tickets)
+    }
+
+    #[test]
+    fn any_number_that_a_batch_ever_had_finishes_it_and_no_other() {
+        for (number, call) in renumbered().1 {
+            let (mut forwarder, _) = renumbered();
+            let is_open = outstanding(&forwarder).iter().any(|(_, open)| *open == call);
+            let finished = forwarder.finish(number).map(|batch| batch.call);
+            assert_eq!(finished, is_open.then_some(call), "number {number}");
+            assert!(forwarder.finish(number).is_none());
+        }
+    }
+
+    #[test]
+    fn old_numbers_are_forgotten_once_their_batches_are_final() {
+        let (mut forwarder, tickets) = renumbered();
+        tickets.into_iter().for_each(|(number, _)| drop(forwarder.finish(number)));
+        forwarder.pass_barrier(forwarder.barrier);
+        send(&mut forwarder, 99);
+        forwarder.review(NOW);
+        assert_eq!(forwarder.replaced, []);
     }
 }

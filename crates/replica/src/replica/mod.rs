@@ -314,7 +314,7 @@ impl Replica {
         let catch_up = self.mode.catch_up_mut().expect("a catch-up waits for its snapshot");
         let cx = &mut self.shell.context();
         if catch_up.on_snapshot_fetched(finality, &mut self.log, &mut self.certifier, cx) {
-            self.gateway.forwarder.renumber();
+            self.gateway.forwarder.renumber(cx.now);
         }
     }
 
