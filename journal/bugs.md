@@ -199,3 +199,4 @@ that failed first.
 | A payee could count its payer's requests. | Receipts showed sequence numbers. | They are sealed. |
 | New connections waited up to 14 s during a flood of connections. | The flood chose P-384 for its key exchange, and evicted honest connections from the queue. | [No P-384, and a known address keeps its place](budgets.md#letting-a-new-connection-in). |
 | A gateway that had installed a snapshot never answered its 315 batches, and had them ordered 64 times (one seed in 28,000). | It sent them again under new numbers and forgot the old ones, which were still in the leader's queue. The copies put it behind again, so it renumbered before the newest came up. | A batch's old numbers stay good, so whichever copy the gateway reads first answers it. |
+| Members stayed for ever with a gateway whose protocol's thread was stuck. | Keep-alives come from another thread and repeated its last status, and clients no longer leave because answers are slow. | A status that is 2 s old no longer counts as serving, on streams and at `/readyz`. |

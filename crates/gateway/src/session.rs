@@ -31,6 +31,8 @@ const LATENCY_STEP: Duration = Duration::from_micros(500);
 pub struct Conditions<'a> {
     /// The replica's view of itself.
     pub status: &'a Status,
+    /// The time on the replica's monotonic clock.
+    pub monotonic: Duration,
     /// The member's share of the capacity under overload.
     pub weight: u32,
     /// See [`SendInterval`](crate::SendInterval).
@@ -128,14 +130,14 @@ impl Session {
 
     /// The next response.
     pub fn respond(&mut self, now: Instant, conditions: Conditions<'_>) -> pb::SubmitResponse {
-        let Conditions { status, weight, send_interval, connections } = conditions;
+        let Conditions { status, monotonic, weight, send_interval, connections } = conditions;
         self.quiet_since = Some(now);
         let credit_max = (STREAM_REQUESTS_MAX - BATCH_REQUESTS_MAX) as u64;
         let spread = (SPREAD_PER_CONNECTION * connections).min(SPREAD_MAX);
         pb::SubmitResponse {
             replies: mem::take(&mut self.replies),
             pong: mem::take(&mut self.is_pinged),
-            not_serving: !status.serving,
+            not_serving: !status.is_serving_at(monotonic),
             credit: (status.credit * u64::from(weight)).clamp(1, credit_max) as u32,
             send_interval_us: send_interval.as_micros() as u32,
             reconnect_spread_ms: spread.as_millis() as u32,

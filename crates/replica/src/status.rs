@@ -5,13 +5,16 @@ use std::time::Duration;
 use kestrel_types::{Header, Height, Provenance, ReplicaId, Support, Term};
 use serde::Serialize;
 
-use crate::{flow::Admission, message::Standing};
+use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing};
 
 /// A replica's view at one moment.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// The replica.
     pub id: ReplicaId,
+    /// The moment, on the monotonic clock.
+    #[serde(skip)]
+    pub at: Duration,
     /// What it is able to do.
     pub standing: Standing,
     /// What it made of its disk before it was trusted.
@@ -75,6 +78,12 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether a client should use it `now`. Other threads go on talking to members while the
+    /// replica's own is stuck, and then only the age of its last status shows that.
+    pub fn is_serving_at(&self, now: Duration) -> bool {
+        self.serving && now < self.at + STALLED_AFTER
+    }
+
     /// One bit for each replica that is known to be serving, this one included.
     pub fn serving_set(&self) -> u16 {
         (0..).zip(&self.gateways).map(|(id, floor)| u16::from(floor.is_some()) << id).sum()

@@ -145,6 +145,11 @@ impl Gateway {
         self.board.epoch.instant(self.board.status.borrow().current_at?)
     }
 
+    /// The time on the replica's monotonic clock.
+    pub(crate) fn monotonic(&self) -> Duration {
+        self.board.epoch.monotonic()
+    }
+
     /// Where charges and refusals are recorded, for the operator to see.
     pub fn usage(&self) -> &Usage {
         &self.board.metrics.usage

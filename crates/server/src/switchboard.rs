@@ -24,7 +24,11 @@ pub(crate) struct Epoch(pub(crate) Instant);
 impl Epoch {
     pub(crate) fn clock(self) -> Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Clock { monotonic: self.0.elapsed(), wall: Timestamp(wall.as_micros() as u64) }
+        Clock { monotonic: self.monotonic(), wall: Timestamp(wall.as_micros() as u64) }
+    }
+
+    pub(crate) fn monotonic(self) -> Duration {
+        self.0.elapsed()
     }
 
     /// `None` if it is too far off ever to come.

@@ -19,7 +19,7 @@ use crate::{
 /// What is not acknowledged is sent again once the acknowledgements have stood still for this long.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 /// A gateway whose acknowledgements have stood still for this long is of no use to its members.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// A message is closed once it holds this much.
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 

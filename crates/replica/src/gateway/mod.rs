@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_types::{Height, RulesVersion};
 
-pub(crate) use self::forward::Target;
+pub(crate) use self::forward::{STALLED_AFTER, Target};
 use self::{forward::Forwarder, read::Reads};
 use crate::{
     config::Tuning,

@@ -35,6 +35,7 @@ impl Replica {
         let disk = Some(self.disks.provenance).filter(|_| self.mode.is_recovering());
         Status {
             id,
+            at: now,
             standing: self.standing(),
             provenance: self.disks.provenance,
             serving,

@@ -190,7 +190,10 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let status = admin.status();
     let why_not = match status.standing {
-        _ if status.serving => return (StatusCode::OK, "serving\n"),
+        _ if status.is_serving_at(admin.board.epoch.monotonic()) => {
+            return (StatusCode::OK, "serving\n");
+        }
+        _ if status.serving => "the protocol's thread is stuck\n",
         Standing::Suspect if status.majority_lost => {
             "a majority of the disks are empty or have lost records: not bootstrapped, or wiped\n"
         }

@@ -183,6 +183,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         self.routing.mark_unchanged();
         let conditions = Conditions {
             status: &gateway.current_status(),
+            monotonic: gateway.monotonic(),
             weight: gateway.limits(self.identity.member).weight,
             send_interval: self.service.send_interval.lock().get(now),
             connections: gateway.connections(),

@@ -215,6 +215,7 @@ impl Port {
             }
             let conditions = Conditions {
                 status: self.status.as_ref().expect("the process runs"),
+                monotonic: agenda.now(),
                 weight,
                 send_interval: self.send_interval.get(now),
                 connections,

@@ -192,6 +192,11 @@ impl Cluster {
         self.cpus[site].charge(self.now, Thread::Members, time);
     }
 
+    /// Keeps only the protocol's thread busy for a while. Members still get their keep-alives.
+    pub fn hold_up_protocol(&mut self, site: usize, time: Duration) {
+        self.cpus[site].charge(self.now, Thread::Protocol, time);
+    }
+
     /// Keeps a replica's executor from running for a while, as a busy host does.
     pub fn hold_up_execution(&mut self, site: usize, time: Duration) {
         self.cpus[site].charge(self.now, Thread::Execution, time);

@@ -5,6 +5,7 @@
 //!
 //! - the backlog must drain at half of the model's capacity or better, and every replica must serve;
 //! - two seconds after that and after the fault, latency must be back to normal;
+//! - a second later, all that was sent until then must have its answer;
 //! - and the cluster must have ordered at most half as much again as it was offered.
 
 use std::time::Duration;
@@ -118,6 +119,10 @@ impl Overload {
             NeverLost,
             "{SETTLING:?} after the backlog, the p99 is {p99:?} against {normal:?} before"
         );
+        let owed =
+            cluster.payments.iter().filter(|it| it.due_at < later.end && it.latency.is_none());
+        let owed = owed.count();
+        ensure!(owed == 0, NeverLost, "{owed} transfers were left without an answer");
         let is_frugal = 2 * ordered(&cluster) <= 3 * cluster.payments.len() as u64;
         ensure!(is_frugal, NeverLost, "{}", waste(&cluster));
         Ok(cluster)

@@ -50,6 +50,24 @@ fn a_leader_that_has_stepped_down_keeps_no_queue() {
 }
 
 #[test]
+fn a_leader_that_comes_back_orders_nothing_that_it_had_queued() {
+    let mut cluster = slow_cluster(&Tuning::default());
+    cluster.run(200 * MS, |cluster| _ = cluster.submit(6, FLOODER, 1000));
+    assert!(cluster.status(3).admission.expect("it leads").queue_delay > 100 * MS);
+    cluster.sites[3].cut_off = true;
+    cluster.run(5000 * MS, |_| {});
+    assert!(cluster.calls.iter().all(|call| call.site != 6 || call.reply.is_some()));
+    let ordered = cluster.status(0).final_header.requests_total;
+    let unanswered = cluster.calls.iter().filter(|call| call.reply.is_none());
+    let its_own: u64 = unanswered.map(|call| call.requests).sum();
+
+    cluster.sites[3].cut_off = false;
+    cluster.run(25_000 * MS, |_| {});
+    assert_eq!(cluster.leader(0), Some(3));
+    assert_eq!(cluster.status(0).final_header.requests_total, ordered + its_own);
+}
+
+#[test]
 fn a_read_whose_barrier_was_lost_does_not_wait_behind_a_flood() {
     let mut cluster = slow_cluster(&Tuning::default());
     let flood =

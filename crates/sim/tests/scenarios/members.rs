@@ -100,9 +100,12 @@ fn under_overload_goodput_holds_and_the_excess_waits_at_the_clients() {
         let goodput = cluster.goodput(2000 * MS, |_| true);
         assert!(goodput >= 90_000, "only {goodput} a second");
         // Seven gateways' budgets of 400 ms, and a batch beyond its credit for each member. The rest of
-        // the 15 s that were offered in excess must wait at the clients.
-        let queue = cluster.status(3).admission.expect("it leads").queue_delay;
-        assert_within(queue, 0..=7 * 400 + u128::from(MEMBERS) * 1024 / 100);
+        // what is offered in excess must wait at the clients, however long that goes on.
+        for more in [Duration::ZERO, 10_000 * MS] {
+            cluster.run(more, load);
+            let queue = cluster.status(3).admission.expect("it leads").queue_delay;
+            assert_within(queue, 0..=7 * 400 + u128::from(MEMBERS) * 1024 / 100);
+        }
     }
 }
 
@@ -198,13 +201,23 @@ fn members_leave_a_paused_gateway_within_half_a_second_even_after_a_false_alarm(
     );
 }
 
-#[test]
-fn members_leave_a_gateway_whose_batches_do_not_reach_the_leader() {
+/// Members must leave a gateway that `fails` so that it still talks to them, but answers nothing.
+fn members_leave_a_gateway_that(fails: impl FnOnce(&mut Cluster)) {
     let mut cluster = warm(large(), 15_000);
-    cluster.sites[5].uplink = Some(1);
+    fails(&mut cluster);
     let start = cluster.now;
     cluster.run(3500 * MS, |it| it.offer(15_000));
     let late = cluster.payments.iter().filter(|it| it.due_at < start + 100 * MS);
     // Two seconds to notice, a keep-alive to say so, and a trip through another gateway.
     assert_within(late.map(|it| it.latency.expect("it is answered")).max().unwrap(), 0..=2300);
+}
+
+#[test]
+fn members_leave_a_gateway_whose_batches_do_not_reach_the_leader() {
+    members_leave_a_gateway_that(|cluster| cluster.sites[5].uplink = Some(1));
+}
+
+#[test]
+fn members_leave_a_gateway_whose_protocol_thread_is_stuck() {
+    members_leave_a_gateway_that(|cluster| cluster.hold_up_protocol(5, 60_000 * MS));
 }
