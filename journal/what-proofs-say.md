@@ -59,4 +59,5 @@ This is the cost of revisions, currencies and seals together, in nanoseconds a r
 | linked | 2,346 → 2,379 | 1,022 → 1,078 | 278 → 315 |
 
 Runs of one commit differ by up to a fifth, so no single cell says much. The whole run took 4% more CPU time. We did not time the
-three changes apart. An account takes 8 bytes more, which makes 115 of the 107 that were measured before.
+three changes apart. An account takes 8 bytes more, on top of the 107 to 115 that were measured before. That may pass the 120 that we once aimed at; a 32-bit
+revision in a packed row would save 4.
