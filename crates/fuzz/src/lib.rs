@@ -9,6 +9,7 @@
 mod api;
 mod backup;
 mod client;
+mod datagram;
 mod disk;
 mod host;
 mod link;
@@ -26,8 +27,9 @@ pub struct Target {
 }
 
 /// Every way in.
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "link", run: link::read, seeds: link::links },
+    Target { name: "datagram", run: datagram::receive, seeds: datagram::conversations },
     Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
     Target { name: "block", run: peer::block, seeds: peer::blocks },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunks },

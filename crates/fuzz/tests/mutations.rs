@@ -47,6 +47,7 @@ macro_rules! targets {
 
 targets! {
     link: 20_000,
+    datagram: 20_000,
     envelope: 100_000,
     block: 10_000,
     chunk: 10_000,

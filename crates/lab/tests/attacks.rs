@@ -21,6 +21,7 @@ const HELD_CALLS: &str = "fake-key+stalled-calls+unread-documents";
 const FRAMES: &str = "fake-key-few+resets+control-frames+big-headers+reflection";
 const CONNECTIONS: &str = "connects+peer-connects+slow-headers+admin+idle-connections";
 const HANDSHAKES: &str = "handshakes+peer-handshakes";
+const PACKETS: &str = "peer-packets";
 const UNREAD: &str = "unread-feed";
 const WORK: &str = "slow-bodies+invalid-batches+invalid-json+empty-batches+empty-messages+\
                     feed-pages+feed-pages-json+receipts+barrier-reads+repeats";
@@ -66,6 +67,11 @@ fn floods_of_handshakes() {
 }
 
 #[test]
+fn a_flood_of_udp_packets() {
+    assert!(withstands(PACKETS, 2)["effort"]["bytes_sent"].as_u64().unwrap() > 0);
+}
+
+#[test]
 fn a_member_that_reads_no_response() {
     withstands(UNREAD, 10);
 }
@@ -90,7 +96,7 @@ fn a_member_that_fills_the_history() {
 
 #[test]
 fn every_attack_has_a_short_form() {
-    let groups = [HELD_CALLS, FRAMES, CONNECTIONS, HANDSHAKES, UNREAD, WORK, JUNK];
+    let groups = [HELD_CALLS, FRAMES, CONNECTIONS, HANDSHAKES, PACKETS, UNREAD, WORK, JUNK];
     for kind in Kind::value_variants().iter().map(Kind::to_string) {
         assert!(groups.iter().any(|group| group.split('+').any(|it| it == kind)), "{kind}");
     }

@@ -145,6 +145,10 @@ impl Budget {
         self.free.clone().try_acquire_many_owned(self.cost(bytes)).ok()
     }
 
+    pub(crate) fn is_half_free(&self) -> bool {
+        self.used_bytes() <= self.bytes_max / 2
+    }
+
     pub(crate) fn used_bytes(&self) -> usize {
         self.bytes_max - self.free.available_permits()
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Attacker,
     calls::{Calls, Conduct, PING, PREFACE, SETTINGS, put_frame},
-    sockets::{Churn, Hold, Port},
+    sockets::{Churn, Hold, Port, Spray},
 };
 
 /// The client with which the hostile member makes its past, before an attack that reads it.
@@ -59,6 +59,8 @@ pub enum Kind {
     Handshakes,
     /// The same at the peer port
     PeerHandshakes,
+    /// A stranger sends 50,000 UDP packets a second to the peer port, each like the first of QUIC
+    PeerPackets,
     /// A stranger asks the admin port for metrics and status as fast as it can, on 256 connections
     Admin,
     /// A member asks 1,000 times for a feed page of 1.3 MB on each of 8 connections, and reads none
@@ -135,6 +137,7 @@ pub(super) fn launch(attacker: &Arc<Attacker>) -> Result<()> {
         Kind::PeerConnects => churn(order.peer_port, Bytes::new()),
         Kind::Handshakes => churn(order.client_port, client_hello(attacker)?),
         Kind::PeerHandshakes => churn(order.peer_port, client_hello(attacker)?),
+        Kind::PeerPackets => Spray { port: order.peer_port, per_second: 50_000 }.launch(attacker),
         Kind::Admin => admin_reads().launch(attacker),
         Kind::UnreadFeed => flood(member(feed_page(first_link)), 8, 1000, NeverRead),
         Kind::FeedPages => flood(member(feed_page(first_link)), 1, 8, Read),

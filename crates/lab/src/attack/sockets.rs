@@ -1,6 +1,13 @@
 //! Attacks made of connections and raw bytes.
 
-use std::{collections::VecDeque, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    io,
+    net::{Ipv4Addr, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -41,6 +48,34 @@ impl Churn {
                 }
             }
         });
+    }
+}
+
+/// Sends UDP packets at a steady rate. Each has the header of a QUIC Initial, and a new id.
+pub(super) struct Spray {
+    pub(super) port: u16,
+    pub(super) per_second: u32,
+}
+
+impl Spray {
+    pub(super) fn launch(self, attacker: &Arc<Attacker>) -> Result<()> {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let (attacker, mut packet) = (attacker.clone(), [0; 1200]);
+        packet[..6].copy_from_slice(&[0xc0, 0, 0, 0, 1, 16]);
+        // No source id, no token, and the length of the rest.
+        packet[22..26].copy_from_slice(&[0, 0, 0x44, 0x96]);
+        tokio::spawn(async move {
+            let mut ticks = interval(Duration::from_millis(1));
+            loop {
+                ticks.tick().await;
+                for _ in 0..self.per_second / 1000 {
+                    rand::fill(&mut packet[6..22]);
+                    let sent = socket.send_to(&packet, (Ipv4Addr::LOCALHOST, self.port));
+                    attacker.effort.lock().bytes_sent += sent.unwrap_or(0) as u64;
+                }
+            }
+        });
+        Ok(())
     }
 }
 

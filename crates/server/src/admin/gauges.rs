@@ -140,6 +140,12 @@ impl Gauges {
         page.gauges("peer_round_trip_seconds", "The least lately.", "peer", round_trips)?;
         let up = peers.links().map(|LinkState { peer, is_up, .. }| (peer, is_up.into()));
         page.gauges("peer_link_up", "Whether the link that it dialed is up.", "peer", up)?;
+        let paths = peers.links().map(|link| (link.peer, link.has_path.into()));
+        page.gauges("peer_datagrams_up", "Whether UDP passes both ways.", "peer", paths)?;
+        let help = "Whether packets have lately been lost, so that it sends copies.";
+        page.gauge("peer_redundancy", help, peers.is_redundant().into())?;
+        let help = "UDP packets that came to the peer port uninvited.";
+        page.counter("peer_stray_packets", help, peers.stray_packets())?;
         let dropped = peers.links().map(|link| link.dropped).sum();
         page.counter("peer_messages_dropped", "Messages that found a link's queue full.", dropped)?;
         page.counter("peer_handshakes_failed", "Strangers at the peer port.", peers.turned_away())

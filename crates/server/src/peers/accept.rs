@@ -6,6 +6,7 @@ use std::{
 };
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Event};
+use kestrel_transport::LinkKey;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -59,13 +60,23 @@ impl Peers {
         peer.seen.notify_waiters();
         let replaced = &peer.replaced[greeting.lane as usize];
         replaced.notify_waiters();
+        let (class, key) = (greeting.lane.class(), wire::link_key(stream.get_ref().1));
+        if let Some(class) = class {
+            self.exchange.lock().transport.open_inbound(greeting.replica, class, key);
+        }
+        if greeting.lane == Lane::Urgent && greeting.replica < self.id {
+            peer.invitation.send_replace(Some(key.id()));
+        }
         let (reader, writer) = tokio::io::split(stream);
         let Err(why) = tokio::select! {
             biased;
             () = replaced.notified() => return,
-            ended = self.read_messages(greeting, reader) => ended,
+            ended = self.read_messages(greeting, &key, reader) => ended,
             ended = self.write_reports(greeting.lane, writer) => ended,
         };
+        if let Some(class) = class {
+            self.exchange.lock().transport.close_inbound(greeting.replica, class, &key);
+        }
         if !matches!(why, Broken::Io(_) | Broken::Closed | Broken::Silent) {
             tracing::error!(peer = greeting.replica.0, %why, "dropped a link from a peer");
         }
@@ -91,14 +102,19 @@ impl Peers {
     async fn read_messages(
         &self,
         Greeting { replica, lane }: Greeting,
+        key: &LinkKey,
         reader: impl AsyncRead + Unpin,
     ) -> Result<Infallible, Broken> {
         let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
         loop {
-            let payload = frames.next().await?;
-            let charge = self.unhandled[lane as usize].charge(payload.len()).await;
-            let envelope = wire::open_envelope(&payload, replica)?;
-            self.inbox.tell(Event::Message(envelope), Some(charge));
+            let (number, message) = wire::split_message(frames.next().await?)?;
+            let charge = self.unhandled[lane as usize].charge(message.len()).await;
+            if let Some(class) = lane.class() {
+                self.on_stream((replica, class, key), (number, message), charge)?;
+            } else {
+                let envelope = wire::open_envelope(&message, replica)?;
+                self.inbox.tell(Event::Message(envelope), Some(charge));
+            }
         }
     }
 

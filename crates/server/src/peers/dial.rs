@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use kestrel_replica::Event;
+use kestrel_transport::LinkKey;
 use kestrel_types::ReplicaId;
 use socket2::SockRef;
 use tokio::{
@@ -63,9 +64,13 @@ impl Peers {
             Ok(socket) => socket,
             Err(error) => return error.into(),
         };
-        let outbox = &self.peers[id.index()].outboxes[lane as usize];
+        let (outbox, key) = (self.outbox(id, lane), wire::link_key(stream.get_ref().1));
+        if lane == Lane::Urgent {
+            *self.peers[id.index()].resolved.lock() = stream.get_ref().0.peer_addr().ok();
+        }
         let (reader, writer) = tokio::io::split(stream);
         outbox.open(writer, (lane == Lane::Bulk).then(|| self.trickle.clone()));
+        self.set_outbound(id, lane, Some(key));
         self.note_trouble(id, lane, None);
         if lane == Lane::Urgent {
             self.inbox.tell(Event::Reconnected(id), None);
@@ -77,11 +82,21 @@ impl Peers {
             // Bulk fills its link, and so is what BBR's pauses are for.
             never = tcp::keep_renewing(socket), if lane != Lane::Bulk => match never {},
         };
+        self.set_outbound(id, lane, None);
         outbox.close();
         if lane == Lane::Urgent {
             *self.peers[id.index()].report.lock() = None;
         }
         broken
+    }
+
+    fn set_outbound(&self, id: ReplicaId, lane: Lane, key: Option<LinkKey>) {
+        if let Some(class) = lane.class() {
+            self.exchange.lock().transport.set_outbound(id, class, key);
+        }
+        if lane == Lane::Urgent && self.id < id {
+            self.peers[id.index()].invitation.send_replace(key.map(|key| key.id()));
+        }
     }
 
     async fn read_reports(

@@ -6,10 +6,17 @@
 //!
 //! A link may lose messages, and never holds up the sender: see [`outbox`]. It does hold up the
 //! other end when this replica cannot keep up, by not reading.
+//!
+//! Beside its links, each pair of replicas keeps a [path for datagrams](paths) if UDP passes between
+//! them. The [transport](kestrel_transport) says which way each message takes, and [`exchange`]
+//! carries that out.
 
 mod accept;
 mod dial;
+mod exchange;
 mod outbox;
+mod paths;
+mod quic;
 #[cfg(test)]
 mod tests;
 mod transcript;
@@ -17,6 +24,7 @@ mod trickle;
 mod wire;
 
 use std::{
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -25,12 +33,18 @@ use std::{
 };
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
-use kestrel_types::{ClusterId, ReplicaId};
+use kestrel_types::{ClusterId, ReplicaId, codec};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Notify};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, watch},
+};
 
 pub use self::transcript::Transcript;
-use self::{outbox::Outbox, trickle::Trickle, wire::Lane};
+use self::{
+    exchange::Exchange, outbox::Outbox, paths::Awaited, quic::Invitation, trickle::Trickle,
+    wire::Lane,
+};
 use crate::{Report, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
@@ -49,7 +63,13 @@ pub(crate) struct Peers {
     /// By id. The replica's own entry is used only for its report.
     peers: Vec<Peer>,
     trickle: Arc<Trickle>,
+    /// The transport's time zero.
+    epoch: Instant,
+    exchange: Mutex<Exchange>,
+    /// Rung when something in the exchange becomes due sooner than its timer's task would wake.
+    alarm_moved: Notify,
     turned_away: AtomicU64,
+    stray_packets: AtomicU64,
 }
 
 #[derive(Default)]
@@ -64,6 +84,11 @@ struct Peer {
     /// Why the urgent link to it is down.
     trouble: Mutex<Option<String>>,
     report: Mutex<Option<(Instant, Report)>>,
+    /// Where the urgent link last reached it.
+    resolved: Mutex<Option<SocketAddr>>,
+    /// That of the newest urgent link from the lower id of the two to the higher.
+    invitation: watch::Sender<Option<Invitation>>,
+    awaited: Mutex<Option<Awaited>>,
 }
 
 /// The state of the links to one peer.
@@ -71,6 +96,8 @@ pub(crate) struct LinkState {
     pub(crate) peer: ReplicaId,
     pub(crate) address: String,
     pub(crate) is_up: bool,
+    /// Whether datagrams pass both ways.
+    pub(crate) has_path: bool,
     pub(crate) trouble: Option<String>,
     pub(crate) queued_bytes: usize,
     pub(crate) dropped: u64,
@@ -90,33 +117,65 @@ impl Peers {
         let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
         let trickle = Arc::new(Trickle::new(link_mbit));
-        Self { cluster, id, tls, inbox, unhandled, peers, trickle, turned_away: AtomicU64::new(0) }
+        Self {
+            cluster,
+            id,
+            tls,
+            inbox,
+            unhandled,
+            peers,
+            trickle,
+            epoch: Instant::now(),
+            exchange: Mutex::new(Exchange::new(id, addresses.len(), link_mbit)),
+            alarm_moved: Notify::new(),
+            turned_away: AtomicU64::new(0),
+            stray_packets: AtomicU64::new(0),
+        }
     }
 
     /// Keeps every link up, for ever. Anyone can make a replica spend CPU on a handshake, so those
     /// run on the runtime `handshakes`, and not between votes.
     pub(crate) async fn run(self: Arc<Self>, listener: Listener, handshakes: Handle) {
+        let local = listener.socket.local_addr().expect("a listener has an address");
+        match paths::bind(local) {
+            Ok(socket) => _ = handshakes.spawn(self.clone().keep_listening(socket)),
+            Err(why) => {
+                tracing::warn!(%local, %why, "cannot listen for UDP: packet loss will hurt")
+            }
+        }
         for peer in self.others() {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
+            tokio::spawn(self.clone().keep_path(peer, local));
         }
+        tokio::spawn(self.clone().keep_time());
         _ = handshakes.spawn(self.keep_accepting(listener, Handle::current())).await;
     }
 
     /// Sends messages, from any thread, without waiting. Those for one link leave together, and
     /// the links take their turns in the order of their first.
     pub(crate) fn send(&self, envelopes: &[Envelope]) {
-        let ways = envelopes.iter().map(|envelope| {
-            let peer = &self.peers[envelope.route.to.replica.index()];
-            (envelope, peer, &peer.outboxes[Lane::of(&envelope.message) as usize])
-        });
-        for (envelope, peer, outbox) in ways.clone() {
-            if !outbox.put(envelope) {
-                peer.dropped.fetch_add(1, Ordering::Relaxed);
+        let mut encoded = Vec::with_capacity(envelopes.len());
+        for envelope in envelopes {
+            let (to, lane) = (envelope.route.to.replica, Lane::of(&envelope.message));
+            let outbox = self.outbox(to, lane);
+            if outbox.is_full() {
+                self.peers[to.index()].dropped.fetch_add(1, Ordering::Relaxed);
+            } else if let Some(class) = lane.class() {
+                encoded.push((to, class, codec::encode(envelope)));
+            } else {
+                outbox.put(0, |frame| codec::encode_into(envelope, frame));
+                outbox.flush();
             }
         }
-        ways.for_each(|(.., outbox)| outbox.flush());
+        if !encoded.is_empty() {
+            self.with_exchange(|exchange, now| {
+                for (to, class, message) in encoded {
+                    exchange.transport.send(now, to, class, message.into());
+                }
+            });
+        }
     }
 
     /// Keeps a replica's latest report. This replica's own is passed on to its peers.
@@ -136,6 +195,7 @@ impl Peers {
                 peer: id,
                 address: peer.address.clone(),
                 is_up: peer.outboxes[Lane::Urgent as usize].queued_bytes().is_some(),
+                has_path: self.exchange.lock().transport.is_path_up(self.epoch.elapsed(), id),
                 trouble: peer.trouble.lock().clone(),
                 queued_bytes: peer.outboxes.iter().filter_map(Outbox::queued_bytes).sum(),
                 dropped: peer.dropped.load(Ordering::Relaxed),
@@ -150,6 +210,20 @@ impl Peers {
     /// How many connections to the peer port have failed to prove that they come from a peer.
     pub(crate) fn turned_away(&self) -> u64 {
         self.turned_away.load(Ordering::Relaxed)
+    }
+
+    /// How many UDP packets have come to the peer port with no invitation.
+    pub(crate) fn stray_packets(&self) -> u64 {
+        self.stray_packets.load(Ordering::Relaxed)
+    }
+
+    /// Whether packets have lately been lost, so that messages are sent several times.
+    pub(crate) fn is_redundant(&self) -> bool {
+        self.exchange.lock().transport.is_redundant(self.epoch.elapsed())
+    }
+
+    fn outbox(&self, peer: ReplicaId, lane: Lane) -> &Outbox {
+        &self.peers[peer.index()].outboxes[lane as usize]
     }
 
     fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -12,8 +12,7 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
-use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
-use kestrel_types::codec;
+use kestrel_replica::ENVELOPE_BYTES_MAX;
 use parking_lot::Mutex;
 use tokio::{io::AsyncWrite, sync::Notify, time::timeout};
 
@@ -48,17 +47,17 @@ struct Link {
 }
 
 impl Outbox {
-    /// Queues the envelope until the next [`flush`](Self::flush), or returns false if it was
-    /// dropped for lack of room.
-    pub(super) fn put(&self, envelope: &Envelope) -> bool {
-        let Some(Link { frames, .. }) = &mut *self.link.lock() else { return true };
+    /// Whether new messages should be dropped. One that has a number must not be.
+    pub(super) fn is_full(&self) -> bool {
+        self.queued_bytes().is_some_and(|bytes| bytes >= QUEUED_BYTES_MAX)
+    }
+
+    /// Queues the message that `fill` appends, until the next [`flush`](Self::flush).
+    pub(super) fn put(&self, number: u64, fill: impl FnOnce(&mut Vec<u8>)) {
+        let Some(Link { frames, .. }) = &mut *self.link.lock() else { return };
         let before = frames.len();
-        if before >= QUEUED_BYTES_MAX {
-            return false;
-        }
-        wire::put_frame(frames, |frames| codec::encode_into(envelope, frames));
+        wire::put_message(frames, number, fill);
         assert!(frames.len() - before <= ENVELOPE_BYTES_MAX, "no peer would take this envelope");
-        true
     }
 
     /// Sets what is queued on its way, without waiting.

@@ -65,9 +65,9 @@ fn envelope(from: u8, to: u8, message: Message) -> Envelope {
     Route { from: end(from), to: end(to) }.carry(message)
 }
 
-fn frame(envelope: &Envelope) -> Vec<u8> {
+fn frame(number: u64, envelope: &Envelope) -> Vec<u8> {
     let mut bytes = Vec::new();
-    wire::put_frame(&mut bytes, |bytes| codec::encode_into(envelope, bytes));
+    wire::put_message(&mut bytes, number, |bytes| codec::encode_into(envelope, bytes));
     bytes
 }
 
@@ -123,12 +123,12 @@ async fn what_a_sender_cannot_write_at_once_follows_in_order() {
             let message = |n| envelope(0, 1, Message::Snapshot(vec![n; round].into()));
             let sent = Vec::from_iter((0..=round as u8 % 4).map(message));
             for envelope in &sent {
-                assert!(outbox.put(envelope));
+                outbox.put(0, |frame| codec::encode_into(envelope, frame));
                 outbox.flush();
                 tokio::task::yield_now().await;
             }
             for envelope in &sent {
-                assert_eq!(frames.next().await.unwrap(), codec::encode(envelope));
+                assert_eq!(frames.next().await.unwrap()[8..], codec::encode(envelope));
             }
         }
     };
@@ -137,7 +137,7 @@ async fn what_a_sender_cannot_write_at_once_follows_in_order() {
         ended = outbox.keep_writing() => panic!("{ended:?}"),
     }
     outbox.open(tokio::io::duplex(100).0, None);
-    outbox.put(&envelope(0, 1, Message::Pull(Height(1))));
+    outbox.put(0, |frame| frame.push(1));
     outbox.flush();
     assert!(outbox.keep_writing().await.is_err(), "the task learns of a sender's error");
 }
@@ -184,7 +184,8 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
         let before = target.turned_away();
         let intruder = rig.replica(id, certified_as, issuer);
         if let Ok(mut stream) = intruder.dial(ReplicaId(0), Lane::Urgent).await {
-            _ = wire::write(&mut stream, &frame(&envelope(id, 0, Message::Pull(Height(1))))).await;
+            _ = wire::write(&mut stream, &frame(0, &envelope(id, 0, Message::Pull(Height(1)))))
+                .await;
         }
         until(|| target.turned_away() > before).await;
     }
@@ -205,13 +206,17 @@ async fn a_peer_that_breaks_the_rules_loses_its_link() {
     let rig = Rig::new();
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let honest = envelope(1, 0, Message::Pull(Height(1)));
-    let forged = frame(&envelope(2, 0, Message::Pull(Height(1))));
+    let forged = frame(1, &envelope(2, 0, Message::Pull(Height(1))));
     let oversized = (ENVELOPE_BYTES_MAX as u32 + 1).to_le_bytes().to_vec();
-    for offence in [forged, oversized, vec![2, 0, 0, 0, 0xff, 0xff]] {
+    let malformed = [&[10, 0, 0, 0][..], &1u64.to_le_bytes(), &[0xff, 0xff]].concat();
+    for offence in [forged, oversized, malformed, vec![2, 0, 0, 0, 0xff, 0xff], frame(2, &honest)] {
         let mut stream = peer.dial(ReplicaId(0), Lane::Urgent).await.unwrap();
-        wire::write(&mut stream, &[frame(&honest), offence, frame(&honest)].concat())
-            .await
-            .unwrap();
+        wire::write(
+            &mut stream,
+            &[frame(0, &honest), offence, frame(1, &honest), frame(2, &honest)].concat(),
+        )
+        .await
+        .unwrap();
         _ = stream.read_to_end(&mut Vec::new()).await;
         assert_eq!(messages(&target).await, std::slice::from_ref(&honest));
     }
@@ -257,4 +262,67 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
     until(|| dialer.inbox.len() >= 2).await;
     let events = dialer.inbox.collect_with(None, None);
     assert!(events.iter().all(|(event, _)| matches!(event, Event::Reconnected(ReplicaId(1)))));
+}
+
+/// Dials a path by hand. Says whether the target answered at all, and whether it let the dialer in.
+async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (bool, bool) {
+    let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    socket.connect(&target.peers[target.id.index()].address).await.unwrap();
+    let (socket, name) = (Arc::new(socket), peer_name(CLUSTER, target.id));
+    let mut path = quic::Connection::dial(socket.clone(), &dialer.tls, name, invitation).unwrap();
+    let (mut packet, mut is_answered) = ([0; 1500], false);
+    until(|| {
+        while let Ok(length) = socket.try_recv(&mut packet) {
+            path.on_packet(Instant::now(), &packet[..length]);
+            is_answered = true;
+        }
+        path.drive(Instant::now());
+        path.is_closed() || target.exchange.lock().is_authenticated(dialer.id)
+    })
+    .await;
+    (is_answered, !path.is_closed())
+}
+
+#[tokio::test]
+async fn a_path_takes_both_an_invitation_and_the_invited_replicas_certificate() {
+    const INVITATION: Invitation = [7; 16];
+    let rig = Rig::new();
+    let (target, outsider) = (rig.run(2), Authority::generate(CLUSTER).unwrap());
+    target.peers[0].invitation.send_replace(Some(INVITATION));
+    for (certified_as, issuer, invitation, is_let_in) in [
+        (0, &rig.authority, [8; 16], false),
+        (0, &outsider, INVITATION, false),
+        (1, &rig.authority, INVITATION, false),
+        (0, &rig.authority, INVITATION, true),
+    ] {
+        until(|| target.peers[0].awaited.lock().is_some()).await;
+        let outcome = dial_path(&rig.replica(0, certified_as, issuer), &target, invitation).await;
+        assert_eq!(outcome, (invitation == INVITATION, is_let_in));
+    }
+}
+
+/// Only datagrams can tell a replica that its own are heard.
+#[tokio::test]
+async fn paths_come_up_beside_the_links_and_each_signal_arrives_once() {
+    let rig = Rig::new();
+    let replicas = [rig.run(0), rig.run(1)];
+    until_linked(&replicas[0], 1).await;
+    until_linked(&replicas[1], 0).await;
+    let signal = |from, term| {
+        let kind = RaftKind::Heartbeat;
+        envelope(from, 1 - from, Message::Raft(RaftMessage { term: Term(term), kind }))
+    };
+    let mut sent = 0;
+    until(|| {
+        replicas.iter().for_each(|it| it.send(&[signal(it.id.0, sent)]));
+        sent += 1;
+        replicas.iter().all(|it| it.links().any(|link| link.has_path))
+    })
+    .await;
+    let mut received = Vec::new();
+    while (0..sent).any(|term| !received.contains(&signal(0, term))) {
+        received.extend(messages(&replicas[1]).await);
+    }
+    received.extend(messages(&replicas[1]).await);
+    assert_eq!(received.len() as u64, sent);
 }

@@ -22,9 +22,11 @@ impl Transcript {
     /// The bytes that say this.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Greeting { replica: self.from, lane: Lane::Urgent }.encode();
-        let reports = self.reports.iter().flat_map(serde_json::to_vec);
-        for payload in self.envelopes.iter().map(codec::encode).chain(reports) {
-            wire::put_frame(&mut bytes, |frame| frame.extend(payload));
+        for (envelope, number) in self.envelopes.iter().zip(0..) {
+            wire::put_message(&mut bytes, number, |frame| codec::encode_into(envelope, frame));
+        }
+        for report in self.reports.iter().flat_map(serde_json::to_vec) {
+            wire::put_frame(&mut bytes, |frame| frame.extend(report));
         }
         bytes
     }
@@ -38,8 +40,9 @@ impl Transcript {
             let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
             let mut said = Self { from, envelopes: Vec::new(), reports: Vec::new() };
             while let Ok(payload) = frames.next().await {
-                said.envelopes.extend(wire::open_envelope(&payload, from));
                 said.reports.extend(serde_json::from_slice::<Report>(&payload));
+                let message = wire::split_message(payload);
+                said.envelopes.extend(message.and_then(|(_, it)| wire::open_envelope(&it, from)));
             }
             Some(said)
         };

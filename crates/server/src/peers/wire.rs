@@ -6,8 +6,9 @@
 //! frame    = length:u32 payload                                  numbers are little-endian
 //! ```
 //!
-//! From the end that dialed, a payload is one [`Envelope`]; from the other, one
-//! [`Report`](crate::Report) as JSON. Either may be empty, to show that the link is alive.
+//! From the end that dialed, a payload is a `u64` and one [`Envelope`]; from the other, one
+//! [`Report`](crate::Report) as JSON. Either may be empty, to show that the link is alive. The
+//! number is the [transport](kestrel_transport)'s, and is zero on the bulk lane.
 //!
 //! The greeting has this form in every release. It names the wire versions that its sender can
 //! speak, and the link carries the newest that both ends can.
@@ -16,6 +17,7 @@ use std::{io, ops::RangeInclusive, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_replica::{Envelope, Message};
+use kestrel_transport::{Class, LinkKey};
 use kestrel_types::{ReplicaId, codec};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -30,7 +32,7 @@ const LENGTH_BYTES: usize = 4;
 /// Each end sends something at least this often.
 pub(super) const KEEP_ALIVE: Duration = Duration::from_millis(500);
 /// A link that is silent for this long is dead, whatever TCP believes.
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// All links share a thread, so none moves more than this before it lets the others run.
 const SLICE_BYTES: usize = 128 << 10;
 
@@ -53,6 +55,30 @@ impl Lane {
             _ => Self::Urgent,
         }
     }
+
+    /// Bulk can wait for TCP to repair a loss, and so does not pass through the transport.
+    pub(super) fn class(self) -> Option<Class> {
+        match self {
+            Self::Urgent => Some(Class::Ordered),
+            Self::Signal => Some(Class::Signal),
+            Self::Bulk => None,
+        }
+    }
+}
+
+impl From<Class> for Lane {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Ordered => Self::Urgent,
+            Class::Signal => Self::Signal,
+        }
+    }
+}
+
+/// Both ends derive the same key from the link's TLS session (RFC 8446, section 7.5).
+pub(super) fn link_key<Side>(session: &rustls::ConnectionCommon<Side>) -> LinkKey {
+    let secret = session.export_keying_material([0; 32], b"EXPORTER-kestrel-link", None);
+    LinkKey::new(secret.expect("the handshake is complete"))
 }
 
 /// Why a link ended or never began.
@@ -121,7 +147,20 @@ pub(super) fn put_frame(bytes: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     bytes[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
-/// Decodes a payload that came from `peer`, who may speak only for itself.
+/// Appends a frame for the message that `fill` appends.
+pub(super) fn put_message(bytes: &mut Vec<u8>, number: u64, fill: impl FnOnce(&mut Vec<u8>)) {
+    put_frame(bytes, |bytes| {
+        bytes.extend(number.to_le_bytes());
+        fill(bytes);
+    });
+}
+
+/// Splits such a frame's payload into its number and its message.
+pub(super) fn split_message(mut payload: Bytes) -> Result<(u64, Bytes), Broken> {
+    Ok((payload.try_get_u64_le().map_err(|_| Broken::Malformed)?, payload))
+}
+
+/// Decodes a message that came from `peer`, who may speak only for itself.
 pub(super) fn open_envelope(payload: &[u8], peer: ReplicaId) -> Result<Envelope, Broken> {
     let envelope: Envelope = codec::decode(payload).map_err(|_| Broken::Malformed)?;
     match envelope.route.from.replica {

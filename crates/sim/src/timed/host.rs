@@ -6,6 +6,7 @@ use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, RaftKind,
     RaftMessage, Reply, SnapshotJob, Submission,
 };
+use kestrel_transport::Output;
 use kestrel_types::{Block, Digest, Height, ReplicaId};
 
 use super::{Cluster, workers};
@@ -27,6 +28,10 @@ pub(super) enum Happening {
     Run(usize),
     /// A thread has done the work that led to these commands.
     Obey(usize, Vec<Command>),
+    /// A site's transport may have something to send.
+    Transmit(usize),
+    /// What a peer's transport sent arrives.
+    Packets(usize, ReplicaId, Output),
     Members(Step),
 }
 
@@ -39,7 +44,11 @@ impl From<Step> for Happening {
 impl Cluster {
     pub(super) fn step(&mut self, happening: Happening) {
         match happening {
-            Happening::Event(site, _) | Happening::Run(site) | Happening::Obey(site, _)
+            Happening::Event(site, _)
+            | Happening::Run(site)
+            | Happening::Obey(site, _)
+            | Happening::Transmit(site)
+            | Happening::Packets(site, ..)
                 if self.sites[site].halted => {}
             Happening::Event(site, event) => {
                 self.sites[site].events.push(*event);
@@ -51,6 +60,8 @@ impl Cluster {
                 }
             }
             Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
+            Happening::Transmit(site) => self.transmit(site),
+            Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {
                 self.members.step(step, &mut self.cpus, &mut self.agenda);
                 for Submitted { gateway, call, batch, weight } in
@@ -189,18 +200,17 @@ impl Cluster {
     /// Signals have a connection of their own, and so pass whatever queues on the link.
     fn carry(&mut self, envelope: Envelope) {
         let (from, to) = (envelope.route.from.replica.index(), envelope.route.to.replica.index());
+        if self.setup.packets.is_some() && !envelope.message.is_bulk() {
+            return self.send_in_packets(from, &envelope);
+        }
         let is_broken = self.sites[from].unreachable.contains(&to);
         if is_broken || self.sites[from].cut_off || self.sites[to].cut_off {
             return;
         }
         let mut arrival = self.now + self.setup.delays.one_way(from, to);
         if !envelope.message.is_signal() {
-            let sender = &mut self.sites[from];
-            let seconds =
-                sender.uplink.map_or(0.0, |it| size(&envelope.message) as f64 / it as f64);
-            sender.uplink_free_at =
-                sender.uplink_free_at.max(self.now) + Duration::from_secs_f64(seconds);
-            arrival += (sender.uplink_free_at - self.now) + self.sites[to].jam;
+            let sent = self.sites[from].send(self.now, size(&envelope.message));
+            arrival += (sent - self.now) + self.sites[to].jam;
         }
         self.deliver_at(arrival, to, Event::Message(envelope));
     }

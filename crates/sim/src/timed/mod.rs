@@ -10,6 +10,7 @@
 mod host;
 mod load;
 pub mod overload;
+mod packets;
 mod site;
 mod workers;
 
@@ -22,8 +23,8 @@ use kestrel_types::{
 };
 use kestrel_wan::Delays;
 
-use self::{host::Happening, load::Banks, workers::Results};
-pub use self::{load::Payment, site::Site};
+use self::{host::Happening, load::Banks, packets::Host, workers::Results};
+pub use self::{load::Payment, packets::Packets, site::Site};
 pub use crate::cpu::Costs;
 use crate::{
     agenda::Agenda,
@@ -39,6 +40,9 @@ pub struct Setup {
     pub tuning: Tuning,
     /// The network. There is a replica at each of its sites.
     pub delays: Delays,
+    /// Sends the replicas' messages in packets, through the production transport. Such a network
+    /// loses only what [`Packets`] says: no site of it can be cut off or jammed.
+    pub packets: Option<Packets>,
     /// What work costs.
     pub costs: Costs,
     /// How many cores each replica has.
@@ -56,6 +60,7 @@ impl Default for Setup {
         Self {
             tuning,
             delays: Delays::reference(),
+            packets: None,
             costs,
             cores: u32::from(u8::MAX),
             members: 0,
@@ -80,6 +85,8 @@ pub struct Cluster {
     agenda: Agenda<Happening>,
     dice: Dice,
     cpus: Vec<Cpu>,
+    /// By site, if the network is one of packets.
+    hosts: Vec<Host>,
     members: Members,
     banks: Banks,
     results: Results,
@@ -123,6 +130,9 @@ impl Cluster {
             agenda: Agenda::new(),
             dice: Dice::new(setup.seed),
             cpus: (0..replicas).map(|_| Cpu::new(setup.cores)).collect(),
+            hosts: (0..replicas)
+                .filter_map(|it| Some(Host::new(it, &setup, setup.packets?)))
+                .collect(),
             members: Members::new(replicas, costs),
             banks: Banks::new(setup.members),
             results: Results::default(),

@@ -56,6 +56,13 @@ impl Verifier for Credulous {
 }
 
 impl Site {
+    /// Queues bytes for the uplink, and says when the last of them will have left.
+    pub(super) fn send(&mut self, now: Duration, bytes: usize) -> Duration {
+        let seconds = self.uplink.map_or(0.0, |it| bytes as f64 / it as f64);
+        self.uplink_free_at = self.uplink_free_at.max(now) + Duration::from_secs_f64(seconds);
+        self.uplink_free_at
+    }
+
     pub(super) fn new(id: u8, replicas: usize, tuning: &Tuning, request_time: Duration) -> Self {
         let config = Config {
             id: ReplicaId(id),

@@ -3,6 +3,7 @@
 
 mod isolation;
 mod links;
+mod loss;
 mod members;
 mod overload;
 

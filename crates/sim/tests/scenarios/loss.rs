@@ -1,0 +1,74 @@
+//! Packet loss at peak load. Each limit is the network's floor and what the targets allow above it.
+
+use kestrel_sim::timed::{Cluster, Packets, Setup};
+use kestrel_wan::{Delays, Loss};
+
+use super::{Duration, MS};
+
+const GIGABIT: u64 = 125_000_000;
+const SINGLY: Packets = Packets {
+    loss: Loss { share: 0.01, burst: Duration::ZERO },
+    has_udp: true,
+    uplink_bytes_per_second: GIGABIT,
+};
+const IN_BURSTS: Packets =
+    Packets { loss: Loss { share: 0.01, burst: Duration::from_millis(20) }, ..SINGLY };
+
+fn networks() -> [Delays; 3] {
+    let oceans = include_str!("../../../wan/networks/oceans.csv");
+    let continent = include_str!("../../../wan/networks/continent.csv");
+    [Delays::reference(), oceans.parse().unwrap(), continent.parse().unwrap()]
+}
+
+/// How far the worst site's p99 and p99.9 are above the floor.
+fn excess(delays: Delays, packets: Packets) -> [Duration; 2] {
+    let floor = delays.floor(7).wait;
+    let setup = Setup { delays, packets: Some(packets), members: 70, ..Setup::default() };
+    let mut cluster = Cluster::with(setup);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(packets.uplink_bytes_per_second));
+    let term = cluster.status(0).term;
+    cluster.run(10_000 * MS, |cluster| cluster.offer(60_000));
+    cluster.run(2000 * MS, |_| {});
+    assert_eq!(cluster.unanswered(), 0);
+
+    let mut by_site = vec![Vec::new(); 7];
+    for payment in &cluster.payments {
+        by_site[cluster.site_of(payment.member)].extend(payment.latency);
+    }
+    by_site.iter_mut().for_each(|latencies| latencies.sort_unstable());
+    let worst = |per_mille| by_site.iter().map(|it| it[it.len() * per_mille / 1000]).max();
+    let excess = [990, 999].map(|per_mille| worst(per_mille).unwrap().saturating_sub(floor));
+    println!("{packets:?}: {floor:?} + {excess:?}, terms {term} to {}", cluster.status(0).term);
+    excess
+}
+
+#[test]
+fn single_losses_cost_next_to_nothing() {
+    let rare = Packets { loss: Loss { share: 0.001, ..SINGLY.loss }, ..SINGLY };
+    let cases = networks().map(|delays| (delays, SINGLY));
+    for (delays, packets) in cases.into_iter().chain([(Delays::reference(), rare)]) {
+        let [p99, p999] = excess(delays, packets);
+        assert!(p99 <= 15 * MS && p999 <= 35 * MS);
+    }
+}
+
+#[test]
+fn outages_of_one_path_cost_a_detour() {
+    for delays in networks() {
+        assert!(excess(delays, IN_BURSTS)[0] <= 25 * MS);
+    }
+}
+
+/// This also shows that the losses are real: the shortest round trip to the leader is 48 ms.
+#[test]
+fn without_udp_a_loss_costs_a_round_trip() {
+    assert!(excess(Delays::reference(), Packets { has_udp: false, ..SINGLY })[0] >= 48 * MS);
+}
+
+/// The blocks alone take over half of the leader's link, so three copies would queue without end.
+/// A repair takes a round trip of at most 92 ms and its timeout's slack, on each of two hops.
+#[test]
+fn copies_give_way_on_a_narrow_link() {
+    let narrow = Packets { uplink_bytes_per_second: GIGABIT / 10, ..SINGLY };
+    assert!(excess(Delays::reference(), narrow)[0] <= 2 * 120 * MS);
+}

@@ -1,0 +1,291 @@
+//! One replica's links and paths, and the choice of a way for each message.
+
+use std::{iter, time::Duration};
+
+use bytes::Bytes;
+use kestrel_types::{ReplicaId, codec};
+
+use crate::{
+    bucket::Bucket,
+    losses::Losses,
+    packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
+    path::{Estimate, Path},
+    receiver::{Delivery, OutOfOrder, Receiver},
+    sender::{Numbered, Sender},
+};
+
+/// Copies are sent only while all that is sent takes less than this share of the uplink.
+const UPLINK_SHARE: f64 = 0.5;
+/// That is averaged over this long, which spans several blocks.
+const UPLINK_MEMORY: Duration = Duration::from_millis(20);
+
+/// Something to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Output {
+    /// For the stream of `class`, which must carry these in order, and all of them while it lasts.
+    Stream { to: ReplicaId, class: Class, number: u64, message: Bytes },
+    /// For the path. It may be lost, repeated or late.
+    Datagram { to: ReplicaId, bytes: Bytes },
+}
+
+/// See the [crate's documentation](crate). Times are from any monotonic clock.
+pub struct Transport {
+    id: ReplicaId,
+    /// By id. The replica's own entry stays empty.
+    peers: Vec<Peer>,
+    uplink: Bucket,
+    losses: Losses,
+    outputs: Vec<Output>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// By class, while its stream is up.
+    senders: [Option<Sender>; 2],
+    receivers: [Option<Receiver>; 2],
+    path: Option<Path>,
+}
+
+impl Transport {
+    /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
+    pub fn new(id: ReplicaId, replicas: usize, uplink_bytes_per_second: u64) -> Self {
+        let (mut uplink, rate) = (Bucket::default(), UPLINK_SHARE * uplink_bytes_per_second as f64);
+        uplink.resize(rate, rate * UPLINK_MEMORY.as_secs_f64());
+        let peers = iter::repeat_with(Peer::default).take(replicas).collect();
+        Self { id, peers, uplink, losses: Losses::default(), outputs: Vec::new() }
+    }
+
+    /// A stream to a peer has opened, or closed. What the one before had not delivered is lost.
+    pub fn set_outbound(&mut self, to: ReplicaId, class: Class, key: Option<LinkKey>) {
+        self.peers[to.index()].senders[class as usize] = key.map(Sender::new);
+    }
+
+    /// A stream from a peer has opened, in place of any earlier one.
+    pub fn open_inbound(&mut self, from: ReplicaId, class: Class, key: LinkKey) {
+        self.peers[from.index()].receivers[class as usize] = Some(Receiver::new(from, class, key));
+    }
+
+    /// That stream has closed. Nothing more of it is delivered, whatever is still on its way.
+    pub fn close_inbound(&mut self, from: ReplicaId, class: Class, key: &LinkKey) {
+        self.peers[from.index()].receivers[class as usize].take_if(|it| it.is_for(key));
+    }
+
+    /// The path to a peer has opened or been measured anew, or else has closed.
+    pub fn set_path(&mut self, peer: ReplicaId, estimate: Option<Estimate>) {
+        let path = &mut self.peers[peer.index()].path;
+        match estimate {
+            Some(estimate) => path.get_or_insert_default().set_estimate(estimate),
+            None => *path = None,
+        }
+    }
+
+    /// Sends a message, which must not be empty. It is dropped if its stream is down.
+    pub fn send(&mut self, now: Duration, to: ReplicaId, class: Class, message: Bytes) {
+        let (size, is_redundant) = (message.len(), self.is_redundant(now));
+        let is_path_up = self.is_path_up(now, to);
+        let Peer { senders, path, .. } = &mut self.peers[to.index()];
+        let Some(sender) = &mut senders[class as usize] else { return };
+        let message = sender.number(message);
+        let has_room = path.as_ref().is_some_and(|path| path.allowance.holds(now, size));
+        let by_datagram = match class {
+            Class::Ordered => is_redundant && is_path_up && has_room,
+            // These are what shows that a path works, and whether it loses packets.
+            Class::Signal => has_room || (path.is_some() && size <= FRAGMENT_BYTES_MAX),
+        };
+        let fragments = by_datagram.then(|| sender.fragments((self.id, to, class), &message));
+        if by_datagram && class == Class::Ordered {
+            sender.await_ack(now, message);
+        } else {
+            let in_order = iter::from_fn(|| sender.take_oldest()).chain([message]);
+            self.outputs.extend(in_order.map(|message| stream(to, class, message)));
+        }
+        self.charge(now, to, size);
+        for fragment in fragments.into_iter().flatten() {
+            if is_redundant {
+                self.send_copies(now, &fragment);
+            }
+            self.path_mut(to).push_original(fragment);
+        }
+    }
+
+    /// Takes a message from the stream that has this key.
+    pub fn on_stream(
+        &mut self,
+        (from, class, key): (ReplicaId, Class, &LinkKey),
+        number: u64,
+        message: Bytes,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Result<(), OutOfOrder> {
+        let receiver = self.peers[from.index()].receivers[class as usize].as_mut();
+        let receiver = receiver.filter(|receiver| receiver.is_for(key));
+        receiver.map_or(Ok(()), |receiver| receiver.on_stream(number, message, deliveries))
+    }
+
+    /// Takes any bytes from the path to `peer`. Messages for which the replica has no room are left
+    /// to the stream, which can wait.
+    pub fn on_datagram(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        bytes: &[u8],
+        has_room: impl Fn(Class) -> bool,
+        deliveries: &mut Vec<Delivery>,
+    ) {
+        let Peer { senders, path: Some(path), .. } = &mut self.peers[peer.index()] else { return };
+        let Ok(Packet { number, report, ack, fragments }) = codec::decode(bytes) else { return };
+        self.losses.on_packet(path.hear(now, number, report));
+        if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
+            sender.on_ack(&ack);
+        }
+        for fragment in fragments {
+            if fragment.to != self.id {
+                self.relay(now, peer, fragment);
+            } else if let Some(origin) = self.peers.get_mut(fragment.from.index())
+                && let Some(receiver) = &mut origin.receivers[fragment.class as usize]
+                && has_room(fragment.class)
+            {
+                if let (Class::Ordered, Some(path)) = (fragment.class, &mut origin.path) {
+                    path.send_soon(now);
+                }
+                receiver.on_fragment(fragment, deliveries);
+            }
+        }
+    }
+
+    /// What to send now. Call it after [`send`](Self::send), and at the [deadline](Self::deadline).
+    pub fn poll(&mut self, now: Duration) -> Vec<Output> {
+        let mut report = None;
+        for to in self.ids() {
+            self.repair(now, to);
+            if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
+                let report = report.get_or_insert_with(|| self.report(now));
+                let receiver = self.peers[to.index()].receivers[Class::Ordered as usize].as_ref();
+                let ack = receiver.map(Receiver::ack);
+                let outage = self.outage(now).unwrap_or_default();
+                let packets = self.path_mut(to).pack(now, outage, report, ack);
+                let datagram = |it| Output::Datagram { to, bytes: codec::encode(it).into() };
+                self.outputs.extend(packets.iter().map(datagram));
+            }
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// When there will next be something to send.
+    pub fn deadline(&self) -> Option<Duration> {
+        let timers = |peer: &Peer| [peer.repair_due(), peer.path.as_ref().and_then(Path::due)];
+        self.peers.iter().flat_map(timers).flatten().min()
+    }
+
+    /// Whether packets have lately been lost, so that copies are sent.
+    pub fn is_redundant(&self, now: Duration) -> bool {
+        self.outage(now).is_some()
+    }
+
+    /// Whether datagrams are passing both ways.
+    pub fn is_path_up(&self, now: Duration, peer: ReplicaId) -> bool {
+        self.path(peer).is_some_and(|path| path.onward_ms(now, self.id).is_some())
+    }
+
+    /// The longest that this replica or any that it hears has lately seen. One that sees no loss
+    /// may only have been lucky, or be the sender on the path that loses.
+    fn outage(&self, now: Duration) -> Option<Duration> {
+        let reported = self.ids().filter_map(|peer| self.path(peer)?.report(now)?.outage_ms);
+        reported.chain(self.losses.outage_ms()).max().map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Hands the stream what datagrams have not delivered in time.
+    fn repair(&mut self, now: Duration, to: ReplicaId) {
+        let peer = &mut self.peers[to.index()];
+        while peer.repair_due().is_some_and(|due| due <= now) {
+            let lost = peer.senders[Class::Ordered as usize].as_mut().and_then(Sender::take_oldest);
+            self.outputs.extend(lost.map(|message| stream(to, Class::Ordered, message)));
+        }
+    }
+
+    fn send_copies(&mut self, now: Duration, fragment: &Fragment) {
+        if self.afford_copy(now, fragment.to, fragment) {
+            self.path_mut(fragment.to).push_repeat(fragment.clone());
+        }
+        if let Some(relay) = self.relay_for(now, fragment)
+            && self.afford_copy(now, relay, fragment)
+        {
+            self.push_copy(now, relay, fragment.clone());
+        }
+    }
+
+    /// The peer that is least out of the way, among those whose paths have room.
+    fn relay_for(&self, now: Duration, fragment: &Fragment) -> Option<ReplicaId> {
+        let detour_ms = |relay| {
+            let path =
+                self.path(relay).filter(|it| it.allowance.can_spare(now, fragment.size()))?;
+            let onward_ms = path.onward_ms(now, self.id).and(path.onward_ms(now, fragment.to))?;
+            Some((u32::from(path.round_trip_ms()) + u32::from(onward_ms), relay))
+        };
+        let others = self.ids().filter(|&relay| relay != fragment.to);
+        others.filter_map(detour_ms).min().map(|(_, relay)| relay)
+    }
+
+    /// Passes on only what comes straight from its sender, so that nothing can circle.
+    fn relay(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
+        let is_sound = fragment.from == peer && fragment.bytes.len() <= FRAGMENT_BYTES_MAX;
+        if is_sound && self.afford_copy(now, fragment.to, &fragment) {
+            self.push_copy(now, fragment.to, fragment);
+        }
+    }
+
+    fn push_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
+        let outage = self.outage(now).unwrap_or_default();
+        self.path_mut(peer).push_copy(now, outage, fragment);
+    }
+
+    /// Pays for a copy on the path to `peer`, if there is room. A full uplink does not stop those
+    /// of signals: they are tiny, and a leader under load needs them most.
+    fn afford_copy(&mut self, now: Duration, peer: ReplicaId, fragment: &Fragment) -> bool {
+        let size = fragment.size();
+        let is_affordable = self.path(peer).is_some_and(|it| it.allowance.can_spare(now, size))
+            && (fragment.class == Class::Signal || self.uplink.holds(now, size));
+        if is_affordable {
+            self.charge(now, peer, size);
+        }
+        is_affordable
+    }
+
+    /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
+    /// stream, and does not move to and fro.
+    fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize) {
+        self.uplink.charge(now, bytes);
+        if let Some(path) = &mut self.peers[peer.index()].path {
+            path.allowance.charge(now, bytes);
+        }
+    }
+
+    fn report(&self, now: Duration) -> Report {
+        let heard = |peer| self.path(peer).filter(|path| path.report(now).is_some());
+        let round_trips_ms = self.ids().map(|peer| heard(peer).map(Path::round_trip_ms)).collect();
+        Report { outage_ms: self.losses.outage_ms(), round_trips_ms }
+    }
+
+    fn path(&self, peer: ReplicaId) -> Option<&Path> {
+        self.peers.get(peer.index())?.path.as_ref()
+    }
+
+    fn path_mut(&mut self, peer: ReplicaId) -> &mut Path {
+        self.peers[peer.index()].path.as_mut().expect("the caller has seen the path")
+    }
+
+    fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        (0..self.peers.len() as u8).map(ReplicaId)
+    }
+}
+
+impl Peer {
+    fn repair_due(&self) -> Option<Duration> {
+        let sent = self.senders[Class::Ordered as usize].as_ref()?.waiting_since()?;
+        Some(sent + self.path.as_ref().map_or(Duration::ZERO, Path::ack_timeout))
+    }
+}
+
+fn stream(to: ReplicaId, class: Class, Numbered { number, message }: Numbered) -> Output {
+    Output::Stream { to, class, number, message }
+}
