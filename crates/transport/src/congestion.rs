@@ -74,7 +74,10 @@ impl Window {
     /// A packet that left at `sent` has been acknowledged. `round_trip` is the smoothed estimate.
     pub fn on_ack(&mut self, now: Duration, sent: Duration, bytes: u64, round_trip: Duration) {
         self.round.acknowledged += bytes;
-        self.round.round_trip_min = self.round.round_trip_min.min(round_trip);
+        // Both overstate the path's delay: the sample when the peer held its acknowledgement back,
+        // and the estimate for some time after a thread has been late.
+        let delay = now.saturating_sub(sent).min(round_trip);
+        self.round.round_trip_min = self.round.round_trip_min.min(delay);
         if sent > self.round.started {
             self.end_round(now);
         }
@@ -141,6 +144,17 @@ mod tests {
     fn light_loss_leaves_the_window_open_and_heavy_loss_closes_it() {
         assert!(windows(u64::MAX / 2, 0, 5).iter().all(|&bytes| bytes == BYTES_MAX));
         assert!(windows(u64::MAX / 2, 0, 40).iter().all(|&bytes| bytes < 4 * BYTES_MIN));
+    }
+
+    #[test]
+    fn one_prompt_packet_in_a_round_shows_that_there_is_no_queue() {
+        let mut window = Window::default();
+        for round in 1..100 {
+            let smoothed = if round < 50 { BASE } else { 2 * BASE };
+            let (before, sent) = (window.bytes(), 2 * round * BASE);
+            window.on_ack(sent + BASE, sent, before, smoothed);
+            assert!(window.bytes() >= before);
+        }
     }
 
     #[test]
