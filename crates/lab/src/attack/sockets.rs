@@ -60,6 +60,8 @@ pub(super) struct Spray {
 impl Spray {
     pub(super) fn launch(self, attacker: &Arc<Attacker>) -> Result<()> {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        socket.connect((Ipv4Addr::LOCALHOST, self.port))?;
+        attacker.effort.lock().connections += 1;
         let (attacker, mut packet) = (attacker.clone(), [0; 1200]);
         packet[..6].copy_from_slice(&[0xc0, 0, 0, 0, 1, 16]);
         // No source id, no token, and the length of the rest.
@@ -70,7 +72,7 @@ impl Spray {
                 ticks.tick().await;
                 for _ in 0..self.per_second / 1000 {
                     rand::fill(&mut packet[6..22]);
-                    let sent = socket.send_to(&packet, (Ipv4Addr::LOCALHOST, self.port));
+                    let sent = socket.send(&packet);
                     attacker.effort.lock().bytes_sent += sent.unwrap_or(0) as u64;
                 }
             }
