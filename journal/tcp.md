@@ -42,7 +42,7 @@ does fill its link, so it is left to pause. On one machine, through the proxy, t
 145 and 147, on a busy machine).
 
 A lost packet still holds up its link for a round trip or two, and a gateway has only one link to the leader. Sending parcels
-twice, or over QUIC streams, might remove that. Neither is built.
+twice, or over QUIC streams, might remove that. [Round two](packet-loss.md) took this up.
 
 | The leader killed or stopped, in turn | The longest wait at any site, for each loss, ms |
 |---|---|

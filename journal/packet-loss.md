@@ -1,0 +1,74 @@
+# Packet loss
+
+**The problem.** On real TCP, one packet lost in a thousand took the worst site's p99 from 122 ms to over 200, and with CUBIC the
+peak [could not be carried at all](tcp.md). A transfer crosses three hops, and a loss holds up all that is behind it on its link for a
+round trip. Our own proxy had hidden this: it ends each connection on loopback.
+
+## A lab that loses packets
+
+`kestrel-lab bench --loss` runs in a private network namespace, with a TUN device for each site. The kernel here has no `netem`, and
+the lab must also cut links and share an uplink among them, so a thread for each site delays and drops the packets. It rewrites
+addresses only by exchanging bytes, so no checksum changes, and the way back can have a delay of its own. The default stays the
+proxy, which needs no privilege and now carries UDP too.
+
+## The options
+
+A model ruled out QUIC's streams (blocks execute in order, so a lost packet still costs a round trip: p99 239 ms at 1%) and 4+1 parity
+(170 ms, and useless in an outage). Only a copy that is already on its way helps. We built two ways of sending copies, on one state
+machine that numbers, reassembles and deduplicates.
+
+- **Redundant TCP paths.** Each message takes its link, a second connection, and a third replica's connections. It needs no UDP, but
+  TCP hides its losses, so it is always on. It is in [`experiments/redundant-tcp`](../experiments/redundant-tcp).
+- **QUIC datagrams**, by quinn. Each fragment goes twice directly and once through a third replica, and TCP repairs what is left.
+
+In the timed simulation (`cargo test --test scenarios loss:: -- --nocapture`), which runs the production state machine over stand-ins
+for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site's p99 and p99.9 above the network's floor, in ms.
+
+| Network and floor | TCP alone, 1% | Datagrams, 0.1% | 1% | 1% in outages of 20 ms |
+|---|---|---|---|---|
+| Reference, 115 | 168, 186 | 2, 3 | 3, 4 | 4, 22 |
+| Oceans, 184 | | | 8, 28 | 24, 27 |
+| Continent, 46 | | | 4, 7 | 6, 9 |
+| Reference at 100 Mbit/s, where few copies fit | | | 150, 193 | |
+
+## How the datagrams came to be as they are
+
+**Redundancy is on only while packets are being lost.** Heartbeats always go as datagrams as well as by TCP, and gaps in their numbers
+show loss: a cluster sends 1,400 a second. One gap anywhere turns every replica's copies on, until 50,000 have arrived with none. A
+lossless network thus pays for 200 datagrams a second at each replica, and blocks stay on TCP, which is the cheap way to carry
+millions. The price is that the first loss after a calm costs a round trip, as before. A real network that loses a packet every few
+seconds will be redundant all the time, so size machines by the rows with loss.
+
+**TCP does not carry the originals meanwhile.** The first trial sent datagrams *beside* TCP. But under CUBIC at 1% that stream falls
+behind without end, and the first message to lose all its copies would wait for it. So messages are acknowledged, and the stream
+gets only those that are overdue. It carries numbers in rising order and skips only what has arrived, so a receiver never
+holds back what TCP brings, and the core still sees its messages in order. Nothing in the replica changed.
+
+**A copy rides on the next datagram.** Votes go from all to all for every block, so a repeat or a relayed copy that waits up to 3 ms
+usually needs no system call of its own.
+
+**The repeat waits out an outage.** We had expected the relay to cover outages. The timed simulation showed 89 ms over the floor at
+p99, on a network with round trips of 160 ms: about one outage in 25 meets another on the relay's path, and a repeat 2 ms later is lost
+with its original. Receivers now report how long outages last, and the repeat waits that long. That gave 25.5 ms, still over the
+limit of 25, and sending relayed copies at once in such weather gave 24.4 (and 4.5 in place of 21 on the reference network, in a run of 10 s).
+
+**Congestion control is our own, inside quinn's.** quinn's CUBIC would collapse as the kernel's does, and its BBR is marked experimental and has the
+[pause](tcp.md#the-congestion-window) that we had to work around. [The window](../crates/transport/src/congestion.rs) shrinks when a whole round's
+packets are 15 ms late, or a tenth are lost. Copies use only the upper half of what the window allows, and only while the site sends less than half
+of `tuning.link_mbit`. Originals that do not fit go by TCP, as do more than 16 MB/s to one peer. Against a shallow buffer it is as unfair to CUBIC as BBR is.
+
+**A stranger cannot start a handshake.** The first packet must name an id that both replicas derive from their TLS session, and each
+open path has a connected socket, so the kernel keeps a flood away from it. We considered keying plain UDP from that session, as
+SRTP does, which would be cheaper. But replay windows, key updates and loss detection are what a library should do.
+
+**A relay cannot speak for another replica.** Each fragment bears a tag under its link's key, which also keeps a late copy out of
+the link's next life.
+
+## What is left
+
+- Each datagram is a system call. `sendmmsg`, segmentation offload and packets of 1,450 bytes in place of 1,200 are untried.
+- Where copies do not fit, a loss still costs a round trip, and so it does where UDP is blocked. There the peak needs BBR on a lossy network.
+- History and snapshots stay on TCP, so catching up over a lossy network is slow under CUBIC.
+- One bad path makes the whole cluster redundant.
+- A machine with several addresses that listens on all may answer UDP from the wrong one. That pair then uses TCP, and
+  `peer_datagrams_up` shows it.
