@@ -18,6 +18,9 @@ use super::amount_in;
 /// The budget is this much time's worth of the admission rate. It covers a trip through the
 /// pipeline on a bad day, so that one member alone can use all of that rate.
 const BUDGET_TIME: Duration = Duration::from_millis(400);
+/// The budget is no less than this, even while nothing is admitted. Attempts that timed out stay at
+/// the gateway, and a light member's must not shut out its next.
+const BUDGET_MIN: u64 = 16 * 1024;
 /// A member is refused once it holds this many times its credit. The margin is for a client that
 /// has yet to hear that its credit has fallen.
 const REFUSED_AT: u64 = 2;
@@ -52,7 +55,7 @@ impl Credits {
 
     /// Runs at every heartbeat, with the cluster's admission rate.
     pub(crate) fn update(&mut self, rate: u64) {
-        self.budget = amount_in(BUDGET_TIME, rate).clamp(1, self.budget_max);
+        self.budget = amount_in(BUDGET_TIME, rate).max(BUDGET_MIN).min(self.budget_max);
         self.divide();
     }
 

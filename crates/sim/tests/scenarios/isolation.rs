@@ -105,3 +105,16 @@ fn an_outage_does_not_let_light_members_pile_up_without_bound() {
         "the bound has lifted"
     );
 }
+
+/// Each attempt that times out stays at the gateway, and counts against the next.
+#[test]
+fn a_member_that_retries_one_small_batch_through_an_outage_is_never_refused() {
+    const MODEST: u64 = 1;
+    let mut cluster = slow_cluster(&Tuning::default());
+    cluster.sites[6].cut_off = true;
+    for _ in 0..10 {
+        let attempt = cluster.submit(6, MODEST, 4);
+        cluster.run(3000 * MS, |it| _ = it.submit(6, 100 + it.now.as_millis() as u64 % 50, 100));
+        assert_eq!(cluster.calls[attempt].reply, None);
+    }
+}
