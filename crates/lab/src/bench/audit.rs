@@ -60,7 +60,7 @@ impl Audit {
         let mut replay = Replay::new(&*traffic);
         replay.first_outsider = args.attack.as_ref().map(|_| MemberId(args.load.members + 1));
         let (header, _) = operator.header(None).await?;
-        if args.remote.cluster_dir.is_some() {
+        if args.remote.cluster_dir.is_some() && header.requests_total > 0 {
             for (account, balance) in readback::balances(&operator, header.height).await? {
                 replay.books.set_balance(account, balance);
             }
