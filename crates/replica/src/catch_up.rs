@@ -36,6 +36,27 @@ pub(crate) struct CatchUp {
     /// Peers that had nothing, or did not answer, since the last success.
     failed: BTreeSet<ReplicaId>,
     snapshot_tried_at: Option<Duration>,
+    gap: Gap,
+}
+
+/// Judges whether a snapshot would shorten the way to the tip.
+#[derive(Default)]
+struct Gap {
+    /// The least that it has been since a snapshot was installed, in blocks. The others move on
+    /// during a fetch, so the next would leave as much again, however new its snapshot.
+    unavoidable: u64,
+}
+
+impl Gap {
+    fn on_snapshot_installed(&mut self) {
+        self.unavoidable = u64::MAX;
+    }
+
+    /// How many of these `blocks` a fetch might save.
+    fn avoidable(&mut self, blocks: u64) -> u64 {
+        self.unavoidable = self.unavoidable.min(blocks);
+        blocks - self.unavoidable
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +93,8 @@ impl CatchUp {
         let (tip, tip_requests) = tip.unwrap_or_default();
         let blocks = tip.above(self.pulled);
         let requests = tip_requests.saturating_sub(log.chain().final_header().requests_total);
-        let is_far = blocks + requests / REQUESTS_PER_BLOCK > cx.tuning.snapshot_gap_blocks;
+        let is_far = self.gap.avoidable(blocks + requests / REQUESTS_PER_BLOCK)
+            > cx.tuning.snapshot_gap_blocks;
         let may_fetch = self.snapshot_tried_at.is_none_or(|at| now - at >= SNAPSHOT_RETRY);
         // Raft can take over once the leader is sure to hold the rest in memory.
         let is_near = self.pulled >= self.goal
@@ -151,6 +173,7 @@ impl CatchUp {
         if wanted {
             log.skip_to(header, certificate.claim.block.term, cx);
             certifier.learn(certificate, Height(0));
+            self.gap.on_snapshot_installed();
             cx.notice(Notice::SnapshotInstalled { at: header.id() });
         }
         wanted
@@ -159,5 +182,18 @@ impl CatchUp {
     /// Takes note that the log above `final_height` may have been replaced by other blocks.
     pub(crate) fn rewind(&mut self, final_height: Height) {
         self.pulled = final_height;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Gap;
+
+    #[test]
+    fn the_gap_that_a_fetch_left_is_no_reason_for_another() {
+        let mut gap = Gap::default();
+        assert_eq!(gap.avoidable(90_000), 90_000);
+        gap.on_snapshot_installed();
+        assert_eq!([30_000, 20_000, 25_000].map(|blocks| gap.avoidable(blocks)), [0, 0, 5_000]);
     }
 }
