@@ -95,3 +95,4 @@ prototypes that came before the first commit.
 | [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. |
 | [What a proof says](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, twice directly and once through a third replica. TCP repairs the rest. |
+| [Incremental snapshots](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |

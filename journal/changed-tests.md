@@ -194,3 +194,4 @@ bounded, a refusal of any other member fails the test too.
 | The outsider's check lets `/status` and `/metrics` show a member's id in the rankings of the heaviest and the most refused. `every_alert_has_its_metrics_and_a_runbook` passes over the ranking of refusals | The promise changed on purpose: [metrics and status must name members](seeing-abuse.md). That ranking has no series until somebody is refused | **Looser in exactly that:** an id, a fixed word and a rate, in one exact form for each page. The rest of each page is searched as before, and now for every member's id, an account of each and every key, where it was one id. `abuse.rs` demands the ranking's series | not yet reviewed |
 | The simulator's restored clusters have a past of 1 to 12 blocks of real requests, with all or part of its history, in place of seven empty blocks. Their seeds do something else | No number was ever used before a restore | No check was eased. The history is now checked from height 1, and giving up inherited blocks must be excused by retention like any other | not yet reviewed |
 | The outsider's check expects a payee's receipt to hide the sender's numbers, and spoils a receipt's seal where it has no blind | Receipts changed so | It demands the same of every other field, and now also the currency of each amount, with a doctored record for that | not yet reviewed |
+| At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | not yet reviewed |

@@ -21,8 +21,7 @@ Since then, booting also uses all the cores, up to 16, and not execution's half.
 
 **What is given up.** A state that is wrong in the middle of a run and right again at its end, with every outcome right, would
 pass, and could leave a wrong opening balance in a block that the history lacked. A lasting difference still stops the replica
-before anything of the run reaches the history, but the evidence names the run's last block and not the first that differed. If the number of
-accounts passes a power of two within a run, the replica may miss one snapshot that its peers took.
+before anything of the run reaches the history, but the evidence names the run's last block and not the first that differed.
 
 **Why not in catching up.** A replica that catches up has no headers for the blocks that it is sent, and it logs and may sign the ones
 that it computes. It must never sign a digest that it took on trust. A run also cannot be undone or read in the middle, and a live

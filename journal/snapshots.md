@@ -4,6 +4,8 @@ All figures are from `experiments/storage` unless stated, on a machine shared wi
 32 cores). A snapshot of 3M accounts is 42.5 MB, takes 0.15 s to write at full speed and 0.4 s to load and verify. At
 100M it is 1.48 GB, 5.6 s and 21 s.
 
+Snapshots have since become [incremental](incremental-snapshots.md), and their distance no longer depends on the ledger's size.
+
 ## How fast
 
 **The problem.** All replicas take a snapshot at the same height, so their writes fall together, and no majority is spared.

@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 
 use kestrel_cli::Backup;
+use kestrel_node::{load_snapshot, save_snapshot};
 use kestrel_store::{
-    Disk, SimDisk,
+    SimDisk,
     backup::{BlockWriter, Manifest},
     snapshot,
 };
@@ -18,7 +19,8 @@ fn take() -> anyhow::Result<SimDisk> {
     let [data, witness] = RECORDING.disks.each_ref().map(SimDisk::copy);
     let (backup, snapshots) = (SimDisk::new(), snapshot::heights(&data)?);
     for name in snapshots.iter().map(|height| snapshot::name(*height)) {
-        backup.replace(&name, &data.read(&name)?.unwrap_or_default())?;
+        let (ledger, finality) = &mut load_snapshot(&data, &name, Default::default())?;
+        save_snapshot(&backup, &name, &ledger.checkpoint(), finality.clone())?;
     }
     let history = Host::boot(0, 2, data, witness)?.node.history;
     let blocks: Result<Vec<_>, _> = history.stored(1..=history.newest().0).collect();

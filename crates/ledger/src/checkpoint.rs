@@ -1,35 +1,39 @@
-//! The final state in chunks, and a ledger made from them again.
+//! The final state in chunks, and what has changed in each.
 //!
 //! ```text
 //! header.state  <-  manifest: secret, limits, and for each table its length and its chunks' roots
 //! chunk's root  <-  chunk: up to 16,384 rows of one table, encoded end to end
+//!                   then any number of deltas: (offset, row) for each row that changed later
 //! ```
 //!
 //! A chunk is a subtree of its table's tree, so every replica makes the same chunks at the same
-//! height, and each can be checked alone. A manifest holds the cluster's secret and a chunk holds
+//! height, and each can be checked alone. An older chunk with its deltas appended is the newer chunk
+//! in another encoding, so whoever stores or sends chunks need not know of rows. A manifest holds the cluster's secret and a chunk holds
 //! members' balances: both are for replicas and the operator only. The file that carries them
 //! carries their version.
 
-use std::{fmt, sync::Arc};
+use std::{collections::VecDeque, fmt, mem, sync::Arc};
 
-use kestrel_types::{Digest, Header, merkle};
+use kestrel_types::{Digest, Header, Height, merkle};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ledger, Options,
     digest::{Charter, Forest},
-    lanes::{Lanes, Pool},
     state::{ROWS_MAX, State, TABLES},
-    storage::{CHUNK_ROWS, Pin, Tree},
+    storage::{CHUNK_ROWS, Pin, SlotSet, Tree, chunk_slots},
 };
+
+/// A ledger remembers what changed since each of this many checkpoints. A snapshot needs two, and
+/// one more for each checkpoint that was taken and not saved.
+const INTERVALS_MAX: usize = 4;
 
 /// Says what each chunk of a checkpoint must hold.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    charter: Charter,
-    lens: [usize; TABLES],
-    roots: [Vec<Digest>; TABLES],
+    pub(crate) charter: Charter,
+    pub(crate) lens: [usize; TABLES],
+    pub(crate) roots: [Vec<Digest>; TABLES],
 }
 
 impl Manifest {
@@ -49,8 +53,13 @@ impl Manifest {
         None
     }
 
+    /// The inverse of [`locate`](Self::locate).
+    fn index(&self, table: usize, chunk: usize) -> usize {
+        self.roots[..table].iter().map(Vec::len).sum::<usize>() + chunk
+    }
+
     /// The digest of the state that it describes, if it is well formed.
-    fn state(&self) -> Option<Digest> {
+    pub(crate) fn state(&self) -> Option<Digest> {
         let mut tables = self.lens.iter().zip(&self.roots);
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
@@ -66,6 +75,61 @@ impl fmt::Debug for Manifest {
     }
 }
 
+/// The slots that were overwritten or emptied between one checkpoint and the next.
+struct Interval {
+    since: Height,
+    dirty: [SlotSet; TABLES],
+}
+
+/// A ledger's last few intervals, oldest first, and the start of the one that is under way.
+#[derive(Clone)]
+pub(crate) struct Intervals {
+    ended: VecDeque<Arc<Interval>>,
+    since: Height,
+}
+
+impl Intervals {
+    pub(crate) fn starting_at(since: Height) -> Self {
+        Self { ended: VecDeque::new(), since }
+    }
+
+    fn end(&mut self, height: Height, dirty: [SlotSet; TABLES]) {
+        if self.ended.len() == INTERVALS_MAX {
+            self.ended.pop_front();
+        }
+        let since = mem::replace(&mut self.since, height);
+        self.ended.push_back(Arc::new(Interval { since, dirty }));
+    }
+
+    /// Those from the checkpoint at this height on, if all are remembered.
+    fn since(&self, height: Height) -> Option<impl Iterator<Item = &Arc<Interval>>> {
+        let first = self.ended.iter().position(|interval| interval.since == height)?;
+        Some(self.ended.range(first..))
+    }
+}
+
+/// How a chunk differs from one of an earlier checkpoint that has as many rows.
+#[derive(Clone, Debug)]
+pub struct Delta {
+    table: usize,
+    chunk: usize,
+    earlier_index: usize,
+    rows: usize,
+    offsets: Vec<u16>,
+}
+
+impl Delta {
+    /// The chunk's number in the earlier checkpoint. Numbers shift when a table gains or loses a chunk.
+    pub fn earlier_index(&self) -> usize {
+        self.earlier_index
+    }
+
+    /// The part of the chunk's rows that it holds, from 0 to 1.
+    pub fn share(&self) -> f64 {
+        self.offsets.len() as f64 / self.rows as f64
+    }
+}
+
 /// A final state that stays as it is while its ledger moves on, or is dropped.
 #[derive(Clone)]
 pub struct Checkpoint {
@@ -73,18 +137,25 @@ pub struct Checkpoint {
     manifest: Arc<Manifest>,
     state: Arc<RwLock<State>>,
     pin: Pin,
+    intervals: Intervals,
 }
 
 impl Checkpoint {
-    pub(crate) fn new(header: Header, state: &Arc<RwLock<State>>, forest: &Forest) -> Self {
+    pub(crate) fn new(
+        header: Header,
+        state: &Arc<RwLock<State>>,
+        forest: &Forest,
+        intervals: &mut Intervals,
+    ) -> Self {
         let pin = Pin::default();
         let lens = state.write().tables_mut().map(|table| {
             table.pin(&pin);
             table.final_len()
         });
+        intervals.end(header.height, state.write().tables_mut().map(|table| table.take_dirty()));
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
         let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots });
-        Self { header, manifest, state: Arc::clone(state), pin }
+        Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }
 
     /// The header of the last block in it.
@@ -107,122 +178,34 @@ impl Checkpoint {
         let encode = self.state.read().tables()[table].copy_chunk(&self.pin, chunk);
         encode()
     }
+
+    /// How a chunk differs from that of the `earlier` state at height `since`. That is known only
+    /// if this ledger started there or took one of its last few checkpoints there, and if the chunk
+    /// had as many rows.
+    pub fn delta(&self, index: usize, since: Height, earlier: &Manifest) -> Option<Delta> {
+        let (table, chunk) = self.manifest.locate(index)?;
+        let slots = chunk_slots(chunk, self.manifest.lens[table]);
+        let intervals = self.intervals.since(since)?;
+        (slots == chunk_slots(chunk, earlier.lens[table])).then(|| {
+            let mut offsets = SlotSet::union_in(chunk, intervals.map(|it| &it.dirty[table]));
+            // Rows may have come and gone beyond the end.
+            offsets.retain(|offset| usize::from(*offset) < slots.len());
+            let is_same = self.manifest.roots[table][chunk] == earlier.roots[table][chunk];
+            assert!(is_same || !offsets.is_empty(), "a chunk changes only where blocks wrote");
+            let earlier_index = earlier.index(table, chunk);
+            Delta { table, chunk, earlier_index, rows: slots.len(), offsets }
+        })
+    }
+
+    /// Encodes one of its deltas. Appended to the earlier chunk, that makes the present one.
+    pub fn encode_delta(&self, Delta { table, chunk, offsets, .. }: Delta) -> Vec<u8> {
+        let encode = self.state.read().tables()[table].copy_delta(&self.pin, chunk, offsets);
+        encode()
+    }
 }
 
 impl fmt::Debug for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Checkpoint").field("header", &self.header).finish_non_exhaustive()
     }
-}
-
-/// Why a checkpoint cannot be restored from what was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RestoreError {
-    /// The manifest is not that of the header's state.
-    #[error("the manifest does not match the state digest")]
-    Manifest,
-    /// The chunk is not the one that the manifest names. Another copy may be tried.
-    #[error("chunk {0} does not match the manifest")]
-    Chunk(usize),
-    /// This chunk, and perhaps others, was never added.
-    #[error("chunk {0} is missing")]
-    Missing(usize),
-}
-
-/// A ledger that is being put together from chunks, which come in any order and from anywhere.
-pub struct Restore {
-    header: Header,
-    manifest: Manifest,
-    state: State,
-    forest: Forest,
-    is_added: Vec<bool>,
-    pool: Pool,
-}
-
-impl Restore {
-    /// Enough chunks to keep the threads busy.
-    pub const CHUNKS_AT_ONCE: usize = 16;
-
-    /// Checks `manifest` against `header`, which the caller must have reason to trust.
-    pub fn new(header: Header, manifest: Manifest, options: Options) -> Result<Self, RestoreError> {
-        if manifest.state() != Some(header.state) {
-            return Err(RestoreError::Manifest);
-        }
-        let (mut state, pool) = (State::default(), Pool::new(options.threads));
-        let tables = state.tables_mut().into_iter().zip(manifest.lens);
-        let forest = pool.run(usize::MAX, |lanes| {
-            tables.for_each(|(table, len)| table.allocate(len, lanes));
-            Forest::blank(manifest.charter, manifest.lens, lanes)
-        });
-        let is_added = vec![false; manifest.chunks()];
-        Ok(Self { header, manifest, state, forest, is_added, pool })
-    }
-
-    /// Checks a chunk and adds it, unless it has been added.
-    pub fn add(&mut self, index: usize, bytes: &[u8]) -> Result<(), RestoreError> {
-        self.add_many(index, &[bytes])
-    }
-
-    /// The same for the chunks from `first` on, which is quicker for
-    /// [several at once](Self::CHUNKS_AT_ONCE). The error names the first that is wrong.
-    pub fn add_many(&mut self, first: usize, chunks: &[&[u8]]) -> Result<(), RestoreError> {
-        let mut done = 0;
-        while done < chunks.len() {
-            let index = first + done;
-            let (table, chunk) = self.manifest.locate(index).ok_or(RestoreError::Chunk(index))?;
-            let in_table = self.manifest.roots[table].len() - chunk;
-            let rest = self.is_added[index..][..in_table.min(chunks.len() - done)].iter();
-            let count = rest.take_while(|is_added| !**is_added).count();
-            self.load(index, (table, chunk), &chunks[done..][..count]);
-            done += count.max(1);
-        }
-        let wrong = (first..first + chunks.len()).find(|index| !self.is_added[*index]);
-        wrong.map_or(Ok(()), |index| Err(RestoreError::Chunk(index)))
-    }
-
-    /// Loads consecutive chunks of one table, and notes those that prove right.
-    fn load(&mut self, index: usize, (nth, first): (usize, usize), chunks: &[&[u8]]) {
-        if chunks.is_empty() {
-            return;
-        }
-        let (table, forest) = (&mut self.state.tables_mut()[nth], &mut self.forest);
-        let are_whole = self.pool.run(usize::MAX, |lanes| {
-            let are_whole = table.decode_chunks(first, chunks, lanes);
-            forest.load(nth, table.chunk_changes(first..first + chunks.len(), lanes), lanes);
-            are_whole
-        });
-        for ((is_added, is_whole), chunk) in
-            self.is_added[index..].iter_mut().zip(are_whole).zip(first..)
-        {
-            *is_added =
-                is_whole && forest.trees[nth].chunk_root(chunk) == self.manifest.roots[nth][chunk];
-        }
-    }
-
-    /// The chunks that are yet to be added, rising.
-    pub fn missing(&self) -> impl Iterator<Item = usize> {
-        (0..self.is_added.len()).filter(|index| !self.is_added[*index])
-    }
-
-    /// The ledger, final at the header.
-    pub fn finish(mut self) -> Result<Ledger, RestoreError> {
-        if let Some(index) = self.missing().next() {
-            return Err(RestoreError::Missing(index));
-        }
-        self.pool.run(usize::MAX, |lanes| {
-            lanes.each(self.state.tables_mut().into_iter(), |table| table.open(lanes));
-            link_positions(&mut self.state, lanes);
-        });
-        Ok(Ledger::new(self.header, self.state, self.forest, self.pool))
-    }
-}
-
-/// Chunks leave out each account's position, which every certified state has.
-fn link_positions(State { accounts, positions, .. }: &mut State, lanes: Lanes) {
-    let piece = lanes.piece(accounts.rows().len(), CHUNK_ROWS);
-    lanes.each(accounts.rows_mut().chunks_mut(piece), |accounts| {
-        for account in accounts {
-            account.position = positions.slots()[&(account.owner, account.currency)];
-        }
-    });
 }

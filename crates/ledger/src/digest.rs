@@ -23,7 +23,7 @@ use crate::{
     lanes::Lanes,
     rows::AccountRow,
     state::{ACCOUNTS, TABLES},
-    storage::{Changes, Leaf, Row, Tree},
+    storage::{AnyChunk, Changes, Leaf, Row, Subtree, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
@@ -53,6 +53,23 @@ impl Charter {
 
     pub(crate) fn state(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
         state_digest(roots[ACCOUNTS], self.rest(lens, roots))
+    }
+
+    /// Hashes a chunk's rows into its subtree, and returns its root.
+    pub(crate) fn hash_chunk(
+        &self,
+        table: usize,
+        rows: &dyn AnyChunk,
+        into: Subtree<'_>,
+    ) -> Digest {
+        let mut leaves = [[0; size_of::<Leaf>()]; HASHES_AT_ONCE];
+        let mut nodes = vec![Node::default(); rows.len()];
+        for (first, nodes) in (0..).step_by(HASHES_AT_ONCE).zip(nodes.chunks_mut(HASHES_AT_ONCE)) {
+            let leaves = &mut leaves[..nodes.len()];
+            rows.leaves(first, leaves);
+            self.hash(table, leaves, nodes);
+        }
+        into.fill(nodes)
     }
 
     fn hash(&self, table: usize, leaves: &mut [Leaf], hashes: &mut [Node]) {
@@ -103,13 +120,6 @@ impl Forest {
             charter.state(lens, roots.each_ref().map(|roots| roots[nth]))
         });
         digests.collect()
-    }
-
-    /// Puts rows into a blank tree for good, or in place of others that proved wrong.
-    pub(crate) fn load(&mut self, table: usize, mut changes: Changes, lanes: Lanes) {
-        let hash = |leaves: &mut _, nodes: &mut _| self.charter.hash(table, leaves, nodes);
-        self.trees[table].update(&mut [&mut changes], hash, lanes);
-        self.trees[table].finalize();
     }
 
     pub(crate) fn final_roots(&self) -> [Digest; TABLES] {

@@ -4,10 +4,11 @@ use std::io::Read;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Currency, Digest, Header, KeyId, MemberId, Refusal, Timestamp,
+    merkle::Node,
 };
 
 use crate::{
-    Ledger, Limits, Options, Restore,
+    Ledger, Limits, Options,
     digest::{Charter, Forest},
     lanes::Pool,
     rows::AccountRow,
@@ -153,11 +154,15 @@ impl Ledger {
         let lens = state.tables().map(AnyTable::final_len);
         let forest = pool.run(usize::MAX, |lanes| {
             let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
-            for (nth, table) in state.tables().into_iter().enumerate() {
-                for first in (0..lens[nth].div_ceil(CHUNK_ROWS)).step_by(Restore::CHUNKS_AT_ONCE) {
-                    let chunks = first..first + Restore::CHUNKS_AT_ONCE;
-                    forest.load(nth, table.chunk_changes(chunks, lanes), lanes);
-                }
+            let Forest { charter, trees } = &mut forest;
+            for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
+                let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
+                let mut roots = vec![Node::default(); all.len()];
+                let chunks = table.chunks_mut(all.clone()).into_iter().zip(tree.subtrees(all));
+                lanes.each(chunks.zip(&mut roots), |((rows, subtree), root)| {
+                    *root = charter.hash_chunk(nth, &*rows, subtree).0;
+                });
+                tree.top().fill(roots);
             }
             forest
         });

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 
 use crate::{
     Checkpoint, FinalState,
+    checkpoint::Intervals,
     digest::Forest,
     execute::{Prepared, execute},
     lanes::{Lanes, Pool},
@@ -37,6 +38,7 @@ pub struct Ledger {
     /// Shared with checkpoints, which lock it only to copy a chunk.
     state: Arc<RwLock<State>>,
     forest: Forest,
+    intervals: Intervals,
     openings: Openings,
     pool: Pool,
 }
@@ -44,7 +46,8 @@ pub struct Ledger {
 impl Ledger {
     pub(crate) fn new(header: Header, state: State, forest: Forest, pool: Pool) -> Self {
         let (state, openings) = (Arc::new(RwLock::new(state)), Openings::default());
-        Self { headers: [header].into(), state, forest, openings, pool }
+        let intervals = Intervals::starting_at(header.height);
+        Self { headers: [header].into(), state, forest, intervals, openings, pool }
     }
 
     /// Runs differently from now on.
@@ -191,7 +194,7 @@ impl Ledger {
     ///
     /// It copies no table. While it lives, it keeps the old value of each row that changes.
     pub fn checkpoint(&mut self) -> Checkpoint {
-        Checkpoint::new(*self.final_header(), &self.state, &self.forest)
+        Checkpoint::new(*self.final_header(), &self.state, &self.forest, &mut self.intervals)
     }
 
     /// How many of its checkpoints, and clones of them, are alive.

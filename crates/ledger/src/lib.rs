@@ -14,7 +14,7 @@
 //! | `rows`, `state` | everything that execution reads, as eight tables |
 //! | `storage` | a table that can undo blocks, and the Merkle tree over it |
 //! | `digest` | from changed rows to a header's `state` |
-//! | `final_state`, `checkpoint`, `genesis` | the ways out and in |
+//! | `final_state`, `checkpoint`, `restore`, `genesis` | the ways out and in |
 //! | [`rivals`] | where the executors in `experiments/` plug in; replicas never use it |
 
 mod checkpoint;
@@ -24,6 +24,7 @@ mod final_state;
 mod genesis;
 mod lanes;
 mod ledger;
+mod restore;
 pub mod rivals;
 mod rows;
 mod rules;
@@ -31,8 +32,9 @@ mod stages;
 mod state;
 mod storage;
 
-pub use checkpoint::{Checkpoint, Manifest, Restore, RestoreError};
+pub use checkpoint::{Checkpoint, Delta, Manifest};
 pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
 pub use ledger::{Ledger, Options};
+pub use restore::{Restore, RestoreError};
 pub use state::Limits;

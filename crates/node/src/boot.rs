@@ -19,13 +19,16 @@ use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
     quarantine,
     replay::replay,
-    snapshots::{Shelf, restore},
+    snapshots::{SnapshotStore, restore},
 };
+
+/// Fetching this many accounts takes about as long as pulling and executing one block.
+const ACCOUNTS_PER_BLOCK: u64 = 2048;
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
 /// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
 pub fn boot<D: Disk>(
-    config: Config,
+    mut config: Config,
     options: Options,
     disk: D,
     witness: D,
@@ -35,14 +38,15 @@ pub fn boot<D: Disk>(
     quarantine::check(&disk)?;
     let (mut log, mut contents) =
         Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
-    let mut shelf = Shelf::open(disk.clone())?;
+    let mut store = SnapshotStore::open(disk.clone())?;
     // To an older release a snapshot under newer rules looks damaged, and would be set aside.
     let rules_max = config.rules_max;
-    shelf.files().try_for_each(|file| file.summary().anchor.header().require_rules(rules_max))?;
+    store.kept().try_for_each(|file| file.summary().anchor.header().require_rules(rules_max))?;
     let mut history = History::open(disk.clone(), options.history)?;
 
-    let (ledger, finality) = load(&mut shelf, &mut contents, &history.reader(), &options, genesis)?;
+    let (ledger, finality) = load(&mut store, &mut contents, &history.reader(), &options, genesis)?;
     let start = *ledger.final_header();
+    tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     if start.cluster != options.cluster {
         let (found, expected) = (start.cluster.0, options.cluster.0);
         let message = format!("the ledger belongs to cluster {found}, and not to {expected}");
@@ -81,6 +85,8 @@ pub fn boot<D: Disk>(
     if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
+    let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
+    config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
     let verifier = config.verifier.clone();
     let generations = contents.generations;
     let recovered =
@@ -92,7 +98,8 @@ pub fn boot<D: Disk>(
         history: history.reader(),
         resolver: Resolver::new(history.reader()),
         archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
-        snapshots: SnapshotWorker::new(shelf, verifier, rules_max, &options, save)?,
+        snapshot_reader: store.reader(),
+        snapshots: SnapshotWorker::new(store, verifier, rules_max, &options, save)?,
     })
 }
 
@@ -111,7 +118,7 @@ fn life(config: &Config, options: &Options) -> Life {
 /// That is the newest snapshot, unless the history lacks blocks below it that the log can supply
 /// from an older state. Peers could too, but not after a blackout left all with the same gap.
 fn load<D: Disk>(
-    shelf: &mut Shelf<D>,
+    store: &mut SnapshotStore<D>,
     log: &mut LogContents,
     history: &HistoryReader<D>,
     options: &Options,
@@ -121,7 +128,7 @@ fn load<D: Disk>(
         let finality = file.summary().anchor.finality().cloned();
         Ok::<_, Fatal>(restore(file, options.ledger_at_boot)?.map(|ledger| (ledger, finality)))
     };
-    let newest = shelf.files().next_back().and_then(|file| file.summary().anchor.finality());
+    let newest = store.kept().next_back().and_then(|file| file.summary().anchor.finality());
     if let Some(Finality { header, certificate, .. }) = newest
         && log.position(certificate.claim.block).is_some()
         && log.start().is_some_and(|start| lacks_any(history, start, header.height))
@@ -129,7 +136,7 @@ fn load<D: Disk>(
         // The replay must get as far as the snapshot, even if the log lost its own copy of this.
         log.apply(Record::Certificate(certificate.clone()));
         let older =
-            shelf.files().nth_back(1).map_or_else(|| Ok(Some((genesis()?, None))), restore)?;
+            store.kept().nth_back(1).map_or_else(|| Ok(Some((genesis()?, None))), restore)?;
         if let Some(older) = older
             && log.after(older.0.final_header().id()).is_some()
         {
@@ -137,10 +144,10 @@ fn load<D: Disk>(
         }
     }
     loop {
-        let Some(newest) = shelf.files().next_back() else { return Ok((genesis()?, None)) };
+        let Some(newest) = store.kept().next_back() else { return Ok((genesis()?, None)) };
         match restore(newest)? {
             Some(state) => return Ok(state),
-            None => shelf.condemn(newest.summary().anchor.header().height)?,
+            None => store.condemn(newest.height())?,
         }
     }
 }

@@ -81,25 +81,30 @@ impl ExecutionWorker {
     }
 
     /// Makes executed blocks final. Returns a job for the snapshot worker if one of them is due.
-    pub(crate) fn finalize(&mut self, blocks: &[FinalBlock]) -> Option<SnapshotWork> {
+    pub(crate) fn finalize(
+        &mut self,
+        blocks: &[FinalBlock],
+        may_save: bool,
+    ) -> Option<SnapshotWork> {
         let mut save = None;
         for (index, block) in blocks.iter().enumerate() {
             let (parent, header) = (*self.ledger.final_header(), &block.executed.header);
             self.ledger.finalize(header.height);
             if self.is_snapshot_due(&parent, header) {
                 self.last_snapshot = *header;
-                let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
-                save = Some(SnapshotWork::Save(Box::new(snapshot)));
+                if may_save {
+                    let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
+                    save = Some(SnapshotWork::Save(Box::new(snapshot)));
+                }
             }
         }
         self.note_final(blocks);
         save
     }
 
-    /// Whether `header` gets a snapshot, in a ledger with as many accounts as are final now.
+    /// Whether `header` gets a snapshot.
     pub(crate) fn is_snapshot_due(&self, parent: &Header, header: &Header) -> bool {
-        let accounts = self.final_state().account_count() as u64;
-        self.schedule.is_due(accounts, [&self.last_snapshot, parent, header])
+        self.schedule.is_due([&self.last_snapshot, parent, header])
     }
 
     /// Keeps the proof of the last of these blocks, which the ledger has made final.
@@ -177,7 +182,7 @@ impl Worker for ExecutionWorker {
                 ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
                 ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
                     // Each checkpoint grows while it lives, so none waits behind another.
-                    let save = self.finalize(&blocks).filter(|_| self.ledger.checkpoints() == 1);
+                    let save = self.finalize(&blocks, self.ledger.checkpoints() == 0);
                     save.into_iter().for_each(|save| out(Work::Snapshot(save)));
                 }
                 ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),

@@ -36,7 +36,8 @@ use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
 pub use log::{LogWork, LogWorker};
 pub use snapshots::{
-    Schedule, SnapshotOptions, SnapshotWork, SnapshotWorker, load_snapshot, save_snapshot,
+    Schedule, SnapshotOptions, SnapshotReader, SnapshotWork, SnapshotWorker, load_snapshot,
+    save_snapshot,
 };
 
 /// What a replica or a worker hands on. Each kind has its own first-in, first-out queue.
@@ -125,6 +126,8 @@ pub struct Node<D: Disk> {
     pub snapshots: SnapshotWorker<D>,
     /// Reads the final history, from any thread.
     pub history: HistoryReader<D>,
+    /// Reads the snapshots, from any thread.
+    pub snapshot_reader: SnapshotReader<D>,
 }
 
 /// Where a node runs, and the sizes of its parts. The simulator shrinks them to reach rare paths.

@@ -32,7 +32,7 @@ pub(crate) fn replay<D: Disk>(
         let run = &rest[..run_length(rest, execution)];
         let done = if run.is_empty() {
             let done = execute(disk, &rest[..=first], execution)?;
-            save = execution.finalize(&done).or(save);
+            save = execution.finalize(&done, true).or(save);
             done
         } else {
             redo(disk, run, execution)?

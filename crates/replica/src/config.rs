@@ -85,7 +85,8 @@ pub struct Tuning {
     pub retained_blocks_max: u64,
     /// Likewise in bytes.
     pub retained_bytes_max: usize,
-    /// A replica that is this many blocks behind asks for a snapshot first.
+    /// A replica that is this many blocks behind asks for a snapshot first. Booting raises it for
+    /// a large ledger, whose snapshot takes longer to fetch.
     pub snapshot_gap_blocks: u64,
     /// What a gateway holds for its clients.
     pub gateway_bytes_max: usize,

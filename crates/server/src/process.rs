@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::Router;
-use kestrel_node::{Fatal, Node, Options, Schedule};
+use kestrel_node::{Node, Options, Schedule};
 use kestrel_replica::Event;
 use kestrel_store::{HistoryOptions, RealDisk, Retention};
 use kestrel_types::{Incarnation, SigningKey};
@@ -61,9 +61,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
-    let snapshot_files = SnapshotFiles { data: disk, genesis: config.genesis_file()? };
-    let node = boot(config, signing_key, &snapshot_files, witness, epoch)?;
-    let bootstrap = Bootstrap::open(config, &snapshot_files.data)?.map(Arc::new);
+    let (node, snapshot_files) = boot(config, signing_key, &disk, witness, epoch)?;
+    let bootstrap = Bootstrap::open(config, &disk)?.map(Arc::new);
 
     // Only now, so that members are refused at once while it boots, and go elsewhere.
     let for_peers = host::listen("listen.peers", config.listen.peers)?;
@@ -133,9 +132,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
 /// how the API is fuzzed.
 pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let (epoch, data) = (Epoch(Instant::now()), RealDisk::new(&config.data_dir)?);
-    let files = SnapshotFiles { data, genesis: config.genesis_file()? };
     let witness = host::open_witness_dir(&config.witness_dir())?;
-    let node = boot(config, config.read_signing_key()?, &files, witness, epoch)?;
+    let (node, files) = boot(config, config.read_signing_key()?, &data, witness, epoch)?;
     let (board, gateway) = connect(config, &node, files, None, Arc::new(config.read_tls()?), epoch);
     threads::start(node, &board);
     board.tell_replica(Event::Bootstrap);
@@ -186,10 +184,11 @@ fn pool(name: &str, threads: usize, blocking_max: usize) -> io::Result<runtime::
 fn boot(
     config: &Config,
     signing_key: SigningKey,
-    SnapshotFiles { data, genesis: (home, name) }: &SnapshotFiles,
+    data: &RealDisk,
     witness: RealDisk,
     epoch: Epoch,
-) -> Result<Node<RealDisk>, Fatal> {
+) -> Result<(Node<RealDisk>, SnapshotFiles), Failure> {
+    let (home, name) = config.genesis_file()?;
     let cluster = config.cluster;
     let replica = kestrel_replica::Config {
         id: config.id,
@@ -202,8 +201,10 @@ fn boot(
     };
     let options = node_options(config);
     let ledger_options = options.ledger_at_boot;
-    let genesis = || Ok(kestrel_node::load_snapshot(home, name, ledger_options)?.0);
-    kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())
+    let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, ledger_options)?.0);
+    let node = kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())?;
+    let files = SnapshotFiles { saved: node.snapshot_reader.clone(), genesis: (home, name) };
+    Ok((node, files))
 }
 
 fn node_options(config: &Config) -> Options {

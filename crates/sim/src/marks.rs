@@ -35,6 +35,8 @@ marks! {
     CaughtUp,
     /// A fetched snapshot replaced a replica's state.
     SnapshotInstalled,
+    /// A replica started with a snapshot of three layers or more.
+    BootFromLayers,
     /// A replica died between asking for a snapshot and having fetched it.
     CrashInSnapshotFetch,
     /// A replica died between having fetched a snapshot and having finalised a block on top.

@@ -184,10 +184,7 @@ fn time_upkeep(args: &Args) -> Result<(f64, f64)> {
         (0..checkpoint.manifest().chunks()).map(|nth| checkpoint.chunk(nth)).collect();
     let start = Instant::now();
     let mut restore = Restore::new(*checkpoint.header(), checkpoint.manifest().clone(), options)?;
-    for (nth, several) in chunks.chunks(Restore::CHUNKS_AT_ONCE).enumerate() {
-        let several: Vec<_> = several.iter().map(Vec::as_slice).collect();
-        restore.add_many(nth * Restore::CHUNKS_AT_ONCE, &several)?;
-    }
+    restore.add_many(0..chunks.len(), |index| chunks.get(index))?;
     let _restored = restore.finish()?;
     Ok((rollback_ms, milliseconds(start)))
 }

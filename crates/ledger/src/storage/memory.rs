@@ -49,10 +49,6 @@ fn ask_for_huge_pages<T>(_: &mut Vec<T>) {}
 pub(crate) struct Bits(Vec<u64>);
 
 impl Bits {
-    pub(super) fn with_room(slots: usize) -> Self {
-        Self(vec![0; slots.div_ceil(64)])
-    }
-
     /// Adds `slot`, and says whether it is new.
     #[inline]
     pub(crate) fn insert(&mut self, slot: Slot) -> bool {

@@ -6,14 +6,16 @@
 
 mod index;
 mod memory;
+mod slots;
 mod table;
 mod tree;
 mod undo;
 
 pub(crate) use index::{AccountIndex, Directory, Hashed, Index};
 pub(crate) use memory::{Bits, prefetch};
-pub(crate) use table::{AnyTable, Changes, Leaf, Row, Table};
-pub(crate) use tree::Tree;
+pub(crate) use slots::SlotSet;
+pub(crate) use table::{AnyChunk, AnyTable, Changes, Leaf, Row, Table, chunk_slots};
+pub(crate) use tree::{Subtree, Tree};
 pub(crate) use undo::Pin;
 
 /// A row's position in its table, which is also its leaf's in the tree.

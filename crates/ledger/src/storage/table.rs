@@ -7,11 +7,11 @@ use std::{
 };
 
 use hashbrown::HashMap;
-use kestrel_types::codec;
+use kestrel_types::codec::{self, Malformed};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    Bits, CHUNK_ROWS, Index, Slot,
+    Bits, CHUNK_ROWS, Index, Slot, SlotSet,
     memory::{make_room, prefetch},
     undo::{Pin, Pinned, Undo},
 };
@@ -60,6 +60,8 @@ pub(crate) struct Table<R: Row> {
     /// One for each speculative block, oldest first.
     undos: VecDeque<Arc<Undo<R>>>,
     pinned: Vec<Pinned<R>>,
+    /// The slots that final blocks have overwritten or emptied since this was last taken.
+    dirty: SlotSet,
 }
 
 impl<R: Row> Default for Table<R> {
@@ -71,6 +73,7 @@ impl<R: Row> Default for Table<R> {
             touched: Bits::default(),
             undos: VecDeque::new(),
             pinned: Vec::new(),
+            dirty: SlotSet::default(),
         }
     }
 }
@@ -188,12 +191,53 @@ impl<R: Row> Table<R> {
         slots.dedup();
         slots.into_iter().filter_map(|slot| self.final_row(slot)).filter(move |row| wanted(row))
     }
+
+    fn pinned(&self, pin: &Pin) -> &Pinned<R> {
+        let pinned = self.pinned.iter().find(|pinned| pinned.pin.as_ptr() == Arc::as_ptr(pin));
+        pinned.expect("the pin is alive")
+    }
 }
 
 /// The slots of one chunk of a table of `len` rows.
-fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
+pub(crate) fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
     chunk * CHUNK_ROWS..len.min((chunk + 1) * CHUNK_ROWS)
 }
+
+/// The rows of one chunk of a table that is being loaded.
+pub(crate) trait AnyChunk: Send {
+    fn len(&self) -> usize;
+
+    /// Overwrites the rows with an encoded chunk and the deltas that follow it, if those are well formed.
+    fn decode(&mut self, bytes: &[u8]) -> Result<(), Malformed>;
+
+    /// Fills `leaves` with those of the rows from `first` on.
+    fn leaves(&self, first: usize, leaves: &mut [Leaf]);
+}
+
+impl<R: Row> AnyChunk for &mut [R] {
+    fn len(&self) -> usize {
+        <[R]>::len(self)
+    }
+
+    fn decode(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
+        for row in self.iter_mut() {
+            (*row, bytes) = codec::decode_prefix(bytes)?;
+        }
+        while !bytes.is_empty() {
+            let (offset, row): (u16, R);
+            ((offset, row), bytes) = codec::decode_prefix(bytes)?;
+            *self.get_mut(usize::from(offset)).ok_or(Malformed)? = row;
+        }
+        Ok(())
+    }
+
+    fn leaves(&self, first: usize, leaves: &mut [Leaf]) {
+        leaves.iter_mut().zip(&self[first..]).for_each(|(leaf, row)| *leaf = row.leaf());
+    }
+}
+
+/// Encodes copies of rows, so the table may have moved on.
+type Encode = Box<dyn FnOnce() -> Vec<u8>>;
 
 /// What can be done to a table without knowing its rows.
 pub(crate) trait AnyTable: Send + Sync {
@@ -212,18 +256,20 @@ pub(crate) trait AnyTable: Send + Sync {
     /// Keeps the present final rows for as long as `pin` lives.
     fn pin(&mut self, pin: &Pin);
 
-    /// Copies a chunk of pinned rows. What it returns encodes them, and needs the table no longer.
-    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Box<dyn FnOnce() -> Vec<u8>>;
+    /// The slots that final blocks have overwritten or emptied since the last call.
+    fn take_dirty(&mut self) -> SlotSet;
+
+    /// Copies a chunk of pinned rows.
+    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Encode;
+
+    /// Copies those of a chunk's pinned rows that are at these rising offsets.
+    fn copy_delta(&self, pin: &Pin, chunk: usize, offsets: Vec<u16>) -> Encode;
 
     /// Fills an unopened table with `len` blank rows.
     fn allocate(&mut self, len: usize, lanes: Lanes);
 
-    /// Overwrites chunks of an unopened table, from `first` on, with what
-    /// [`copy_chunk`](Self::copy_chunk) encoded. Says of each whether it was well formed.
-    fn decode_chunks(&mut self, first: usize, chunks: &[&[u8]], lanes: Lanes) -> Vec<bool>;
-
-    /// Some chunks, as if a block had just written them.
-    fn chunk_changes(&self, chunks: Range<usize>, lanes: Lanes) -> Changes;
+    /// These chunks of a table that has no block yet.
+    fn chunks_mut(&mut self, chunks: Range<usize>) -> Vec<Box<dyn AnyChunk + '_>>;
 
     /// Indexes the rows and makes them the final state.
     fn open(&mut self, lanes: Lanes);
@@ -286,7 +332,9 @@ impl<R: Row> AnyTable for Table<R> {
     }
 
     fn finalize(&mut self) {
-        self.undos.pop_front();
+        for slot in &self.undos.pop_front().expect("there is a speculative block").slots {
+            self.dirty.insert(*slot);
+        }
     }
 
     fn pin(&mut self, pin: &Pin) {
@@ -295,9 +343,12 @@ impl<R: Row> AnyTable for Table<R> {
         self.pinned.push(pinned);
     }
 
-    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Box<dyn FnOnce() -> Vec<u8>> {
-        let pinned = self.pinned.iter().find(|pinned| pinned.pin.as_ptr() == Arc::as_ptr(pin));
-        let pinned = pinned.expect("the pin is alive");
+    fn take_dirty(&mut self) -> SlotSet {
+        std::mem::take(&mut self.dirty)
+    }
+
+    fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Encode {
+        let pinned = self.pinned(pin);
         let slots = chunk_slots(chunk, pinned.len);
         let present = self.rows.get(slots.start..slots.end.min(self.rows.len()));
         let mut rows = present.unwrap_or_default().to_vec();
@@ -313,30 +364,32 @@ impl<R: Row> AnyTable for Table<R> {
         })
     }
 
+    fn copy_delta(&self, pin: &Pin, chunk: usize, offsets: Vec<u16>) -> Encode {
+        // A row that is gone is among the overwritten.
+        let present = |offset: &u16| self.rows.get(chunk * CHUNK_ROWS + usize::from(*offset));
+        offsets.iter().filter_map(present).for_each(prefetch);
+        let rows = offsets.iter().map(|offset| present(offset).map_or_else(R::blank, R::clone));
+        let mut rows: Vec<_> = rows.collect();
+        let overwritten = self.pinned(pin).by_chunk[chunk].clone();
+        Box::new(move || {
+            for (slot, row) in overwritten {
+                if let Ok(nth) = offsets.binary_search(&((slot as usize % CHUNK_ROWS) as u16)) {
+                    rows[nth] = row;
+                }
+            }
+            let mut bytes = Vec::new();
+            offsets.iter().zip(&rows).for_each(|entry| codec::encode_into(&entry, &mut bytes));
+            bytes
+        })
+    }
+
     fn allocate(&mut self, len: usize, lanes: Lanes) {
         lanes.grow(self.unopened(len), len, |_| R::blank());
     }
 
-    fn decode_chunks(&mut self, first: usize, chunks: &[&[u8]], lanes: Lanes) -> Vec<bool> {
-        let mut are_whole = vec![false; chunks.len()];
-        let rows = self.rows[first * CHUNK_ROWS..].chunks_mut(CHUNK_ROWS);
-        lanes.each(rows.zip(chunks).zip(&mut are_whole), |((rows, bytes), is_whole)| {
-            let rest = rows.iter_mut().try_fold(*bytes, |bytes, row| {
-                let rest;
-                (*row, rest) = codec::decode_prefix(bytes).ok()?;
-                Some(rest)
-            });
-            *is_whole = rest.is_some_and(<[u8]>::is_empty);
-        });
-        are_whole
-    }
-
-    fn chunk_changes(&self, chunks: Range<usize>, lanes: Lanes) -> Changes {
-        let len = self.rows.len();
-        let slots = chunks.start * CHUNK_ROWS..len.min(chunks.end * CHUNK_ROWS);
-        let mut leaves = Vec::with_capacity(slots.len());
-        lanes.grow(&mut leaves, slots.len(), |nth| self.rows[slots.start + nth].leaf());
-        Changes { len, slots: slots.map(|slot| slot as Slot).collect(), leaves }
+    fn chunks_mut(&mut self, chunks: Range<usize>) -> Vec<Box<dyn AnyChunk + '_>> {
+        let rows = self.rows.chunks_mut(CHUNK_ROWS).take(chunks.end).skip(chunks.start);
+        rows.map(|rows| Box::new(rows) as _).collect()
     }
 
     fn open(&mut self, lanes: Lanes) {

@@ -4,7 +4,7 @@
 //! block that waits, climbing to the top of its subtrees a level at a time and many hashes at once.
 //! The threads meet only once, and then one of them climbs the last few levels.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use kestrel_types::{
     Digest,
@@ -54,11 +54,26 @@ pub(crate) struct Tree {
 }
 
 impl Tree {
-    /// A tree of `len` leaves that are all yet to be [updated](Self::update).
+    /// A tree of `len` leaves whose [subtrees](Self::subtrees) and [top](Self::top) are yet to be filled.
     pub(crate) fn blank(len: usize, lanes: Lanes) -> Self {
         let mut tree = Self { len, ..Self::default() };
         tree.grow(len, lanes);
         tree
+    }
+
+    /// The part below the root of each of these chunks.
+    pub(crate) fn subtrees(&mut self, chunks: Range<usize>) -> Vec<Subtree<'_>> {
+        let mut subtrees: Vec<_> = chunks.clone().map(|_| Subtree(Vec::new())).collect();
+        for (families, above) in self.levels[..chunk_level(self.len)].iter_mut().zip(1..) {
+            let parts = families.chunks_mut(CHUNK_ROWS / ARITY.pow(above)).skip(chunks.start);
+            subtrees.iter_mut().zip(parts).for_each(|(subtree, part)| subtree.0.push(part));
+        }
+        subtrees
+    }
+
+    /// The part from the chunks' roots up.
+    pub(crate) fn top(&mut self) -> Subtree<'_> {
+        Subtree(self.levels[chunk_level(self.len)..].iter_mut().map(Vec::as_mut_slice).collect())
     }
 
     /// The root after the newest block.
@@ -134,14 +149,9 @@ impl Tree {
         Path::through(slot, height, |level, position| self.final_node(level, position))
     }
 
-    /// The newest root of one chunk's rows.
-    pub(crate) fn chunk_root(&self, chunk: usize) -> Digest {
-        Digest(self.node(merkle::height(self.len).min(CHUNK_LEVEL), chunk))
-    }
-
     /// The root of each chunk after the last final block.
     pub(crate) fn final_chunk_roots(&self) -> Vec<Digest> {
-        let level = merkle::height(self.final_len()).min(CHUNK_LEVEL);
+        let level = chunk_level(self.final_len());
         let chunks = 0..self.final_len().div_ceil(CHUNK_ROWS);
         let mut roots: Vec<_> = chunks.map(|chunk| Digest(self.node(level, chunk))).collect();
         let overwritten = self.undos.iter().rev().flat_map(|undo| &undo.overwritten);
@@ -183,6 +193,27 @@ impl Tree {
                 lanes.grow(families, width, |_| Family::default());
             }
         }
+    }
+}
+
+/// The level of the chunks' roots in a tree of `len` leaves.
+fn chunk_level(len: usize) -> usize {
+    merkle::height(len).min(CHUNK_LEVEL)
+}
+
+/// Consecutive levels of a part of a blank tree, lowest first.
+pub(crate) struct Subtree<'a>(Vec<&'a mut [Family]>);
+
+impl Subtree<'_> {
+    /// Makes `nodes` its lowest level, and computes the others. Returns the node above them all.
+    pub(crate) fn fill(self, mut nodes: Vec<Node>) -> Digest {
+        for families in self.0 {
+            nodes.resize(families.len() * ARITY, Node::default());
+            families.iter_mut().zip(nodes.as_chunks().0).for_each(|(to, from)| *to = Family(*from));
+            nodes.truncate(families.len());
+            merkle::hash_children(families.iter().map(|family| &family.0), &mut nodes);
+        }
+        Digest(nodes.first().copied().unwrap_or_default())
     }
 }
 

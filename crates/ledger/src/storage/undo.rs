@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
-use super::{Bits, CHUNK_ROWS, Slot};
+use super::{CHUNK_ROWS, Slot, SlotSet};
 
 /// How to take one block back.
 pub(super) struct Undo<R> {
@@ -57,13 +57,13 @@ pub(super) struct Pinned<R> {
     /// How many rows it has.
     pub(super) len: usize,
     pub(super) by_chunk: Vec<Vec<(Slot, R)>>,
-    saved: Bits,
+    saved: SlotSet,
 }
 
 impl<R: Clone> Pinned<R> {
     pub(super) fn new(pin: &Pin, len: usize) -> Self {
         let by_chunk = vec![Vec::new(); len.div_ceil(CHUNK_ROWS)];
-        Self { pin: Arc::downgrade(pin), len, by_chunk, saved: Bits::with_room(len) }
+        Self { pin: Arc::downgrade(pin), len, by_chunk, saved: SlotSet::default() }
     }
 
     /// Must see every block above the checkpoint, oldest first.

@@ -50,15 +50,50 @@ fn a_wrong_chunk_is_refused_and_can_be_replaced() {
     assert!(restore.missing().eq(0..chunks.len()));
     let mut all: Vec<_> = chunks.iter().map(Vec::as_slice).collect();
     all[1] = &stale[1];
-    assert_eq!(restore.add_many(0, &all), Err(RestoreError::Chunk(1)));
+    assert_eq!(restore.add_many(0..all.len(), |at| all.get(at)), Err(RestoreError::Chunk(1)));
     assert!(restore.missing().eq([1]));
     (all[0], all[1], all[2]) = (&[], &chunks[1], &stale[2]);
-    restore.add_many(0, &all).unwrap();
+    restore.add_many(0..all.len(), |at| all.get(at)).unwrap();
     restore.add(1, &stale[1]).unwrap();
 
     let blocks = next_blocks(&mut traffic, &ledger, 3);
     assert!(restore.finish().unwrap().execute(&blocks) == ledger.execute(&blocks));
     assert_eq!(begin_restore(&checkpoint, 1).finish().err(), Some(RestoreError::Missing(0)));
+}
+
+/// As a replica does: each checkpoint is deltas on the last but one, and is read only after more
+/// blocks have come and gone.
+#[test]
+fn an_earlier_chunk_and_its_deltas_make_the_present_chunk() {
+    let nearly_one_chunk = Shape { accounts: 16_370, ..WIDE };
+    let mut is_renumbered = false;
+    for (seed, shape) in (0..40).map(|seed| (seed, if seed < 4 { nearly_one_chunk } else { SMALL }))
+    {
+        let (mut traffic, mut ledger, _) = start(seed, shape, 1);
+        let mut saved: Vec<(Height, Manifest, Vec<Vec<u8>>)> = Vec::new();
+        for round in 0..25 {
+            let checkpoint = ledger.checkpoint();
+            extend(&mut traffic, &mut ledger, 3 + round % 3);
+            ledger.rollback(Height(ledger.tip().height.0 - round % 2));
+            ledger.finalize(Height(ledger.tip().height.0 - 1));
+
+            let (mut chunks, mut restore) = (chunks(&checkpoint), begin_restore(&checkpoint, 1));
+            for (index, chunk) in chunks.iter_mut().enumerate() {
+                if let Some((since, manifest, earlier)) = saved.iter().nth_back(1)
+                    && let Some(delta) = checkpoint.delta(index, *since, manifest)
+                {
+                    let earlier = &earlier[delta.earlier_index()];
+                    is_renumbered |= delta.earlier_index() != index && index > 1;
+                    *chunk = [earlier.clone(), checkpoint.encode_delta(delta)].concat();
+                }
+                assert_eq!(restore.add(index, chunk), Ok(()), "seed {seed}, round {round}");
+            }
+            saved.push((checkpoint.header().height, checkpoint.manifest().clone(), chunks));
+        }
+        let (since, manifest, _) = &saved[0];
+        assert!(ledger.checkpoint().delta(0, *since, manifest).is_none(), "that is forgotten");
+    }
+    assert!(is_renumbered);
 }
 
 #[test]

@@ -18,8 +18,8 @@ use super::{
     SnapshotOptions,
     file::begin_restore,
     message::{Message, Reply, Request},
-    shelf::FETCHING,
     sources::Sources,
+    store::FETCHING,
 };
 use crate::{Fatal, Work};
 

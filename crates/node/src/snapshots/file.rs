@@ -1,21 +1,30 @@
 //! From a ledger to a snapshot file, and back.
 
-use std::io;
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
-use kestrel_ledger::{Checkpoint, Ledger, Manifest, Options, Restore};
+use kestrel_ledger::{Checkpoint, Delta, Ledger, Manifest, Options, Restore};
 use kestrel_store::{
     Disk,
     snapshot::{Anchor, Draft, SnapshotFile, Summary},
 };
 use kestrel_types::{Finality, Height, RulesVersion, codec};
 
+use super::plan;
 use crate::Fatal;
 
 /// A checkpoint on its way to disk.
 pub(super) struct Saving<D: Disk> {
     checkpoint: Checkpoint,
-    draft: Draft<D>,
-    next_chunk: u32,
+    pub(super) draft: Draft<D>,
+    pub(super) parent: Option<Arc<SnapshotFile<D>>>,
+    /// For each chunk, its delta against the parent, or `None` if it is to be written whole.
+    plan: Vec<Option<Delta>>,
+    /// What all of the plan comes to, in whole chunks.
+    planned: f64,
+    next_chunk: usize,
 }
 
 impl<D: Disk> Saving<D> {
@@ -24,38 +33,66 @@ impl<D: Disk> Saving<D> {
         draft_name: &str,
         checkpoint: Checkpoint,
         anchor: Anchor,
+        parent: Option<Arc<SnapshotFile<D>>>,
     ) -> io::Result<Self> {
-        let (manifest, chunks) = (checkpoint.manifest(), checkpoint.manifest().chunks());
-        let (manifest, chunks) = (codec::encode(manifest).into(), chunks as u32);
-        let draft = Draft::create(disk, draft_name, &Summary { anchor, manifest, chunks })?;
-        Ok(Self { checkpoint, draft, next_chunk: 0 })
+        let chunks = checkpoint.manifest().chunks();
+        let manifest = codec::encode(checkpoint.manifest()).into();
+        let summary = Summary { anchor, manifest, chunks: chunks as u32 };
+        let (mut draft, mut plan) =
+            (Draft::create(disk, draft_name, &summary)?, vec![None; chunks]);
+        if let Some(parent) = &parent
+            && let Some(earlier) = manifest_of(parent.summary())
+        {
+            (draft, plan) = (draft.above(parent), plan::deltas(&checkpoint, parent, &earlier));
+        }
+        let planned = plan.iter().map(|delta| share(delta.as_ref())).sum();
+        Ok(Self { checkpoint, draft, parent, plan, planned, next_chunk: 0 })
     }
 
-    /// Writes whole chunks until they come to `slice_bytes`. Returns their size, and their share of
-    /// all the chunks.
+    /// Writes chunks until they come to `slice_bytes`. Returns their size, and their share of all
+    /// that there is to write.
     pub(super) fn write_slice(&mut self, slice_bytes: usize) -> io::Result<(usize, f64)> {
-        let (first, mut written) = (self.next_chunk, 0);
+        let (mut written, mut done) = (0, 0.0);
         while written < slice_bytes && !self.is_whole() {
-            let chunk = self.checkpoint.chunk(self.next_chunk as usize);
-            self.draft.add(self.next_chunk, &chunk, slice_bytes)?;
+            let delta = self.plan[self.next_chunk].take();
+            done += share(delta.as_ref());
+            written += self.write_chunk(self.next_chunk, delta, slice_bytes)?;
             self.next_chunk += 1;
-            written += chunk.len();
         }
-        let chunks = self.checkpoint.manifest().chunks().max(1);
-        Ok((written, f64::from(self.next_chunk - first) / chunks as f64))
+        Ok((written, done / self.planned.max(1.0)))
+    }
+
+    fn write_chunk(
+        &mut self,
+        index: usize,
+        delta: Option<Delta>,
+        sync_bytes: usize,
+    ) -> io::Result<usize> {
+        if let Some((delta, parent)) = delta.zip(self.parent.as_ref()) {
+            let below = delta.earlier_index() as u32;
+            let bytes = self.checkpoint.encode_delta(delta);
+            if plan::has_room(parent.extent(below), bytes.len()) {
+                self.draft.add_delta(index as u32, below, &bytes, sync_bytes)?;
+                return Ok(bytes.len());
+            }
+        }
+        let bytes = self.checkpoint.chunk(index);
+        self.draft.add(index as u32, &bytes, sync_bytes)?;
+        Ok(bytes.len())
     }
 
     pub(super) fn is_whole(&self) -> bool {
-        self.next_chunk as usize == self.checkpoint.manifest().chunks()
+        self.next_chunk == self.plan.len()
     }
 
     pub(super) fn height(&self) -> Height {
         self.checkpoint.header().height
     }
+}
 
-    pub(super) fn into_draft(self) -> Draft<D> {
-        self.draft
-    }
+/// The part of a chunk that is to be written.
+fn share(delta: Option<&Delta>) -> f64 {
+    delta.map_or(1.0, Delta::share)
 }
 
 /// Durably writes a snapshot at full speed. Without a `finality` it is a genesis.
@@ -66,7 +103,8 @@ pub fn save_snapshot(
     finality: Option<Finality>,
 ) -> io::Result<()> {
     let anchor = finality.map_or(Anchor::Genesis(*checkpoint.header()), Anchor::Certified);
-    let mut saving = Saving::begin(disk, &format!("{name}.draft"), checkpoint.clone(), anchor)?;
+    let mut saving =
+        Saving::begin(disk, &format!("{name}.draft"), checkpoint.clone(), anchor, None)?;
     saving.write_slice(usize::MAX)?;
     saving.draft.publish(name)
 }
@@ -89,11 +127,14 @@ pub fn load_snapshot(
     Ok((ledger, file.summary().anchor.finality().cloned()))
 }
 
+fn manifest_of(summary: &Summary) -> Option<Manifest> {
+    let manifest = codec::decode::<Manifest>(&summary.manifest).ok();
+    manifest.filter(|manifest| manifest.chunks() == summary.chunks as usize)
+}
+
 /// Makes ready for a snapshot's chunks, if its manifest matches its header.
 pub(super) fn begin_restore(summary: &Summary, options: Options) -> Option<Restore> {
-    let manifest = codec::decode::<Manifest>(&summary.manifest).ok();
-    let manifest = manifest.filter(|manifest| manifest.chunks() == summary.chunks as usize)?;
-    Restore::new(*summary.anchor.header(), manifest, options).ok()
+    Restore::new(*summary.anchor.header(), manifest_of(summary)?, options).ok()
 }
 
 /// The ledger that a file holds, unless the file is damaged.
@@ -102,14 +143,9 @@ pub(crate) fn restore<D: Disk>(
     options: Options,
 ) -> io::Result<Option<Ledger>> {
     let Some(mut restore) = begin_restore(file.summary(), options) else { return Ok(None) };
-    let count = file.summary().chunks;
-    for first in (0..count).step_by(Restore::CHUNKS_AT_ONCE) {
-        let chunks = (first..count).take(Restore::CHUNKS_AT_ONCE).map(|index| file.chunk(index));
-        let Some(chunks) = chunks.collect::<io::Result<Option<Vec<_>>>>()? else { return Ok(None) };
-        let chunks: Vec<_> = chunks.iter().map(|chunk| &chunk[..]).collect();
-        if restore.add_many(first as usize, &chunks).is_err() {
-            return Ok(None);
-        }
-    }
-    Ok(restore.finish().ok())
+    let failure = OnceLock::new();
+    let added = restore.add_many(0..file.summary().chunks as usize, |index| {
+        file.chunk(index as u32).map_err(|error| failure.set(error)).ok()?
+    });
+    failure.into_inner().map_or_else(|| Ok(added.and_then(|()| restore.finish()).ok()), Err)
 }

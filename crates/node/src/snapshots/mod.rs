@@ -6,10 +6,11 @@
 mod fetch;
 mod file;
 mod message;
+mod plan;
 mod schedule;
-mod shelf;
 mod shredder;
 mod sources;
+mod store;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -23,8 +24,9 @@ use kestrel_store::{Disk, snapshot::Anchor};
 use kestrel_types::{Finality, RulesVersion, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
-pub(crate) use shelf::Shelf;
 use shredder::Shredder;
+pub use store::SnapshotReader;
+pub(crate) use store::SnapshotStore;
 
 use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Work, Worker};
 
@@ -63,7 +65,7 @@ pub enum SnapshotWork {
     Save(Box<(Checkpoint, Finality)>),
     /// The history has reached the last snapshot: durably remove these segments of the log.
     Discard(Vec<String>),
-    /// The history is durable: the snapshot that was fetched may go on the shelf.
+    /// The history is durable: the snapshot that was fetched may go into the store.
     HistorySynced,
 }
 
@@ -73,24 +75,24 @@ pub struct SnapshotWorker<D: Disk> {
     ledger: kestrel_ledger::Options,
     verifier: Arc<dyn Verifier>,
     rules_max: RulesVersion,
-    shelf: Shelf<D>,
+    store: SnapshotStore<D>,
     peers: Vec<Route>,
     saving: Option<Saving<D>>,
     /// That does not go on before this time.
     rest_until: Duration,
     shredder: Shredder<D::File>,
     /// Whether the history may be durable only short of the last snapshot. A boot would mend that
-    /// from the snapshot before, so no new one may push that off the shelf.
+    /// from the snapshot before, so no new one may take its place.
     history_lags: bool,
     fetch: Option<Fetch<D>>,
-    /// What the last fetch brought, until the history is durable. Once it is on the shelf, a boot
+    /// What the last fetch brought, until the history is durable. Once it is in the store, a boot
     /// prefers it to the log, and can no longer replay the blocks that the history had not synced.
     fetched: Option<Fetched<D>>,
 }
 
 impl<D: Disk> SnapshotWorker<D> {
     pub(crate) fn new(
-        shelf: Shelf<D>,
+        store: SnapshotStore<D>,
         verifier: Arc<dyn Verifier>,
         rules_max: RulesVersion,
         options: &Options,
@@ -101,7 +103,7 @@ impl<D: Disk> SnapshotWorker<D> {
             ledger: options.ledger,
             verifier,
             rules_max,
-            shelf,
+            store,
             peers: Vec::new(),
             saving: None,
             rest_until: Duration::ZERO,
@@ -118,15 +120,15 @@ impl<D: Disk> SnapshotWorker<D> {
 
     fn save(&mut self, (checkpoint, finality): (Checkpoint, Finality)) -> Result<(), Fatal> {
         if self.saving.is_none() && !self.history_lags {
+            let (disk, parent) = (self.store.disk(), self.store.parent_for(finality.header.height));
             let anchor = Anchor::Certified(finality);
-            self.saving =
-                Some(Saving::begin(self.shelf.disk(), shelf::SAVING, checkpoint, anchor)?);
+            self.saving = Some(Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?);
         }
         Ok(())
     }
 
     fn discard(&mut self, name: &str) -> io::Result<()> {
-        let disk = self.shelf.disk();
+        let disk = self.store.disk();
         let file = match disk.open(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             opened => opened?,
@@ -138,13 +140,17 @@ impl<D: Disk> SnapshotWorker<D> {
 
     /// Saves one slice, and returns how long to rest after it.
     fn toil(&mut self, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
+        // Its parent may have been found damaged, or been superseded by a fetch.
+        let is_orphan =
+            |it: &mut Saving<D>| it.parent.as_ref().is_some_and(|it| !self.store.holds(it));
+        self.saving.take_if(is_orphan).map(|saving| saving.draft.abandon()).transpose()?;
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
         let (bytes, share) = saving.write_slice(self.options.slice_bytes)?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
-            self.shelf.add(height, saving.into_draft())?;
+            self.store.add(height, saving.draft, saving.parent.as_deref())?;
             if self.fetch.is_none() && self.fetched.is_none() {
-                self.shelf.disk().remove(shelf::FETCHING)?;
+                self.store.disk().remove(store::FETCHING)?;
             }
             tracing::info!(%height, "saved a snapshot");
             self.history_lags = true;
@@ -156,18 +162,16 @@ impl<D: Disk> SnapshotWorker<D> {
 
     fn receive(
         &mut self,
-        now: Duration,
         route: Route,
         bytes: &[u8],
         out: &mut dyn FnMut(Work),
     ) -> Result<(), Fatal> {
         match (codec::decode(bytes), &mut self.fetch) {
             (Ok(Message::Request(request)), _) => {
-                let lease = now + self.options.patience * fetch::STALLS_MAX;
-                out(Message::Reply(self.shelf.answer(request, lease)?).send(route));
+                out(Message::Reply(self.store.answer(request)?).send(route));
             }
             (Ok(Message::Reply(reply)), Some(fetch)) => {
-                fetch.hear(route.to.replica, reply, self.shelf.disk())?;
+                fetch.hear(route.to.replica, reply, self.store.disk())?;
                 // Peers can be sending more while the chunks that queued up are verified.
                 fetch.ask_for_chunks(&self.peers, out);
             }
@@ -191,13 +195,13 @@ impl<D: Disk> SnapshotWorker<D> {
         Ok(())
     }
 
-    fn shelve_fetched(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
+    fn store_fetched(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         let Fetched { ledger, finality, draft } =
             self.fetched.take().expect("only a fetch has the history synced");
-        self.shelf.add(finality.header.height, draft)?;
+        self.store.add(finality.header.height, draft, None)?;
         // An older one would keep the whole of the replaced state in memory until it was done.
         let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
-        older.map(|saving| saving.into_draft().abandon()).transpose()?;
+        older.map(|saving| saving.draft.abandon()).transpose()?;
         let report = Some(Box::new(finality.clone()));
         out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
         out(Work::Replica(Event::SnapshotFetched(report)));
@@ -225,10 +229,10 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     self.fetch = Some(fetch);
                 }
                 SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {
-                    self.receive(now, route, &bytes, out)?;
+                    self.receive(route, &bytes, out)?;
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
-                SnapshotWork::HistorySynced => self.shelve_fetched(out)?,
+                SnapshotWork::HistorySynced => self.store_fetched(out)?,
                 SnapshotWork::Discard(names) => {
                     names.iter().try_for_each(|name| self.discard(name))?;
                     self.history_lags = false;
@@ -236,7 +240,8 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
             }
         }
         self.drive_fetch(out)?;
-        self.shelf.release(now).try_for_each(|file| self.shredder.take(file))?;
+        let lease = self.options.patience * fetch::STALLS_MAX;
+        self.store.release(now, lease).into_iter().try_for_each(|file| self.shredder.take(file))?;
         if now >= self.rest_until {
             self.rest_until = now + self.toil(out)?;
         }

@@ -1,6 +1,6 @@
 //! When to take a snapshot.
 //!
-//! The rule reads only final headers and final state, so all replicas pick the same heights and a
+//! The rule reads only final headers, so all replicas pick the same heights and a
 //! fetcher can draw one snapshot from several of them.
 
 use std::time::Duration;
@@ -14,12 +14,9 @@ const MILESTONES_SKIPPED_MAX: u128 = 15;
 /// one, because each costs a restart some time to replay.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// A milestone is about half as many requests away as there are accounts, so that snapshots cost
-    /// each request the same in a ledger of any size; but at least this many,
-    pub requests_min: u64,
-    /// and at most this many, which bounds the time that a restart takes.
-    pub requests_max: u64,
-    /// Or it is this many empty blocks away, for each `requests_min` of that distance.
+    /// A milestone is this many requests away,
+    pub requests: u64,
+    /// or this many empty blocks.
     pub blocks: u64,
     /// Only the first milestone in each such period of the blocks' clock gets a snapshot, which
     /// bounds their cost under extreme load. Zero takes them all.
@@ -28,28 +25,19 @@ pub struct Schedule {
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self {
-            requests_min: 1 << 20,
-            requests_max: 1 << 23,
-            blocks: 1 << 16,
-            period: Duration::from_secs(15),
-        }
+        Self { requests: 1 << 20, blocks: 1 << 16, period: Duration::from_secs(15) }
     }
 }
 
 impl Schedule {
     /// A snapshot about every so many blocks, whatever they hold.
     pub fn every_blocks(blocks: u64) -> Self {
-        Self { requests_min: u64::MAX, requests_max: u64::MAX, blocks, period: Duration::ZERO }
+        Self { requests: u64::MAX, blocks, period: Duration::ZERO }
     }
 
     /// Whether `header`, which follows `parent`, gets a snapshot, when `last` got the last one.
-    pub(crate) fn is_due(&self, accounts: u64, [last, parent, header]: [&Header; 3]) -> bool {
-        // A power of two, so that opening an account does not move the milestones.
-        let requests =
-            (1 << (accounts / 2).max(1).ilog2()).min(self.requests_max).max(self.requests_min);
-        let blocks = self.blocks.max(1).saturating_mul(requests / self.requests_min);
-        let (requests, blocks) = (u128::from(requests), u128::from(blocks));
+    pub(crate) fn is_due(&self, [last, parent, header]: [&Header; 3]) -> bool {
+        let (requests, blocks) = (u128::from(self.requests), u128::from(self.blocks.max(1)));
         let milestone = |header: &Header| {
             let by_requests = u128::from(header.requests_total) * blocks / requests;
             (by_requests + u128::from(header.height.0)) / blocks
@@ -69,7 +57,7 @@ mod tests {
     use super::*;
 
     /// The snapshots taken in ten minutes of 500 blocks a second.
-    fn snapshots(schedule: Schedule, accounts: u64, rate: u64, block_us: u64) -> usize {
+    fn snapshots(schedule: Schedule, rate: u64, block_us: u64) -> usize {
         let header = |height| Header {
             height: Height(height),
             time: Timestamp(height * block_us),
@@ -78,7 +66,7 @@ mod tests {
         };
         let mut last = header(0);
         let mut take = |&height: &u64| {
-            let due = schedule.is_due(accounts, [&last, &header(height - 1), &header(height)]);
+            let due = schedule.is_due([&last, &header(height - 1), &header(height)]);
             last = if due { header(height) } else { last };
             due
         };
@@ -87,20 +75,14 @@ mod tests {
 
     #[test]
     fn snapshots_follow_the_load_within_bounds() {
-        for (what, accounts, rate, block_us, expected) in [
-            ("peak", 3_000_000, 60_000, 2000, 38),
-            ("empty blocks", 3_000_000, 0, 2000, 4),
-            ("a million a second", 3_000_000, 1_000_000, 2000, 39),
-            ("the same with a stuck clock", 3_000_000, 1_000_000, 0, 36),
-            ("a huge ledger", 100_000_000, 60_000, 2000, 4),
-            ("a tiny one", 10, 60_000, 2000, 38),
+        for (what, rate, block_us, expected) in [
+            ("peak", 60_000, 2000, 38),
+            ("empty blocks", 0, 2000, 4),
+            ("a million a second", 1_000_000, 2000, 39),
+            ("the same with a stuck clock", 1_000_000, 0, 36),
         ] {
-            assert_eq!(
-                snapshots(Schedule::default(), accounts, rate, block_us),
-                expected,
-                "{what}"
-            );
+            assert_eq!(snapshots(Schedule::default(), rate, block_us), expected, "{what}");
         }
-        assert_eq!(snapshots(Schedule::every_blocks(1000), 10, 60_000, 0), 300);
+        assert_eq!(snapshots(Schedule::every_blocks(1000), 60_000, 0), 300);
     }
 }

@@ -4,5 +4,6 @@ mod archive;
 mod boot;
 mod execution;
 mod fetch;
+mod layers;
 mod repeats;
 mod rig;

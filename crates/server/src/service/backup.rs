@@ -1,16 +1,13 @@
 //! What `kestrel backup` reads: snapshots and final blocks, in the form in which they are stored.
 //!
-//! Every call stands alone, and chunks and blocks are alike on all replicas, so a backup goes on at
+//! Every call stands alone, and any replica's chunk or block is as good as another's, so a backup goes on at
 //! another replica if its source dies.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use kestrel_api::{Problem, pb};
-use kestrel_store::{
-    RealDisk,
-    history::Unavailable,
-    snapshot::{self, SnapshotFile},
-};
+use kestrel_node::SnapshotReader;
+use kestrel_store::{RealDisk, history::Unavailable, snapshot::SnapshotFile};
 use kestrel_types::{Height, MemberKey, codec};
 
 use super::{Service, access::View, not_found};
@@ -21,18 +18,18 @@ const PAGE_BYTES_MAX: usize = 2 << 20;
 /// Where a replica's snapshots lie.
 #[derive(Clone)]
 pub(crate) struct SnapshotFiles {
-    pub(crate) data: RealDisk,
+    pub(crate) saved: SnapshotReader<RealDisk>,
     /// A directory, and a name in it.
     pub(crate) genesis: (RealDisk, String),
 }
 
 impl SnapshotFiles {
     /// The newest snapshot that is not above `height`, or else the genesis.
-    fn open(&self, height: Height) -> io::Result<Option<SnapshotFile<RealDisk>>> {
-        if let Some(&found) = snapshot::heights(&self.data)?.iter().rfind(|it| **it <= height) {
-            return SnapshotFile::open(&self.data, &snapshot::name(found));
+    fn open(&self, height: Height) -> io::Result<Option<Arc<SnapshotFile<RealDisk>>>> {
+        if let Some(file) = self.saved.newest_up_to(height) {
+            return Ok(Some(file));
         }
-        SnapshotFile::open(&self.genesis.0, &self.genesis.1)
+        Ok(SnapshotFile::open(&self.genesis.0, &self.genesis.1)?.map(Arc::new))
     }
 }
 

@@ -1,6 +1,10 @@
 //! What a replica must remember, or have made harmless, before it is believed again.
 
 use kestrel_replica::TrustedBy;
+use kestrel_store::{
+    Disk,
+    snapshot::{self, SnapshotFile},
+};
 use kestrel_types::{BlockId, Promise, Provenance, Record, ReplicaId, Term, codec};
 
 use crate::{
@@ -80,6 +84,7 @@ impl World {
     pub(crate) fn check_start(&mut self, replica: ReplicaId) -> Checked {
         let status = self.status(replica).expect("it has just started");
         self.chain.check_final(replica, &status.final_header)?;
+        self.check_snapshots(replica)?;
         let machine = &mut self.machines[replica.index()];
         // A start writes this by itself, if it finds blocks of a term that it never entered.
         let spent = Record::Promise(Promise { term: status.term, voted_for: Some(replica) });
@@ -94,6 +99,28 @@ impl World {
                 "replica {replica} forgot its ballot in term {backed}"
             );
             self.check_memory_of_votes(replica)?;
+        }
+        Ok(())
+    }
+
+    /// A replica gets over a bad snapshot without a fuss, which would hide that it wrote one.
+    fn check_snapshots(&mut self, replica: ReplicaId) -> Checked {
+        let machine = &self.machines[replica.index()];
+        if machine.taint.damaged {
+            return Ok(());
+        }
+        let disk = machine.disk.copy();
+        let is_set_aside = disk.open("snapshot-damaged").is_ok();
+        ensure!(!is_set_aside, Durable, "replica {replica} found a snapshot of its own damaged");
+        let heights = snapshot::heights(&disk).unwrap_or_default();
+        for name in heights.into_iter().rev().take(2).map(snapshot::name) {
+            let loaded = kestrel_node::load_snapshot(&disk, &name, Default::default());
+            ensure!(loaded.is_ok(), Durable, "replica {replica} cannot load its {name}");
+            if let Ok(Some(file)) = SnapshotFile::open(&disk, &name)
+                && file.layers().count() > 2
+            {
+                self.marks.hit(Mark::BootFromLayers);
+            }
         }
         Ok(())
     }

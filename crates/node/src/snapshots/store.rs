@@ -1,0 +1,181 @@
+//! The snapshots that a replica holds, and how it lends them.
+//!
+//! It keeps two, which share no file, so that damage to any one file leaves the other. That is why a
+//! new snapshot is a layer on the *older* of them, whose place it takes.
+
+use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
+
+use kestrel_store::{
+    Disk,
+    snapshot::{self, Draft, SnapshotFile},
+};
+use kestrel_types::Height;
+use parking_lot::Mutex;
+
+use super::message::{Reply, Request};
+
+/// The newest, and one more in case that is found damaged.
+const KEPT: usize = 2;
+
+pub(super) const SAVING: &str = "snapshot-saving.draft";
+/// It outlives a crash, until a fetch takes it up or the replica saves a snapshot of its own.
+pub(super) const FETCHING: &str = "snapshot-fetching.draft";
+/// The last snapshot that was found damaged, for the operator to study or delete.
+const DAMAGED: &str = "snapshot-damaged";
+
+pub(crate) struct SnapshotStore<D: Disk> {
+    disk: D,
+    /// Oldest first. No two share a layer.
+    kept: Vec<Arc<SnapshotFile<D>>>,
+    /// Those, and the superseded ones that somebody is still reading.
+    reader: SnapshotReader<D>,
+}
+
+/// Lends a replica's snapshots to any thread. One that is borrowed again every few seconds stays
+/// readable for as long as that goes on, however often it is superseded.
+#[derive(Clone)]
+pub struct SnapshotReader<D: Disk>(Arc<Mutex<BTreeMap<Height, Lease<D>>>>);
+
+struct Lease<D: Disk> {
+    file: Arc<SnapshotFile<D>>,
+    /// Borrowers have no clock, so the worker renews the lease for them.
+    is_wanted: bool,
+    until: Duration,
+}
+
+impl<D: Disk> SnapshotReader<D> {
+    /// The newest snapshot that is not above this height.
+    pub fn newest_up_to(&self, height: Height) -> Option<Arc<SnapshotFile<D>>> {
+        self.0.lock().range_mut(..=height).next_back().map(|(_, lease)| lease.lend())
+    }
+
+    fn at(&self, height: Height) -> Option<Arc<SnapshotFile<D>>> {
+        self.0.lock().get_mut(&height).map(Lease::lend)
+    }
+}
+
+impl<D: Disk> Lease<D> {
+    fn lend(&mut self) -> Arc<SnapshotFile<D>> {
+        self.is_wanted = true;
+        Arc::clone(&self.file)
+    }
+}
+
+impl<D: Disk> SnapshotStore<D> {
+    /// A crash may have left the names of superseded snapshots. They go with the next [`add`](Self::add).
+    pub(crate) fn open(disk: D) -> io::Result<Self> {
+        disk.remove(SAVING)?;
+        let mut store = Self { disk, kept: Vec::new(), reader: SnapshotReader(Arc::default()) };
+        for height in snapshot::heights(&store.disk)?.into_iter().rev() {
+            let is_lower_layer = store.kept().any(|file| file.layers().any(|it| it == height));
+            if store.kept.len() < KEPT && !is_lower_layer {
+                store.keep(height, None)?;
+            }
+        }
+        Ok(store)
+    }
+
+    pub(super) fn disk(&self) -> &D {
+        &self.disk
+    }
+
+    pub(crate) fn reader(&self) -> SnapshotReader<D> {
+        self.reader.clone()
+    }
+
+    /// Oldest first.
+    pub(crate) fn kept(&self) -> impl DoubleEndedIterator<Item = &SnapshotFile<D>> {
+        self.kept.iter().map(|file| &**file)
+    }
+
+    /// The snapshot on which one at this height may be a layer.
+    pub(super) fn parent_for(&self, height: Height) -> Option<Arc<SnapshotFile<D>>> {
+        let [older, newer] = &self.kept[..] else { return None };
+        (newer.height() < height).then(|| Arc::clone(older))
+    }
+
+    pub(super) fn holds(&self, file: &SnapshotFile<D>) -> bool {
+        self.kept().any(|kept| std::ptr::eq(kept, file))
+    }
+
+    /// Makes a whole draft durable, and then durably removes what it supersedes.
+    pub(super) fn add(
+        &mut self,
+        height: Height,
+        draft: Draft<D>,
+        parent: Option<&SnapshotFile<D>>,
+    ) -> io::Result<()> {
+        assert!(parent.is_none_or(|parent| self.holds(parent)), "a parent's files are on disk");
+        draft.publish(&snapshot::name(height))?;
+        self.keep(height, parent)?;
+        self.kept.drain(..self.kept.len().saturating_sub(KEPT));
+        snapshot::keep_only(&self.disk, &self.kept().collect::<Vec<_>>())
+    }
+
+    /// Sets a damaged snapshot aside.
+    pub(crate) fn condemn(&mut self, height: Height) -> io::Result<()> {
+        tracing::warn!(%height, "a snapshot is damaged; keeping it as `{DAMAGED}`");
+        self.kept.retain(|file| file.height() != height);
+        self.reader.0.lock().remove(&height);
+        match self.disk.rename(&snapshot::name(height), DAMAGED) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Answers a peer.
+    pub(super) fn answer(&mut self, request: Request) -> io::Result<Reply> {
+        match request {
+            Request::Survey { above } => {
+                let heights: Vec<_> = self.reader.0.lock().keys().copied().collect();
+                let newest = heights.last().filter(|newest| **newest > above);
+                let newest = newest.and_then(|newest| self.reader.at(*newest));
+                Ok(Reply::Offer {
+                    heights,
+                    newest: newest.map(|it| Box::new(it.summary().clone())),
+                })
+            }
+            Request::Chunk { height, index } => {
+                if let Some(file) = self.reader.at(height).filter(|it| index < it.summary().chunks)
+                {
+                    match file.chunk(index)? {
+                        Some(bytes) => {
+                            return Ok(Reply::Chunk { height, index, bytes: bytes.into() });
+                        }
+                        None => self.condemn(height)?,
+                    }
+                }
+                Ok(Reply::Gone { height })
+            }
+        }
+    }
+
+    /// Closes the superseded snapshots that nobody has borrowed within `term`, and returns the
+    /// files that only they had open.
+    pub(super) fn release(&mut self, now: Duration, term: Duration) -> Vec<D::File> {
+        let mut leases = self.reader.0.lock();
+        let expired = leases.extract_if(.., |_, lease| {
+            if mem::take(&mut lease.is_wanted) {
+                lease.until = now + term;
+            }
+            lease.until <= now && !self.holds(&lease.file)
+        });
+        let closed = expired.filter_map(|(_, lease)| Arc::into_inner(lease.file));
+        closed.flat_map(SnapshotFile::into_files).collect()
+    }
+
+    /// Opens the snapshot at this height, in place of its parent and of any other at that height.
+    fn keep(&mut self, height: Height, parent: Option<&SnapshotFile<D>>) -> io::Result<()> {
+        let file = SnapshotFile::open_above(&self.disk, &snapshot::name(height), parent)?;
+        let Some(file) = file.filter(|file| file.height() == height).map(Arc::new) else {
+            return self.condemn(height);
+        };
+        let replaced = [Some(height), parent.map(SnapshotFile::height)];
+        self.kept.retain(|kept| !replaced.contains(&Some(kept.height())));
+        self.kept.push(Arc::clone(&file));
+        self.kept.sort_by_key(|kept| kept.height());
+        let lease = Lease { file, is_wanted: false, until: Duration::ZERO };
+        self.reader.0.lock().insert(height, lease);
+        Ok(())
+    }
+}
