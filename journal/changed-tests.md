@@ -195,3 +195,4 @@ bounded, a refusal of any other member fails the test too.
 | The simulator's restored clusters have a past of 1 to 12 blocks of real requests, with all or part of its history, in place of seven empty blocks. Their seeds do something else | No number was ever used before a restore | No check was eased. The history is now checked from height 1, and giving up inherited blocks must be excused by retention like any other | not yet reviewed |
 | The outsider's check expects a payee's receipt to hide the sender's numbers, and spoils a receipt's seal where it has no blind | Receipts changed so | It demands the same of every other field, and now also the currency of each amount, with a doctored record for that | not yet reviewed |
 | At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | not yet reviewed |
+| The tests of the links between replicas number their frames, and `a_peer_that_breaks_the_rules_loses_its_link` has two more offences | A frame now begins with its message's number | Every offence that it had is still there and must still end the link; a malformed envelope and a skipped number are added | A second engineer: obsolete by the format, and stricter. |
