@@ -165,34 +165,5 @@ bounded, a refusal of any other member fails the test too.
 | `a_leader_that_has_stepped_down_keeps_no_queue` demands that there is no admission rate, and no longer that the queue is empty | Not declared. The queue's wait left the status | A replica without a leader never has a rate, so that line could not fail | A second engineer: **not as strict.** `a_leader_that_comes_back_orders_nothing_that_it_had_queued` now demands it by its effect, and passes. |
 | `a_replica_that_diverged_stays_down` looks for other words in the message; tests take `sender()` with no number; the history's model packs two batches to a parcel; the scenarios' disks finish syncs in order | Not declared. The advice to empty the disk was a defect, and the interfaces changed | They demand the same | A second engineer: as strict. |
 | The simulator forgives lost disks only once all replicas hear each other, and not as soon as all are trusted | The guarantee has that condition since [the model checker showed it](recovery.md) to be needed, so the simulator could go beyond the promise | No seed had failed by it, and no check changed. In 1,000 seeds replicas come back from 1,452 lost disks, where they did from 1,440 | not yet reviewed |
-| The tests of the links between replicas number their frames, and `a_peer_that_breaks_the_rules_loses_its_link` has two more offences | A frame now begins with its message's number | Every offence that it had is still there and must still end the link; a malformed envelope and a skipped number are added | not yet reviewed |
-| The simulator's tight limits, in a tenth of the seeds, are 4 ranges and 2 holds for each member, and there the operator also changes limits, suspends members, retires clients and releases holds | The shared pools (3 to 6 ranges and 1 to 2 holds a member) are gone | Other seeds draw what they drew before. New checks: nothing of a retired client is recorded, and `retired` is never said of a used number. In a restored cluster `too old` is accepted for a retired client's number, but only if it is unused or the history expires; the first draft of that check forbade it, and failed on seeds 212 and 1001 | not yet reviewed |
-| The outsider's model follows the new order of refusals, and allows a refusal's receipt only to its sender and the operator. Its members are given 2^21 ranges and 2^19 holds | The rules changed, and the defaults are lower | Outcomes are still compared exactly, and fewer receipts are allowed. Its members have the bounds that they had | not yet reviewed |
-| The outsider's hoarder chases its holds with 200 requests, not 12, and the model counts lifetimes from the block's `holds_from_us` | A hold of 1 ms now expires about 0.4 s later, and not in the next block | The first 12 are as before, and the rest go on until the holds have expired. Expiry is still checked to the microsecond | not yet reviewed |
-| `retries_read_a_block_of_repeats_once_…` became `a_retry_reads_neither_the_repeats_in_its_block_nor_later_ones` | It showed that a cache of decoded blocks held, by emptying the files. That cache is gone | On the same chain it allows each retry 1 KiB of reading, the first time too, where the old one allowed a whole block | not yet reviewed |
-| `searching_makes_way_for_appends_…` became `repeats_cost_the_worker_that_appends_no_reading` | Repeats are no longer looked up by the worker that appends | It allows no reading between appends, where the old one allowed a few dozen blocks | not yet reviewed |
-| The simulator has a sixth thread, the resolver, with a latency of its own, and stalls and slows it like the other workers. So each seed has a new schedule | The server has that thread | No check, limit or seed changed | not yet reviewed |
-| `a_replica_that_missed_a_revocation_honours_the_key_for_ten_seconds_at_most` vouches for the restarted replica | It waited for a replica that restarts while cut off to be trusted by its boot marker alone, which is the defect of [the moved disk](recovery.md). | The same read is still refused by a replica that is trusted, freshly started and cut off, and now also before it is trusted. No limit moved. | not yet reviewed |
-| The simulator draws three more kinds of mischief (`MoveBack`, `MoveAndReturn`, `StaleTail`), restores a boot marker with half of the images, and bootstraps first disks | It could not move a replica, and a new cluster no longer starts by itself. Each seed now does something else. | No fault or check was removed. A replica that comes back must now also hold a log whose last term reaches the blocks that it signed. | not yet reviewed |
-| The scenarios' replicas start on bootstrapped disks (`Provenance::Unknown`), and the outsider's check and the lab run `kestrel bootstrap` | Seven empty disks now refuse to serve. | Only the set-up changed. | not yet reviewed |
-| A quarter of the simulator's seeds also upgrade: replicas restart on another release, the operator activates rules, some parcels are cut short, and there are at least four clients | It had no mixed versions | It only adds faults and checks, drawn from dice of their own, so the other seeds are as they were. A stop for an upgrade is allowed only to an old release, after an activation was sent | not yet reviewed |
-| `both_ends_learn_of_an_unknown_wire_version` sends a range of versions, and the hashes in the two `the_format_is_pinned` are new | The greeting and the header have new fields | The same refusal is demanded of both ends, and the same bytes are pinned | not yet reviewed |
-| The simulator's clocks also go back, start up to 100 ms off, and go wrong in a minority only in four seeds of five; one plot and forged votes are added, so every seed's schedule moves | Clocks only went ahead, and nothing is promised of time once most are wrong | A block may be 250 ms ahead, and no longer 1 s. A clock counts as wrong only beyond 100 ms, and no longer from 1 ms. One seed in five still lets all go wrong | not yet reviewed |
-| The simulator's `too old`, failed lookups and sync-before-sign | They passed for any repeat under retention, for any error, and for any replica with a damaged file | Each now needs its own reason: the block is below that replica's floor, and the floor is right; the block is in a gap; the very bytes were durable before damage in this life | not yet reviewed |
-| Chaos has one more kind of fault, `clock`, so seed 1 deals another order; a power cut also loses unsynced names | It had neither | Nothing was removed, and it checks the blocks' times too | not yet reviewed |
-| Once the rules are active, the simulated operator rebuilds replicas with the old release. It still upgrades those that ask | With the schedules moved, 200 seeds missed `NewerRulesInSnapshot`, which only 12 in 1,000 reached | The same 200 seeds must reach every mark. A fault was added to reach that one more often | not yet reviewed |
-| `an_outage_does_not_let_light_members_pile_up_without_bound` demands 900 to 1,800 batches held, not exactly 1,800 | 1,800 was what the old shared lane's bound came to, and that lane is gone. | The upper bound is the same, and the newcomer and the later burst must still get in. | not yet reviewed |
-| `a_replica_that_fell_behind_is_helped_once_it_has_long_kept_its_distance` became `..._is_waited_for_once_it_is_as_fast_as_the_rest` | It demanded the brake's 30 s trial, which the one admission rate does away with. | The same 52 s in the other order: 32 s to catch up, now with a bound on goodput, and 20 s at 47,000 a second. While the replica is slow, full goodput is now demanded too. | not yet reviewed |
-| The client's `it_waits_out_an_election_but_not_a_replica_that_never_answers` and `it_waits_for_its_turn_at_a_replica_that_answers_others` | The client no longer guesses from slow answers: the gateway says when its batches do not reach the leader. | `it_waits_for_its_turn_at_a_replica_that_serves`, and `members_leave_a_gateway_whose_batches_do_not_reach_the_leader` from end to end, with the same 2 s. | not yet reviewed |
-| The client's `after_a_false_alarm_it_is_slow_to_leave_the_next_replica_but_only_for_a_while` | It demanded the wait of 1 s that is to become 500 ms. | `each_false_alarm_makes_it_slower_to_leave_any_replica_but_only_for_a_while` demands the backoff for two alarms, and its end. | not yet reviewed |
-| The outbox's tests of its window and of merging refused batches | The credit has replaced the window. | The same steps and results with a credit. Merging is demanded after a failover. | not yet reviewed |
-| The simulator garbles a forwarded batch by putting unreadable bytes before it, not by cutting its parcel short | The leader now drops a message whose lengths do not add up, so no block would have held the fault. | The ledger still stops reading in the middle of a parcel, about as often (`batch_unread`). | not yet reviewed |
-| A fifth of the seeds also get the plot of Figure 8 | It was reached 95 times in 1,000 seeds (79 before), but in so few seeds that none lay among the first 200. | It only adds faults. | not yet reviewed |
-| A keep-alive may carry a credit in `a_replica_without_a_majority_says_so_keeps_talking_and_answers_later` | Every response does. | All other fields must still be empty. | not yet reviewed |
-| The new check for metastable failure, corrected twice before it first passed | It began its 2 s while the fault was still in force, and then while the replica that had been away was still catching up. | Both now count as backlog, within the deadline that it had. So every replica must serve again by then, which it did not demand. | not yet reviewed |
-| Three new scenarios, corrected before they first passed | Memory was to grow by under a quarter in 2 s, but members near their share reach their credit only slowly. Copies of a file were counted without the change of leader. The target of 150 ms beside flooders, which is for ample cores, was demanded of two (157 ms). | The queue is held to the bound that the credits imply. One copy is allowed for each new leader. 150 ms is demanded of eight cores, and the promised 250 of two. | not yet reviewed |
-| The outsider's check lets `/status` and `/metrics` show a member's id in the rankings of the heaviest and the most refused. `every_alert_has_its_metrics_and_a_runbook` passes over the ranking of refusals | The promise changed on purpose: [metrics and status must name members](seeing-abuse.md). That ranking has no series until somebody is refused | **Looser in exactly that:** an id, a fixed word and a rate, in one exact form for each page. The rest of each page is searched as before, and now for every member's id, an account of each and every key, where it was one id. `abuse.rs` demands the ranking's series | not yet reviewed |
-| The simulator's restored clusters have a past of 1 to 12 blocks of real requests, with all or part of its history, in place of seven empty blocks. Their seeds do something else | No number was ever used before a restore | No check was eased. The history is now checked from height 1, and giving up inherited blocks must be excused by retention like any other | not yet reviewed |
-| The outsider's check expects a payee's receipt to hide the sender's numbers, and spoils a receipt's seal where it has no blind | Receipts changed so | It demands the same of every other field, and now also the currency of each amount, with a doctored record for that | not yet reviewed |
-| At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | not yet reviewed |
+| At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | A second engineer: stricter, and the same. |
 | The tests of the links between replicas number their frames, and `a_peer_that_breaks_the_rules_loses_its_link` has two more offences | A frame now begins with its message's number | Every offence that it had is still there and must still end the link; a malformed envelope and a skipped number are added | A second engineer: obsolete by the format, and stricter. |
