@@ -16,6 +16,8 @@ ROOT = Path(__file__).resolve().parents[3]
 KESTREL = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release/kestrel"
 # Only a failing test ever waits this long.
 PATIENCE_S = 120
+# What each demo account starts with.
+FUNDS = 100_000_000
 
 
 @dataclass
@@ -26,10 +28,12 @@ class Dev:
     profile: Profile
     pids: list[int]
 
-    def client(self, member: int, deadline_s: float = PATIENCE_S) -> Client:
+    def key(self, member: int) -> str:
         name = f"member-{member}" if member else "operator"
-        key = (self.home / f"kestrel-dev/keys/{name}.key").read_text()
-        return Client(self.profile, key, deadline_s)
+        return (self.home / f"kestrel-dev/keys/{name}.key").read_text().strip()
+
+    def client(self, member: int, deadline_s: float = PATIENCE_S) -> Client:
+        return Client(self.profile, self.key(member), deadline_s)
 
 
 @contextmanager

@@ -5,12 +5,11 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import KESTREL, PATIENCE_S, Dev, dev
+from cluster import FUNDS, KESTREL, PATIENCE_S, Dev, dev
 
 import kestrel
 from kestrel import (
@@ -26,14 +25,6 @@ from kestrel import (
     Transfer,
 )
 from kestrel.v1 import operation_pb2 as wire
-
-FUNDS = 100_000_000
-
-
-@pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Dev]:
-    with dev(tmp_path, replicas=3) as running:
-        yield running
 
 
 def test_settled_refused_and_conflict_are_told_apart(cluster: Dev) -> None:
@@ -58,7 +49,7 @@ def test_settled_refused_and_conflict_are_told_apart(cluster: Dev) -> None:
 
 
 def test_a_batch_that_is_too_large_is_invalid_and_blames_no_replica(cluster: Dev) -> None:
-    link = Linked((Transfer(101, 201, 1, "x" * 64),) * 16)
+    link = Linked((Transfer(101, 201, 1, "x" * 200),) * 16)
     with cluster.client(1) as bank:
         results = bank.submit_batch(7, [(seq, link) for seq in range(1, 1025)])
         assert all(isinstance(result, kestrel.Invalid) for result in results)

@@ -7,4 +7,4 @@ mod session;
 
 pub use problem::{retryable, turned_away};
 pub use send_interval::SendInterval;
-pub use session::{Conditions, Session, Taken};
+pub use session::{Conditions, Session, Taken, retry_some};

@@ -173,7 +173,8 @@ fn retry_all(problem: &Problem) -> Option<pb::Retry> {
     })
 }
 
-fn retry_some(answers: &[Answer]) -> Option<pb::Retry> {
+/// The instruction to send again those requests whose answers may yet change, if there are any.
+pub fn retry_some(answers: &[Answer]) -> Option<pb::Retry> {
     let is_open = |answer: &Answer| matches!(answer, Answer::HistoryMissing | Answer::OverBound);
     let requests = Vec::from_iter((0..).zip(answers).filter(|(_, it)| is_open(it)).map(|(i, _)| i));
     (!requests.is_empty()).then(|| pb::Retry {

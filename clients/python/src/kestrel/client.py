@@ -2,13 +2,14 @@
 
 import re
 import threading
-import time
+import weakref
 from collections.abc import Iterator, Sequence
 from typing import Literal, Self
 
 from google.protobuf.message import Message
 
 from . import errors, model
+from .driver import Driver, M
 from .model import (
     Account,
     BalancePage,
@@ -22,16 +23,15 @@ from .model import (
     Recorded,
     Statement,
 )
-from .pace import Pacer
+from .outbox import End
 from .profile import Profile
 from .proof import BalanceProof, Receipt
-from .route import ROUND_PAUSE_S, M, Route
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 Freshness = Literal["session", "linearizable"] | int
 """How recent the state behind a read must be. Whichever is chosen, it is final.
 
-`"session"` includes everything that this client has been told, and the nearest replica answers
+`"session"` includes everything that this client has been told, and its gateway answers
 alone. `"linearizable"` includes everything acknowledged to anyone, and takes as long as a
 transfer. A number is a height to reach at least, such as another client's `token`.
 """
@@ -43,20 +43,14 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_SUSPENDED: (errors.Suspended, "was sent while the member is suspended"),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
-RETRYABLE: dict[int, str] = {
-    operation_pb2.VERDICT_HISTORY_MISSING: "the outcome of its first use is not at hand yet",
-    operation_pb2.VERDICT_OVER_BOUND: (
-        "too many client numbers, sequence gaps or expired holds: "
-        "send the same again, under the same number"
-    ),
-}
 
 
 class Client:
     """One member's connection to a cluster. Threads may share it.
 
-    Calls go to the nearest serving replica. When that fails they move to the next and are repeated
-    there under the same numbers, until they have an answer or `deadline_s` has passed.
+    Calls go to the replica through which a transfer takes least time. When that fails they move to
+    a spare and are repeated there under the same numbers, until they have an answer or `deadline_s`
+    has passed. It runs threads of its own, so make it after any `fork`.
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
@@ -75,7 +69,8 @@ class Client:
             raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
-        self._route, self._pacer = Route(profile, parts[0], certificate), Pacer()
+        self._driver = Driver(profile, parts[0], certificate)
+        self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
 
     def __enter__(self) -> Self:
@@ -86,7 +81,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections."""
-        self._route.close()
+        self._close()
 
     @property
     def token(self) -> int:
@@ -96,7 +91,7 @@ class Client:
     @property
     def replica(self) -> int | None:
         """The replica that it sends to now."""
-        return self._route.current()
+        return self._driver.gateway()
 
     def submit(self, client: int, seq: int, operation: Operation) -> Decision:
         """Sends `operation` as number `seq` of the member's client number `client`.
@@ -112,38 +107,13 @@ class Client:
         self, client: int, requests: Sequence[tuple[int, Operation]]
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
-        pending = {index: model.wire_request(*request) for index, request in enumerate(requests)}
-        results: dict[int, Decision | errors.KestrelError] = {}
-        deadline, asked = time.monotonic() + self._deadline_s, set[int]()
+        wire = [model.wire_request(*request) for request in requests]
+        ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
+        return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
 
-        def send(requests: Sequence[operation_pb2.Request]) -> ledger_pb2.SubmitBatchResponse:
-            batch = ledger_pb2.SubmitBatchRequest(client=client, requests=requests)
-            reply = ledger_pb2.SubmitBatchResponse
-            return self._route.call("Ledger/SubmitBatch", batch, reply, deadline, asked)
-
-        while pending:
-            try:
-                # A retry goes alone, because it must keep away from the replicas that it has asked.
-                batch = list(pending.values())
-                answers = (
-                    send(batch).answers if results else self._pacer.submit(client, batch, send)
-                )
-            except errors.KestrelError as error:
-                # A retryable answer says more than the deadline that its retry ran into.
-                timed_out = isinstance(error, errors.Unknown)
-                results |= {i: error for i in pending if not (timed_out and i in results)}
-                break
-            for index, answer in zip(list(pending), answers, strict=True):
-                results[index] = self._result(pending[index].seq, answer)
-                if answer.verdict not in RETRYABLE:
-                    del pending[index]
-            if pending:
-                time.sleep(ROUND_PAUSE_S)
-        return [results[index] for index in range(len(requests))]
-
-    def _result(self, seq: int, answer: operation_pb2.Answer) -> Decision | errors.KestrelError:
-        if answer.verdict in RETRYABLE:
-            return errors.Unknown(f"not yet known: number {seq}: {RETRYABLE[answer.verdict]}")
+    def _result(self, seq: int, answer: End) -> Decision | errors.KestrelError:
+        if isinstance(answer, errors.KestrelError):
+            return answer
         if answer.verdict in FINAL_ERRORS:
             error, what = FINAL_ERRORS[answer.verdict]
             return error(f"number {seq} {what}")
@@ -276,7 +246,7 @@ class Client:
                 return
 
     def _read(self, method: str, request: Message, reply: type[M]) -> M:
-        return self._route.call(method, request, reply, time.monotonic() + self._deadline_s, set())
+        return self._driver.read(method, request, reply, self._deadline_s)
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):

@@ -51,3 +51,15 @@ class InvalidProof(KestrelError):
 
 class LogbookError(KestrelError):
     """Going on with this logbook could pay twice."""
+
+
+LASTING: dict[str, type[KestrelError]] = {
+    "invalid": Invalid,
+    "unauthenticated": Unauthenticated,
+    "forbidden": Forbidden,
+    "not_found": NotFound,
+    "too_old": TooOld,
+    "suspended": Suspended,
+    "retired": Retired,
+}
+"""The problems that no retry would cure, by their codes."""

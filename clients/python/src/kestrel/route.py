@@ -1,209 +1,247 @@
-"""Which replica a call goes to, and when it moves to another.
+"""Which replica to send to, and which streams to keep. No IO: time is passed in, in seconds.
 
-There is no thread here. Pings are sent in passing by the calls themselves, so an idle client
-costs nothing.
+These are the rules for connecting, failing over and reconnecting, from the comment on `Submit` in
+ledger.proto.
 """
 
-import threading
-import time
+import math
 from collections import deque
 from dataclasses import dataclass, field
-from typing import TypeVar
+from enum import Enum, auto
 
-import grpc
-from google.protobuf.message import Message
+from .v1.ledger_pb2 import SubmitResponse
 
-from . import errors
-from .profile import Profile
-from .v1 import ledger_pb2
+SAMPLES, SURVEY_PAUSE_S, PING_INTERVAL_S = 5, 0.1, 20.0
+# A replica that was too far to keep is measured again after this long, or up to twice as long.
+SURVEY_INTERVAL_S = 600.0
+BETTER_BY_S = 0.0015
+MISSED_KEEP_ALIVE_S = 0.075
+TIMEOUT_MIN_S, TIMEOUT_MAX_S, HALF_LIFE_S = 0.17, 4.0, 2.0
+DEPARTURES_IN_A_ROW, DEPARTURE_INTERVAL_S = 3, 2.0
+# If it was this process that stalled, the keep-alives are in its socket and are read meanwhile.
+SECOND_LOOK_S = 0.02
+PROBATION_S = 1.0
+REDIAL_MIN_S, REDIAL_MAX_S = 0.05, 2.0
+HANG_UP_MIN_S, HANG_UP_MAX_S = 5.0, 30.0
 
-M = TypeVar("M", bound=Message)
-
-# A replica that has taken this long over a call is pinged, which shows whether it is still there.
-DOUBT_AFTER_S = 0.15
-# How long it has to answer that ping, beyond twice its round trip.
-PATIENCE_S = 0.15
-# A replica that answers pings but not the call is left after this long.
-ATTEMPT_MAX_S = 8.0
-# How often replicas are measured while calls are being made: those that failed, and the others.
-RECHECK_S, SURVEY_S = 1.0, 60.0
-# A round trip is the least of this many pings. The first also pays for the connection.
-SAMPLES = 3
-ROUND_PAUSE_S = 0.05
-# A member that is over a limit may be told to wait for hours, but the operator can raise that.
-HOLD_MAX_S = 1.0
-
-LASTING: dict[str, type[errors.KestrelError]] = {
-    "invalid": errors.Invalid,
-    "unauthenticated": errors.Unauthenticated,
-    "forbidden": errors.Forbidden,
-    "not_found": errors.NotFound,
-    "too_old": errors.TooOld,
-    "suspended": errors.Suspended,
-    "retired": errors.Retired,
-}
+CONNECTING, SILENT = "still connecting", "silent"
 NOT_SERVING = "catching up, stopping, or cut off from a majority"
 
 
+class Action(Enum):
+    """What to do with the stream to one replica."""
+
+    DIAL = auto()
+    PING = auto()
+    HANG_UP = auto()
+
+
+class Stream(Enum):
+    CLOSED = auto()
+    OPENING = auto()
+    OPEN = auto()
+
+
 @dataclass
-class Link:
-    """The connection to one replica, and what is known of it."""
+class Replica:
+    """What the client knows of one replica."""
 
     id: int
-    channel: grpc.Channel
-    trouble: str | None = "still connecting"
+    stream: Stream = Stream.CLOSED
+    # None while it is usable, or is unused only for being far.
+    trouble: str | None = CONNECTING
+    # When it was last heard, began to owe something, was dialled or was closed.
+    quiet_since: float = -math.inf
+    second_look_at: float | None = None
+    batches_owed: int = 0
+    pinged_at: float | None = None
+    measured_at: float = -math.inf
     round_trips: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLES))
-    survey_at: float = 0.0
+    # What the newest `gateways` said of it.
+    latency_s: float = 0.0
+    is_listed: bool = True
+    credit: int = 1
+    send_interval_s: float = 0.0
+    # Others are preferred until then. Infinite from when it fails in use until it serves again.
+    probation_until: float = -math.inf
+    redial_pause_s: float = 0.0
+    hang_up_after_s: float = HANG_UP_MIN_S
 
     def round_trip(self) -> float:
-        return min(self.round_trips.copy(), default=0.0)
+        return min(self.round_trips, default=0.0)
 
-    def start(
-        self, method: str, request: Message, reply: type[M], timeout: float, key: str | None = None
-    ) -> "grpc._CallFuture[M]":
-        call: grpc.UnaryUnaryMultiCallable[Message, M] = self.channel.unary_unary(
-            f"/kestrel.v1.{method}", type(request).SerializeToString, reply.FromString
-        )
-        return call.future(request, timeout, (("authorization", f"Bearer {key}"),) if key else None)
+    def cost(self) -> float:
+        return self.round_trip() + self.latency_s
 
-    def ping(self, timeout: float, key: str) -> "grpc._CallFuture[ledger_pb2.PingResponse]":
-        """A ping needs no key, but without one the connection shares the budget of strangers."""
-        request = ledger_pb2.PingRequest()
-        return self.start("Ledger/Ping", request, ledger_pb2.PingResponse, timeout, key)
+    def is_usable(self) -> bool:
+        return self.stream is Stream.OPEN and not self.trouble
 
-    def fail(self, trouble: str) -> None:
-        self.trouble, self.survey_at = trouble, time.monotonic() + RECHECK_S
+    def owes(self) -> bool:
+        return self.batches_owed > 0 or self.pinged_at is not None
+
+    def sent(self, now: float, batches: int) -> None:
+        """A message left for it. One without batches is a ping."""
+        if not self.owes():
+            self.quiet_since = now
+        self.batches_owed += batches
+        if not batches:
+            self.pinged_at = now
+
+    def close(self, now: float, trouble: str | None) -> None:
+        self.stream, self.trouble, self.quiet_since = Stream.CLOSED, trouble, now
+        self.batches_owed, self.pinged_at, self.second_look_at = 0, None, None
+        if trouble:
+            self.redial_pause_s = min(max(2 * self.redial_pause_s, REDIAL_MIN_S), REDIAL_MAX_S)
 
 
-def _trouble(ping: "grpc._CallFuture[ledger_pb2.PingResponse]") -> str | None:
-    """Waits for a ping, and says what it shows to be wrong."""
-    if ping.code() == grpc.StatusCode.OK:
-        return None if ping.result().serving else NOT_SERVING
-    return "silent" if ping.code() == grpc.StatusCode.DEADLINE_EXCEEDED else "unreachable"
+class Detector:
+    """How long a replica that owes something may be silent. It is one for all replicas."""
+
+    def __init__(self, now: float) -> None:
+        self._peak_s, self._peak_at = 0.0, now
+        # When the budget of departures will be full again.
+        self._rested_at = now
+
+    def on_silence_ended(self, now: float, silence_s: float) -> None:
+        if silence_s > self._peak(now):
+            self._peak_s, self._peak_at = min(silence_s, TIMEOUT_MAX_S / 2), now
+
+    def on_departure(self, now: float) -> None:
+        self._rested_at = max(self._rested_at, now) + DEPARTURE_INTERVAL_S
+
+    def deadline(self, since: float) -> float:
+        """When to give up on a replica whose next message could have come from `since` on."""
+        affordable_at = self._rested_at - DEPARTURE_INTERVAL_S * (DEPARTURES_IN_A_ROW - 1)
+        return max(since + max(2 * self._peak(since), TIMEOUT_MIN_S), affordable_at)
+
+    def _peak(self, at: float) -> float:
+        return self._peak_s * math.pow(0.5, max(at - self._peak_at, 0) / HALF_LIFE_S)
 
 
 class Route:
-    """The links to all replicas of a cluster."""
+    """The client's view of all replicas, and its choice among them."""
 
-    def __init__(self, profile: Profile, key: str, certificate: str | None = None) -> None:
-        own = certificate.encode() if certificate else None
-        credentials = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
-        self._key, self._links = key, list[Link]()
-        self._changed = threading.Condition()
-        self._closed = False
-        # Nothing is sent before this, because a gateway asked for the wait.
-        self._held_until, self._held_for = 0.0, ""
-        for id, replica in enumerate(profile.replicas):
-            options: list[tuple[str, int | str]] = [
-                ("grpc.ssl_target_name_override", f"replica-{id}.kestrel"),
-                ("grpc.max_receive_message_length", 16 << 20),
-                ("grpc.initial_reconnect_backoff_ms", 100),
-                ("grpc.max_reconnect_backoff_ms", 1000),
-            ]
-            self._links.append(Link(id, grpc.secure_channel(replica.address, credentials, options)))
-        self._survey()
+    def __init__(self, now: float, replicas: int, spread: float) -> None:
+        """`spread` is random in 0..1, and keeps clients from dialling in step."""
+        self.replicas = [Replica(id) for id in range(replicas)]
+        self.gateway: Replica | None = None
+        self._detector, self._spread = Detector(now), spread
+        self._reconnect_spread_s = 0.0
+        # When it last had both a gateway and a spare.
+        self._whole_at = now
 
-    def close(self) -> None:
-        with self._changed:
-            self._closed = True
-        for link in self._links:
-            link.channel.close()
+    def usable(self) -> list[Replica]:
+        """The replicas that may be asked, the gateway first."""
+        usable = (replica for replica in self.replicas if replica.is_usable())
+        return sorted(usable, key=lambda replica: (replica is not self.gateway, replica.cost()))
 
-    def current(self) -> int | None:
-        """The replica that the next call would go to."""
-        return next((link.id for link in self._usable()), None)
+    def is_relied_on(self, now: float, replica: Replica) -> bool:
+        """Whether the batches that a replica holds are better left with it than sent elsewhere."""
+        return replica.is_usable() and (replica is self.gateway or replica.probation_until <= now)
 
-    def _usable(self) -> list[Link]:
-        return sorted((link for link in self._links if not link.trouble), key=Link.round_trip)
+    def opened(self, now: float, replica: Replica) -> None:
+        """The stream is open and has been pinged. It is usable from its first response."""
+        replica.stream, replica.trouble = Stream.OPEN, replica.trouble or CONNECTING
+        replica.sent(now, 0)
 
-    def _survey(self) -> None:
-        with self._changed:
-            for link in self._links:
-                if link.survey_at <= time.monotonic():
-                    link.survey_at = time.monotonic() + SURVEY_S
-                    self._measure(link, SAMPLES)
+    def heard(self, now: float, replica: Replica, response: SubmitResponse) -> None:
+        # A silence that the other replicas noticed too was no false alarm.
+        if replica.owes() and replica.is_listed:
+            self._detector.on_silence_ended(now, now - replica.quiet_since - replica.round_trip())
+        replica.quiet_since, replica.second_look_at, replica.is_listed = now, None, True
+        replica.trouble = NOT_SERVING if response.not_serving else None
+        replica.batches_owed -= len(response.replies)
+        replica.credit, replica.send_interval_s = response.credit, response.send_interval_us / 1e6
+        self._reconnect_spread_s = response.reconnect_spread_ms / 1e3
+        is_back = not replica.trouble and replica.probation_until == math.inf
+        if is_back or any(reply.retry.elsewhere for reply in response.replies):
+            replica.probation_until = now + PROBATION_S
+        if response.pong and replica.pinged_at is not None:
+            replica.round_trips.append(now - replica.pinged_at)
+            replica.pinged_at, replica.measured_at = None, now
+            replica.redial_pause_s, replica.hang_up_after_s = 0.0, HANG_UP_MIN_S
+        if latencies := {one.replica: one.latency_us / 1e6 for one in response.gateways}:
+            for other in self.replicas:
+                other.is_listed = other.id in latencies
+                other.latency_s = latencies.get(other.id, other.latency_s)
 
-    def _measure(self, link: Link, pings: int) -> None:
-        """Holds the lock, so that no ping starts on a closed channel."""
-        if self._closed:
-            return
-        sent, ping = time.monotonic(), link.ping(ATTEMPT_MAX_S, self._key)
+    def poll(self, now: float) -> list[tuple[Replica, Action]]:
+        """Brings the route up to date with the time, and says what to do."""
+        for replica in self.replicas:
+            if replica.owes() and replica.trouble != SILENT and self._is_silent(now, replica):
+                replica.trouble = SILENT
+        self._choose(now)
+        wanted = self._wanted(now)
+        actions = ((one, self._tend(now, one, one.id in wanted)) for one in self.replicas)
+        return [(replica, action) for replica, action in actions if action]
 
-        def answered(_: object) -> None:
-            elapsed = time.monotonic() - sent
-            with self._changed:
-                if trouble := _trouble(ping):
-                    link.fail(trouble)
-                else:
-                    link.round_trips.append(elapsed)
-                    link.trouble = None
-                    if pings > 1:
-                        self._measure(link, pings - 1)
-                self._changed.notify_all()
+    def _is_silent(self, now: float, replica: Replica) -> bool:
+        since = replica.quiet_since + replica.round_trip()
+        if not replica.is_listed and since + MISSED_KEEP_ALIVE_S <= now:
+            return True
+        if replica.second_look_at is None and self._detector.deadline(since) <= now:
+            replica.second_look_at = now + SECOND_LOOK_S
+        if replica.second_look_at is None or now < replica.second_look_at:
+            return False
+        if replica.batches_owed:
+            self._detector.on_departure(now)
+        return True
 
-        ping.add_done_callback(answered)
+    def _choose(self, now: float) -> None:
+        """Moves to the best replica if the gateway is unusable or clearly worse."""
 
-    def call(
-        self, method: str, request: Message, reply: type[M], deadline: float, avoid: set[int]
-    ) -> M:
-        """Repeats a call that is safe to repeat, on one replica after another, until `deadline`.
+        def rank(replica: Replica) -> tuple[bool, float, float]:
+            if replica is self.gateway:
+                return False, max(replica.probation_until, now), replica.cost() - BETTER_BY_S
+            return not replica.is_listed, max(replica.probation_until, now), replica.cost()
 
-        Replicas in `avoid` are asked last. The one that answers is added to it.
-        """
-        obstacle = "no replica is serving"
-        while (left := deadline - time.monotonic()) > 0:
-            if (hold := self._held_until - time.monotonic()) > 0:
-                obstacle = f"this member is held back: {self._held_for}"
-                time.sleep(min(hold, left))
-            elif link := self._pick(avoid):
-                attempt = link.start(method, request, reply, min(left, ATTEMPT_MAX_S), self._key)
-                obstacle = f"replica {link.id} has not answered"
-                avoid.add(link.id)
-                if not self._watch_over(link, attempt):
-                    attempt.cancel()
-                elif attempt.code() == grpc.StatusCode.OK:
-                    return attempt.result()
-                elif attempt.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
-                    obstacle = f"replica {link.id} said: {attempt.details()}"
-                    self._heed(link, attempt, avoid)
-        troubles = [f"replica {link.id}: {link.trouble}" for link in self._links if link.trouble]
-        raise errors.Unknown("; ".join([f"not yet known: {obstacle}", *troubles]))
+        if self.gateway and not self.gateway.is_usable():
+            self.gateway.probation_until = math.inf
+        self.gateway = min(self.usable(), key=rank, default=None)
 
-    def _pick(self, avoid: set[int]) -> Link | None:
-        """The nearest usable replica that is not to be avoided, or else a short pause."""
-        with self._changed:
-            self._survey()
-            link = next((link for link in self._usable() if link.id not in avoid), None)
-            if not link:
-                avoid.clear()
-                self._changed.wait(ROUND_PAUSE_S)
-            return link
+    def _wanted(self, now: float) -> set[int]:
+        """The gateway, a spare, and any replica that would be better if it served."""
+        if not self.gateway:
+            return {replica.id for replica in self.replicas}
+        wanted, sound = {self.gateway.id}, list[Replica]()
+        for replica in sorted(self.replicas, key=Replica.cost):
+            if len(sound) == 2:
+                break
+            # Every client of a replica that failed needs a new spare at the same moment.
+            is_new = replica.stream is Stream.CLOSED and not replica.trouble
+            if not is_new or self._whole_at + self._reconnect_spread_s * self._spread <= now:
+                wanted.add(replica.id)
+            is_up = replica.is_listed and replica.trouble in (None, CONNECTING)
+            if is_up and replica.round_trips and replica.probation_until <= now:
+                sound.append(replica)
+        if sum(replica.is_usable() for replica in sound) == 2:
+            self._whole_at = now
+        elif len(usable := self.usable()) > 1:
+            wanted.add(usable[1].id)
+        return wanted
 
-    def _watch_over(self, link: Link, attempt: "grpc._CallFuture[M]") -> bool:
-        """Waits for `attempt` to end. False if its replica stops serving or falls silent first."""
-        while True:
-            try:
-                attempt.exception(DOUBT_AFTER_S)
-                return True
-            except grpc.FutureTimeoutError:
-                trouble = _trouble(link.ping(PATIENCE_S + 2 * link.round_trip(), self._key))
-            if trouble and not attempt.done():
-                link.fail(trouble)
-                return False
-
-    def _heed(self, link: Link, failed: grpc.Call, avoid: set[int]) -> None:
-        """Raises what no retry would mend, and notes the rest."""
-        metadata = {key: str(value) for key, value in failed.trailing_metadata() or ()}
-        problem = metadata.get("kestrel-problem")
-        if problem in LASTING:
-            raise LASTING[problem](failed.details())
-        if problem is None and failed.code() == grpc.StatusCode.OUT_OF_RANGE:
-            # The transport turns a message away for its size before Kestrel sees it.
-            raise errors.Invalid(f"send fewer requests at once: {failed.details()}")
-        if problem == "overloaded":
-            wait_s = min(max(int(metadata.get("retry-after-ms", 0)), 2) / 1000, HOLD_MAX_S)
-            self._held_for = str(failed.details())
-            self._held_until = max(self._held_until, time.monotonic() + wait_s)
-            avoid.discard(link.id)
-        elif problem in (None, "catching_up", "draining"):
-            link.fail(NOT_SERVING if problem else "unreachable")
+    def _tend(self, now: float, replica: Replica, is_wanted: bool) -> Action | None:
+        quiet_s = now - replica.quiet_since
+        if replica.stream is Stream.CLOSED:
+            if replica.measured_at + SURVEY_INTERVAL_S * (1 + self._spread) <= now:
+                replica.round_trips.clear()
+            pause_s = REDIAL_MAX_S if self.gateway and replica.trouble else replica.redial_pause_s
+            is_due = quiet_s >= pause_s * (1 + self._spread) / 2
+            if is_due and (is_wanted or len(replica.round_trips) < SAMPLES):
+                replica.stream, replica.quiet_since = Stream.OPENING, now
+                return Action.DIAL
+        elif replica.stream is Stream.OPENING or replica.owes():
+            if quiet_s >= replica.hang_up_after_s:
+                replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
+                replica.close(now, "timed out")
+                return Action.HANG_UP
+        is_measured = len(replica.round_trips) == SAMPLES
+        if replica.stream is not Stream.OPEN or replica.pinged_at is not None:
+            return None
+        if is_measured and not is_wanted and not replica.owes():
+            replica.close(now, None)
+            return Action.HANG_UP
+        if replica.measured_at + (PING_INTERVAL_S if is_measured else SURVEY_PAUSE_S) <= now:
+            replica.sent(now, 0)
+            return Action.PING
+        return None

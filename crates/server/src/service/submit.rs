@@ -8,7 +8,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt};
 use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
-use kestrel_gateway::{Conditions, Session, Taken};
+use kestrel_gateway::{Conditions, Session, Taken, retry_some};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Batch, ClientId, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
@@ -40,6 +40,7 @@ impl Service {
         self.send_interval.lock().count(key.identity.member, answers.len());
         let interval = self.send_interval.lock().get(Instant::now().into_std());
         Ok(pb::SubmitBatchResponse {
+            retry: retry_some(&answers),
             answers: answers.into_iter().map(Into::into).collect(),
             send_interval_us: Some(interval.as_micros() as u32).filter(|micros| *micros > 0),
         })

@@ -1,0 +1,251 @@
+"""Runs the `Route` and the `Outbox` over gRPC, and makes reads on the route's connections.
+
+One lock guards both. Whichever thread changes them also does what follows from that: a caller, a
+stream's reader, or the one that keeps time.
+"""
+
+import queue
+import random
+import threading
+import time
+from collections.abc import Sequence
+from typing import TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from . import errors
+from .outbox import End, Outbox
+from .profile import Profile
+from .route import Action, Replica, Route
+from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
+from .v1.operation_pb2 import Request
+
+M = TypeVar("M", bound=Message)
+
+# How often time is looked at while a batch is unanswered, and otherwise.
+TICK_S, IDLE_TICK_S = 0.005, 0.1
+# A replica that has taken this long over a read is pinged, which shows whether it is still there.
+DOUBT_AFTER_S = 0.25
+# A replica that answers pings but not the read is left after this long.
+ATTEMPT_MAX_S = 8.0
+# The pause once every usable replica has been asked for a read.
+ROUND_PAUSE_S = 0.05
+# A member that is over a limit may be told to wait for hours, but the operator can raise that.
+RETRY_AFTER_MAX_S = 1.0
+
+
+class Link:
+    """One connection to one replica, with its `Submit` stream."""
+
+    def __init__(self, id: int, address: str, tls: grpc.ChannelCredentials, key: str) -> None:
+        options: list[tuple[str, int | str]] = [
+            ("grpc.ssl_target_name_override", f"replica-{id}.kestrel"),
+            ("grpc.max_receive_message_length", 16 << 20),
+            # Or gRPC would keep a backoff of its own from one link to the next.
+            ("grpc.use_local_subchannel_pool", 1),
+        ]
+        self._channel = grpc.secure_channel(address, tls, options)
+        self._metadata = (("authorization", f"Bearer {key}"),)
+        self.unsent = queue.SimpleQueue[SubmitRequest | None]()
+        self.responses = self._channel.stream_stream(
+            "/kestrel.v1.Ledger/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
+        )(iter(self.unsent.get, None), metadata=self._metadata)
+
+    def start(self, method: str, request: Message, reply: type[M]) -> "grpc._CallFuture[M]":
+        call: grpc.UnaryUnaryMultiCallable[Message, M] = self._channel.unary_unary(
+            f"/kestrel.v1.{method}", type(request).SerializeToString, reply.FromString
+        )
+        return call.future(request, ATTEMPT_MAX_S, self._metadata)
+
+    def close(self) -> None:
+        self.unsent.put(None)
+        self._channel.close()
+
+
+class Driver:
+    """The links to the replicas of one cluster."""
+
+    def __init__(self, profile: Profile, key: str, certificate: str | None) -> None:
+        own = certificate.encode() if certificate else None
+        self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
+        self._profile, self._key = profile, key
+        self._route = Route(time.monotonic(), len(profile.replicas), random.SystemRandom().random())
+        self._outbox, self._links = Outbox(), dict[int, Link]()
+        # What the replicas said that turned the key away, and have not accepted it since.
+        self._denials = dict[int, str]()
+        self._is_closed = False
+        self._lock = threading.RLock()
+        self._got_busy = threading.Condition(self._lock)
+        self._got_gateway = threading.Condition(self._lock)
+        threading.Thread(target=self._keep_time, daemon=True).start()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for id in list(self._links):
+                self._links.pop(id).close()
+            self._advance()
+
+    def gateway(self) -> int | None:
+        gateway = self._route.gateway
+        return gateway.id if gateway else None
+
+    def submit(self, client: int, requests: Sequence[Request], deadline_s: float) -> list[End]:
+        """Sends a batch until each of its requests has an end."""
+        with self._lock:
+            if not self._outbox.batches:
+                self._got_busy.notify()
+            batch = self._outbox.add(client, requests)
+            self._advance()
+        try:
+            batch.is_done.wait(deadline_s)
+        finally:
+            if not batch.is_done.is_set():
+                with self._lock:
+                    self._outbox.fail(batch, self._unknown(batch.obstacle))
+        return [batch.ends[index] for index in range(len(requests))]
+
+    def read(self, method: str, request: Message, reply: type[M], deadline_s: float) -> M:
+        """Makes a call that changes nothing, on one replica after another until the deadline."""
+        deadline, asked = time.monotonic() + deadline_s, set[int]()
+        obstacle = "no replica has answered"
+        while time.monotonic() < deadline:
+            with self._lock:
+                if error := self._hopeless():
+                    raise error
+                replica = next((it for it in self._route.usable() if it.id not in asked), None)
+                if not replica:
+                    asked.clear()
+                    self._got_gateway.wait(ROUND_PAUSE_S)
+                    continue
+                asked.add(replica.id)
+                attempt = self._links[replica.id].start(method, request, reply)
+            if not self._watch_over(replica, attempt, deadline):
+                attempt.cancel()
+            elif attempt.code() == grpc.StatusCode.OK:
+                return attempt.result()
+            else:
+                obstacle = f"replica {replica.id} said: {attempt.details()}"
+                time.sleep(_retry_after(attempt))
+        raise self._unknown(obstacle)
+
+    def _watch_over(
+        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: float
+    ) -> bool:
+        """Waits for `attempt` to end. False if its replica is given up first, or time is."""
+        doubt_at = time.monotonic() + DOUBT_AFTER_S
+        while True:
+            try:
+                attempt.exception(ROUND_PAUSE_S)
+                return True
+            except grpc.FutureCancelledError:
+                return False
+            except grpc.FutureTimeoutError:
+                with self._lock:
+                    now = time.monotonic()
+                    if self._is_closed or not replica.is_usable() or deadline <= now:
+                        return False
+                    if doubt_at <= now and not replica.owes():
+                        doubt_at = now + DOUBT_AFTER_S
+                        self._send(now, replica, SubmitRequest())
+
+    def _unknown(self, obstacle: str) -> errors.Unknown:
+        troubles = [f"replica {it.id}: {it.trouble}" for it in self._route.replicas if it.trouble]
+        obstacle = obstacle if self._route.gateway else "no replica is serving"
+        return errors.Unknown("; ".join([f"not yet known: {obstacle}", *troubles]))
+
+    def _hopeless(self) -> errors.KestrelError | None:
+        """The error for every call, if there is one."""
+        if self._is_closed:
+            return errors.Unknown("not yet known: the client was closed")
+        if self._denials and not self._route.gateway:
+            return errors.Unauthenticated(next(iter(self._denials.values())))
+        return None
+
+    def _keep_time(self) -> None:
+        with self._lock:
+            while not self._is_closed:
+                self._advance()
+                self._got_busy.wait(TICK_S if self._outbox.batches else IDLE_TICK_S)
+
+    def _listen(self, replica: Replica, link: Link) -> None:
+        """Reads one stream to its end. What comes after the route has hung up is ignored."""
+        trouble, denial = "it ended the stream", None
+        try:
+            link.responses.initial_metadata()
+            with self._lock:
+                if self._links.get(replica.id) is link:
+                    self._route.opened(time.monotonic(), replica)
+                    link.unsent.put(SubmitRequest())
+            for response in link.responses:
+                with self._lock:
+                    if self._links.get(replica.id) is link:
+                        self._on_response(replica, response)
+        except grpc.RpcError:
+            trouble = "unreachable"
+            if _problem(link.responses):
+                trouble = str(link.responses.details())
+                denial = trouble if _problem(link.responses) == "unauthenticated" else None
+        finally:
+            with self._lock:
+                if self._links.get(replica.id) is link:
+                    self._links.pop(replica.id).close()
+                    replica.close(time.monotonic(), trouble)
+                    self._denials |= {replica.id: denial} if denial else {}
+                    self._advance()
+
+    def _on_response(self, replica: Replica, response: SubmitResponse) -> None:
+        now = time.monotonic()
+        self._denials.clear()
+        self._route.heard(now, replica, response)
+        for reply in response.replies:
+            self._outbox.on_reply(now, replica, reply)
+        self._advance()
+
+    def _advance(self) -> None:
+        """Does all that is due."""
+        now, route, outbox = time.monotonic(), self._route, self._outbox
+        had_gateway = route.gateway is not None
+        for replica, action in [] if self._is_closed else route.poll(now):
+            self._act(replica, action)
+        if error := self._hopeless():
+            for batch in list(outbox.batches.values()):
+                outbox.fail(batch, error)
+        outbox.recall(lambda replica: route.is_relied_on(now, replica))
+        while route.gateway and (message := outbox.next_message(now, route.gateway)):
+            self._send(now, route.gateway, message)
+        if route.gateway and not had_gateway:
+            self._got_gateway.notify_all()
+
+    def _act(self, replica: Replica, action: Action) -> None:
+        match action:
+            case Action.DIAL:
+                address = self._profile.replicas[replica.id].address
+                link = self._links[replica.id] = Link(replica.id, address, self._tls, self._key)
+                threading.Thread(target=self._listen, args=(replica, link), daemon=True).start()
+            case Action.PING:
+                self._links[replica.id].unsent.put(SubmitRequest())
+            case Action.HANG_UP:
+                self._links.pop(replica.id).close()
+
+    def _send(self, now: float, replica: Replica, message: SubmitRequest) -> None:
+        replica.sent(now, len(message.batches))
+        self._links[replica.id].unsent.put(message)
+
+
+def _metadata(ended: grpc.Call, name: str) -> str | None:
+    return next((str(value) for key, value in ended.trailing_metadata() or () if key == name), None)
+
+
+def _problem(ended: grpc.Call) -> str | None:
+    return _metadata(ended, "kestrel-problem")
+
+
+def _retry_after(failed: grpc.Call) -> float:
+    """How long to wait after a failed read. Raises what no retry would cure."""
+    problem = _problem(failed)
+    if problem in errors.LASTING:
+        raise errors.LASTING[problem](failed.details())
+    wait_ms = _metadata(failed, "retry-after-ms") if problem == "overloaded" else None
+    return min(int(wait_ms or 0) / 1e3, RETRY_AFTER_MAX_S)

@@ -1,0 +1,132 @@
+"""Batches from their submission to their answers. No IO: time is passed in, in seconds.
+
+These are the rules for sending and retrying, from the comment on `Submit` in ledger.proto.
+"""
+
+import itertools
+import math
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from . import errors
+from .route import Replica
+from .v1 import ledger_pb2, problem_pb2
+from .v1.operation_pb2 import Answer, Request, Verdict
+
+MESSAGE_BYTES_MAX = 2 << 20
+# More than a batch's id, its client number and its framing take.
+BATCH_OVERHEAD_BYTES = 32
+
+End = Answer | errors.KestrelError
+
+
+@dataclass(eq=False)
+class Batch:
+    """One call's requests. It shrinks as they get their ends."""
+
+    client: int
+    # Those that have no end yet, by their index in the call.
+    requests: dict[int, Request]
+    ends: dict[int, End] = field(default_factory=dict)
+    is_done: threading.Event = field(default_factory=threading.Event)
+    id: int = 0
+    transfers: int = 0
+    size_bytes: int = 0
+    # The replica that is expected to answer it.
+    held_by: Replica | None = None
+    # When it may be sent again. None until it has been sent.
+    retry_at: float | None = None
+    # Why it has no answer yet, for people.
+    obstacle: str = "it has not been sent"
+
+
+class Outbox:
+    """The batches that have no answer yet."""
+
+    def __init__(self) -> None:
+        self.batches: dict[int, Batch] = {}
+        self._ids, self._sent_at = itertools.count(), -math.inf
+
+    def add(self, client: int, requests: Sequence[Request]) -> Batch:
+        batch = Batch(client, dict(enumerate(requests)))
+        self._insert(batch)
+        # It would end the stream, and with it the calls of other threads.
+        if batch.size_bytes > MESSAGE_BYTES_MAX:
+            self.fail(batch, errors.Invalid("a batch holds at most 2 MiB"))
+        return batch
+
+    def _insert(self, batch: Batch) -> None:
+        """Gives it a new id, so that a late reply to more requests finds nothing."""
+        requests = batch.requests.values()
+        batch.id = next(self._ids)
+        batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
+        batch.size_bytes = ledger_pb2.Batch(requests=requests).ByteSize() + BATCH_OVERHEAD_BYTES
+        self.batches[batch.id] = batch
+
+    def fail(self, batch: Batch, error: errors.KestrelError) -> None:
+        """Ends what is left of a batch with `error`."""
+        if self.batches.pop(batch.id, None):
+            batch.ends |= dict.fromkeys(batch.requests, error)
+            batch.is_done.set()
+
+    def recall(self, is_relied_on: Callable[[Replica], bool]) -> None:
+        """Stops waiting for the replicas that have been given up."""
+        for batch in self.batches.values():
+            if batch.held_by and not is_relied_on(batch.held_by):
+                batch.held_by = None
+
+    def next_message(self, now: float, gateway: Replica) -> ledger_pb2.SubmitRequest | None:
+        """All that the gateway's credit and send interval allow, and that fits in one message."""
+        if now < self._sent_at + gateway.send_interval_s:
+            return None
+        begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
+        due = [it for it in begun if not it.held_by and (it.retry_at or 0) <= now]
+        new = [batch for batch in self.batches.values() if batch.retry_at is None]
+        held = sum(batch.transfers for batch in begun if batch.held_by is gateway)
+        # What waits for its retry counts too, or each refusal would make room for the next.
+        unanswered = sum(batch.transfers for batch in begun)
+        message, room = ledger_pb2.SubmitRequest(), MESSAGE_BYTES_MAX
+        for batch in due + new:
+            is_new = batch.retry_at is None
+            if (unanswered if is_new else held) >= gateway.credit or batch.size_bytes > room:
+                break
+            if is_new:
+                unanswered += batch.transfers
+                batch.obstacle = f"replica {gateway.id} has not answered"
+            held, room = held + batch.transfers, room - batch.size_bytes
+            batch.held_by, batch.retry_at, self._sent_at = gateway, now, now
+            message.batches.add(id=batch.id, client=batch.client, requests=batch.requests.values())
+        return message if message.batches else None
+
+    def on_reply(self, now: float, replica: Replica, reply: ledger_pb2.BatchReply) -> None:
+        """Takes answers from any replica, but a refusal only from the one that holds the batch."""
+        if not (batch := self.batches.get(reply.id)):
+            return
+        if reply.answers:
+            again = reply.retry.requests or range(len(reply.answers) * reply.HasField("retry"))
+            self._take_answers(batch, reply.answers, set(again))
+        elif not reply.HasField("retry"):
+            code = problem_pb2.ProblemCode.Name(reply.problem.code)
+            error = errors.LASTING.get(code.removeprefix("PROBLEM_CODE_").lower(), errors.Unknown)
+            return self.fail(batch, error(reply.problem.detail))
+        elif batch.held_by is replica:
+            batch.obstacle = f"replica {replica.id} said: {reply.problem.detail}"
+        else:
+            return
+        batch.held_by, batch.retry_at = None, now + reply.retry.after_ms / 1e3
+
+    def _take_answers(self, batch: Batch, answers: Sequence[Answer], again: set[int]) -> None:
+        del self.batches[batch.id]
+        for position, (index, answer) in enumerate(zip(list(batch.requests), answers, strict=True)):
+            if position in again:
+                batch.obstacle = (
+                    f"number {batch.requests[index].seq}: {Verdict.Name(answer.verdict)}"
+                )
+            else:
+                batch.ends[index] = answer
+                del batch.requests[index]
+        if batch.requests:
+            self._insert(batch)
+        else:
+            batch.is_done.set()

@@ -1,0 +1,190 @@
+"""The rules of the `Submit` stream, one at a time, against scripted replicas in virtual time."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import pytest
+
+from kestrel import Invalid
+from kestrel.outbox import Batch, Outbox
+from kestrel.route import Action, Replica, Route, Stream
+from kestrel.v1 import problem_pb2
+from kestrel.v1.ledger_pb2 import BatchReply, Gateway, Retry, SubmitResponse
+from kestrel.v1.operation_pb2 import Answer, Linked, Request, Transfer
+
+OVERLOADED = problem_pb2.Problem(code=problem_pb2.PROBLEM_CODE_OVERLOADED)
+
+
+class Network:
+    """Replicas that answer pings, and send keep-alives while they owe a batch, unless `paused`."""
+
+    def __init__(self, round_trips_ms: list[int], latencies_ms: Sequence[int] = (0,) * 5) -> None:
+        self.now_ms, self.route = 0, Route(0.0, len(round_trips_ms), spread=0.5)
+        self.round_trips_ms, self.latencies_ms = round_trips_ms, latencies_ms
+        self.paused, self.dials = set[int](), list[tuple[int, int]]()
+        self.run(2000)
+        self.say(self.gateway(), gateways=self.listing())
+        self.run(3000)
+        self.dials.clear()
+
+    def gateway(self) -> int:
+        assert self.route.gateway
+        return self.route.gateway.id
+
+    def open(self) -> set[int]:
+        return {replica.id for replica in self.route.replicas if replica.stream is Stream.OPEN}
+
+    def listing(self, without: int | None = None) -> list[Gateway]:
+        ids = (id for id in range(len(self.round_trips_ms)) if id != without)
+        return [Gateway(replica=id, latency_us=1000 * self.latencies_ms[id]) for id in ids]
+
+    def say(self, id: int, **fields: Any) -> None:
+        response = SubmitResponse(credit=1, reconnect_spread_ms=1000, **fields)
+        self.route.heard(self.now_ms / 1e3, self.route.replicas[id], response)
+
+    def run(self, time_ms: int) -> None:
+        for _ in range(time_ms):
+            self.now_ms += 1
+            now = self.now_ms / 1e3
+            for replica in (it for it in self.route.replicas if it.id not in self.paused):
+                round_trip = self.round_trips_ms[replica.id] / 1e3 - 1e-9
+                if replica.stream is Stream.OPENING:
+                    self.route.opened(now, replica)
+                elif replica.pinged_at is not None and replica.pinged_at + round_trip <= now:
+                    self.say(replica.id, pong=True)
+                elif replica.batches_owed and replica.quiet_since + 0.05 <= now:
+                    self.say(replica.id)
+            actions = self.route.poll(now)
+            self.dials += [(it.id, self.now_ms) for it, act in actions if act is Action.DIAL]
+
+    def pause_gateway(self) -> int:
+        """Pauses it while it owes a batch. Returns the milliseconds until it is left."""
+        gateway, since_ms = self.route.replicas[self.gateway()], self.now_ms
+        gateway.sent(self.now_ms / 1e3, 1)
+        self.paused.add(gateway.id)
+        while self.route.gateway is gateway:
+            self.run(1)
+        return self.now_ms - since_ms
+
+
+def test_the_gateway_is_the_replica_of_least_total_latency_and_one_spare_is_kept() -> None:
+    network = Network([2, 10, 20, 30, 40], latencies_ms=[90, 70, 50, 60, 60])
+    assert (network.gateway(), network.open()) == (2, {1, 2})
+
+
+def test_a_gateway_that_is_only_slow_is_never_left() -> None:
+    network = Network([2, 10, 20])
+    network.route.replicas[0].sent(network.now_ms / 1e3, 1)
+    network.run(30_000)
+    assert (network.gateway(), network.dials) == (0, [])
+
+
+def test_a_gateway_that_does_not_serve_is_left_at_once_and_trusted_again_after_a_second() -> None:
+    network = Network([2, 10, 20])
+    network.say(0, not_serving=True)
+    network.run(1)
+    network.say(0)
+    network.run(990)
+    assert network.gateway() == 1
+    network.run(20)
+    assert network.gateway() == 0
+
+
+def test_a_silent_gateway_is_left_after_the_timeout_and_sooner_on_the_others_word() -> None:
+    assert Network([2, 10, 20]).pause_gateway() == pytest.approx(2 + 170 + 20, abs=2)
+    network = Network([2, 10, 20])
+    network.say(1, gateways=network.listing(without=0))
+    assert network.pause_gateway() == pytest.approx(2 + 75, abs=2)
+
+
+def test_a_false_alarm_doubles_the_timeout_for_a_while() -> None:
+    for rest_ms, timeout_ms in (0, 2 * 300), (2000, 300), (8000, 170):
+        network = Network([2, 10, 20])
+        network.run(2 + 300 - network.pause_gateway())
+        network.paused.clear()
+        network.say(0, replies=[BatchReply()])
+        network.run(rest_ms)
+        round_trip_ms = network.round_trips_ms[network.gateway()]
+        assert network.pause_gateway() == pytest.approx(round_trip_ms + timeout_ms + 20, abs=4)
+
+
+def test_departures_have_a_budget() -> None:
+    network, since_ms, left_at_ms = Network([2, 4, 6, 8, 10]), 5000, []
+    for _ in range(4):
+        network.pause_gateway()
+        left_at_ms.append(network.now_ms - since_ms)
+        network.run(20)
+    assert left_at_ms[2] < 700 and left_at_ms[3] >= left_at_ms[0] + 2000
+
+
+def test_a_new_spare_is_dialled_within_the_spread_but_at_once_by_a_stranded_client() -> None:
+    for broken, dials in ([0], [(2, 500)]), ([0, 1], [(2, 1), (3, 1), (4, 1)]):
+        network = Network([2, 10, 20, 30, 40])
+        for id in broken:
+            network.paused.add(id)
+            network.route.replicas[id].close(network.now_ms / 1e3, "unreachable")
+        network.run(900)
+        assert [(id, at - 5000) for id, at in network.dials if id not in broken] == dials
+
+
+def add(outbox: Outbox, *seqs: int) -> Batch:
+    return outbox.add(7, [Request(seq=seq) for seq in seqs])
+
+
+def sent(outbox: Outbox, now: float, gateway: Replica) -> list[list[int]]:
+    message = outbox.next_message(now, gateway)
+    return [[it.seq for it in batch.requests] for batch in message.batches] if message else []
+
+
+def test_it_keeps_to_its_credit_and_a_link_counts_as_its_transfers() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=4)
+    link = outbox.add(7, [Request(seq=1, linked=Linked(transfers=[Transfer()] * 3))])
+    add(outbox, 2, 3), add(outbox, 4)
+    assert (sent(outbox, 0, gateway), sent(outbox, 0, gateway)) == ([[1], [2, 3]], [])
+    outbox.on_reply(1, gateway, BatchReply(id=link.id, answers=[Answer()]))
+    assert link.is_done.is_set() and sent(outbox, 1, gateway) == [[4]]
+
+
+def test_what_comes_up_in_a_send_interval_leaves_in_one_message() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=100, send_interval_s=0.02)
+    add(outbox, 1)
+    assert sent(outbox, 0, gateway) == [[1]]
+    add(outbox, 2), add(outbox, 3)
+    assert (sent(outbox, 0.019, gateway), sent(outbox, 0.02, gateway)) == ([], [[2], [3]])
+
+
+def test_a_refusal_makes_no_room_and_its_retry_goes_first() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=2)
+    refused, _ = add(outbox, 1, 2), add(outbox, 3)
+    assert sent(outbox, 0, gateway) == [[1, 2]]
+    reply = BatchReply(id=refused.id, problem=OVERLOADED, retry=Retry(after_ms=60))
+    outbox.on_reply(0, gateway, reply)
+    assert sent(outbox, 0.059, gateway) == []
+    gateway.credit = 3
+    assert sent(outbox, 0.06, gateway) == [[1, 2], [3]]
+
+
+def test_only_what_a_retry_names_is_sent_again_and_a_late_reply_finds_nothing() -> None:
+    outbox, first, second = Outbox(), Replica(0, credit=9), Replica(1, credit=9)
+    batch = add(outbox, 1, 2, 3)
+    assert sent(outbox, 0, first) == [[1, 2, 3]]
+    outbox.recall(lambda replica: replica is second)
+    assert sent(outbox, 0, second) == [[1, 2, 3]]
+    outbox.on_reply(0, first, BatchReply(id=batch.id, problem=OVERLOADED, retry=Retry()))
+    assert sent(outbox, 0, second) == []
+    answers = [Answer(height=height) for height in (5, 0, 5)]
+    partial = BatchReply(id=batch.id, answers=answers, retry=Retry(requests=[1]))
+    for replica in second, first:
+        outbox.on_reply(0, replica, partial)
+    assert sent(outbox, 0, second) == [[2]]
+    outbox.on_reply(0, second, BatchReply(id=batch.id, answers=[Answer(height=6)]))
+    assert batch.ends == {0: Answer(height=5), 1: Answer(height=6), 2: Answer(height=5)}
+
+
+def test_a_problem_without_a_retry_ends_only_its_own_batch() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=9)
+    sound, malformed = add(outbox, 1), add(outbox, 2)
+    sent(outbox, 0, gateway)
+    invalid = problem_pb2.Problem(code=problem_pb2.PROBLEM_CODE_INVALID)
+    outbox.on_reply(0, gateway, BatchReply(id=malformed.id, problem=invalid))
+    assert isinstance(malformed.ends[0], Invalid) and not sound.is_done.is_set()
