@@ -20,12 +20,14 @@ use crate::{
 
 /// A client with this many errands open starts no more.
 const ERRANDS_MAX: usize = 12;
+/// The chance that a real client is given a batch too, whenever a client is stirred.
+const REAL_CLIENT_CHANCE: f64 = 0.3;
 /// Which of the clients acts for the operator, if there are that many.
 pub(crate) const OPERATORS_CLIENT: usize = MEMBERS as usize;
 
 /// Numbers errands in the order they began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ErrandId(u64);
+pub(crate) struct ErrandId(pub(crate) u64);
 
 /// What a client tries, at one replica after another, until it succeeds.
 #[derive(Debug)]
@@ -35,14 +37,18 @@ enum Errand {
     Read(Freshness),
 }
 
-/// One attempt at an errand, which its replica owes exactly one reply.
-pub(crate) struct Call {
-    client: usize,
-    errand: ErrandId,
-    asked: Asked,
+/// One attempt, which its replica owes exactly one reply.
+pub(crate) enum Call {
+    Direct {
+        client: usize,
+        errand: ErrandId,
+        asked: Asked,
+    },
+    /// It came from a [real client](crate::real_clients).
+    OnStream(Batch),
 }
 
-enum Asked {
+pub(crate) enum Asked {
     Batch(Batch),
     /// The answer must be at least this recent. `ahead` says that the replica was not, yet.
     Read {
@@ -96,6 +102,11 @@ impl Clients {
         self.last_errand
     }
 
+    pub(crate) fn next_errand(&mut self) -> ErrandId {
+        self.last_errand.0 += 1;
+        self.last_errand
+    }
+
     /// The highest number that a client has used.
     pub(crate) fn last_seq(&self, client: ClientId) -> Seq {
         self.all[client.number as usize].made.last().map_or(Seq(0), |last| last.seq)
@@ -115,6 +126,10 @@ impl World {
         }
         let pause = self.dice.spread(us(200), self.scenario.client_pause_max);
         self.agenda.after(pause, Happening::StirClients);
+        let real = self.dice.index(self.real_clients.count());
+        if self.dice.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
+            self.begin_real_batch(real);
+        }
         let client = self.dice.index(self.clients.all.len());
         let Client { home, errands, .. } = &self.clients.all[client];
         if errands.len() < ERRANDS_MAX {
@@ -148,6 +163,7 @@ impl World {
             self.begin_batch(client, replica);
             self.begin_read(client, replica, Freshness::Linearizable);
         }
+        (0..self.real_clients.count()).for_each(|client| self.begin_real_batch(client));
     }
 
     /// Has a client go on after the requests that it has `made`, and send the last few again.
@@ -160,6 +176,17 @@ impl World {
     }
 
     fn begin_batch(&mut self, client: usize, replica: ReplicaId) {
+        let requests = self.draw_requests(client);
+        self.begin(client, replica, Errand::Settle(requests));
+    }
+
+    fn begin_real_batch(&mut self, client: usize) {
+        for request in self.draw_requests(client) {
+            self.submit_through_real_client(client, request);
+        }
+    }
+
+    fn draw_requests(&mut self, client: usize) -> Vec<Request> {
         let Client { id, made, .. } = &mut self.clients.all[client];
         let dice = &mut self.dice;
         let size = dice.within(1..=self.scenario.batch_requests_max);
@@ -174,8 +201,7 @@ impl World {
             made.push(Request { seq, operation: operation.clone() });
             Request { seq, operation }
         };
-        let requests = (0..size).map(request).collect();
-        self.begin(client, replica, Errand::Settle(requests));
+        (0..size).map(request).collect()
     }
 
     fn begin_read(&mut self, client: usize, replica: ReplicaId, freshness: Freshness) {
@@ -183,8 +209,7 @@ impl World {
     }
 
     fn begin(&mut self, client: usize, replica: ReplicaId, errand: Errand) {
-        self.clients.last_errand.0 += 1;
-        let id = self.clients.last_errand;
+        let id = self.clients.next_errand();
         self.clients.all[client].errands.insert(id, errand);
         self.attempt(client, id, replica);
     }
@@ -222,7 +247,7 @@ impl World {
                 (Event::Read(call, *freshness), Asked::Read { floor, ahead })
             }
         };
-        process.calls.insert(call, Call { client, errand, asked });
+        process.calls.insert(call, Call::Direct { client, errand, asked });
         self.tell(replica, event);
     }
 
@@ -231,30 +256,27 @@ impl World {
         let (Reply::Answered(id, _) | Reply::Readable(id, _) | Reply::Retry(id, _)) = reply;
         let process = self.process(replica);
         let (call, trusted) = (process.calls.remove(&id), process.trusted);
-        let Some(Call { client, errand, asked }) = call else {
+        let Some(call) = call else {
             return Promise::NeverLost.broken(format!("{reply:?} answers no open call"));
         };
         let refusal = matches!(reply, Reply::Retry(..));
         ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
-        match (reply, asked) {
-            (Reply::Answered(_, answers), Asked::Batch(batch)) => {
-                let places = answers.iter().filter_map(|answer| match answer {
-                    Answer::Final(_, place) => Some(place.height),
-                    _ => None,
-                });
-                if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
-                    self.check_acknowledged(height)?;
-                }
-                let oldest = self.process(replica).node.history.extent().oldest;
-                self.answers.check_batch(
-                    (&self.chain, oldest),
-                    &batch,
-                    &answers,
-                    &mut self.marks,
-                )?;
-                self.take_answers(client, errand, &batch, &answers);
+        match (&reply, &call) {
+            (Reply::Answered(_, answers), Call::OnStream(batch)) => {
+                self.check_answers(replica, batch, answers)?;
+                self.real_clients.overhear(batch, answers);
             }
-            (Reply::Readable(_, height), Asked::Read { floor, ahead }) => {
+            (
+                Reply::Answered(_, answers),
+                Call::Direct { client, errand, asked: Asked::Batch(batch) },
+            ) => {
+                self.check_answers(replica, batch, answers)?;
+                self.take_answers(*client, *errand, batch, answers);
+            }
+            (
+                &Reply::Readable(_, height),
+                &Call::Direct { client, errand, asked: Asked::Read { floor, ahead } },
+            ) => {
                 self.answers.check_readable(&self.chain, floor, height)?;
                 if ahead {
                     self.marks.hit(Mark::ReadWaited);
@@ -267,7 +289,22 @@ impl World {
             (Reply::Retry(..), _) => {}
             (reply, _) => return Promise::NeverLost.broken(format!("{reply:?} is the wrong kind")),
         }
+        if matches!(call, Call::OnStream(_)) {
+            self.reply_on_stream(replica, reply);
+        }
         Ok(())
+    }
+
+    fn check_answers(&mut self, replica: ReplicaId, batch: &Batch, answers: &[Answer]) -> Checked {
+        let places = answers.iter().filter_map(|answer| match answer {
+            Answer::Final(_, place) => Some(place.height),
+            _ => None,
+        });
+        if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
+            self.check_acknowledged(height)?;
+        }
+        let oldest = self.process(replica).node.history.extent().oldest;
+        self.answers.check_batch((&self.chain, oldest), batch, answers, &mut self.marks)
     }
 
     fn take_answers(&mut self, client: usize, errand: ErrandId, batch: &Batch, answers: &[Answer]) {

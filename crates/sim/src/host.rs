@@ -61,6 +61,7 @@ impl World {
         self.trace.note(self.now(), format_args!("r{replica} START {found:?}"));
         self.machines[replica.index()].process = Some(process);
         self.check_start(replica)?;
+        self.tend_port(replica);
         if self.machines[replica.index()].has_its_first_disk() {
             self.tell(replica, Event::Bootstrap);
         }
@@ -93,6 +94,7 @@ impl World {
             }
         }
         let life = machine.lives;
+        self.close_port(replica, death);
         self.agenda.after(outage, Happening::Start { replica, life });
         if self.dice.chance(self.scenario.ambush) {
             self.agenda.after(outage / 2, Happening::Strike(replica, Fault::CrashInJob));
@@ -161,6 +163,9 @@ impl World {
         for work in out {
             self.observe(replica, &work)?;
             self.route(replica, work)?;
+        }
+        if lane == Lane::Replica {
+            self.tend_port(replica);
         }
         match again {
             Ok(again) => self.wake_at(replica, lane, again.max(now + us(1))),

@@ -1,8 +1,8 @@
 //! The deterministic simulator: whole clusters of production replicas, with their ledgers, logs,
 //! snapshots and histories, on one thread and under a seeded network, disk and clock.
 //!
-//! A seed chooses a `scenario`. The `world` then runs it in three `phases`: `clients` keep the
-//! cluster busy while the `nemesis` breaks things, and the `oracle` holds everything that happens
+//! A seed chooses a `scenario`. The `world` then runs it in three `phases`: `clients` and
+//! `real_clients` keep the cluster busy while the `nemesis` breaks things, and the `oracle` holds everything that happens
 //! against the six promises. Equal seeds give equal runs, to the last message.
 //!
 //! The [`timed`] simulation runs the same replicas under heavy load, with CPU time and bandwidth.
@@ -23,6 +23,7 @@ mod network;
 mod oracle;
 mod phases;
 mod process;
+mod real_clients;
 mod restore;
 mod scenario;
 pub mod timed;

@@ -113,6 +113,10 @@ marks! {
     NewerRulesAtBoot,
     /// A gateway answered for a batch that the ledger could not read.
     BatchUnread,
+    /// A real client gave up on the gateway that it was using.
+    ClientFailedOver,
+    /// Its deadline passed, and the application sent the same again.
+    ClientDeadline,
     /// A hold expired, and both its limits were checked.
     HoldExpired,
     /// The same, with too few right clocks running to outvote the wrong ones.

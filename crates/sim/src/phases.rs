@@ -187,7 +187,8 @@ impl World {
     }
 
     fn debt(&self, demand: &Demand) -> Debt {
-        let errands = self.clients.open_errands(demand.errands);
+        let errands = self.clients.open_errands(demand.errands)
+            + self.real_clients.open_requests(demand.errands, !self.clients.restless);
         let [mut absent, mut short, mut calls, mut unarchived, mut unready] = [0; _];
         for &replica in &demand.healed {
             let process = self.machines[replica.index()].process.as_ref();

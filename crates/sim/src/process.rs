@@ -166,6 +166,10 @@ impl Process {
         self.pace(lane).stalled_until = until;
     }
 
+    pub(crate) fn is_stalled(&self, lane: Lane, now: Moment) -> bool {
+        now < self.paces[lane as usize].stalled_until
+    }
+
     pub(crate) fn slow(&mut self, lane: Lane, until: Moment, latency: Duration) {
         let pace = self.pace(lane);
         (pace.slow_until, pace.slow_latency) = (until, latency);

@@ -13,11 +13,13 @@ use crate::{
     dice::{Dice, ms},
     keys::Keys,
     machine::{Death, Machine},
+    members::Step,
     nemesis::{Fault, Nemesis},
     network::Network,
     oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
     process::{Lane, Process},
+    real_clients::RealClients,
     restore::Past,
     scenario::{CLUSTER, Scenario},
     trace::Trace,
@@ -38,6 +40,7 @@ pub(crate) enum Happening {
     Die { replica: ReplicaId, life: u32, death: Death },
     StirClients,
     Retry { client: usize, errand: ErrandId, tried: ReplicaId },
+    Members(Step),
     Review,
     Mischief,
     Upgrade,
@@ -55,6 +58,7 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
+    pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
     pub(crate) upgrade: Upgrade,
     /// What came before, if the cluster was restored from a backup.
@@ -100,6 +104,7 @@ impl World {
             network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
             machines: (0..replicas).map(|_| new_machine(&mut dice)).collect(),
             clients,
+            real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
             upgrade,
             chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
@@ -120,6 +125,7 @@ impl World {
     /// Runs until every phase is over or a promise is broken.
     pub(crate) fn run(&mut self) -> Checked {
         self.restore();
+        self.start_real_clients();
         for replica in self.replicas() {
             self.agenda.after(self.dice.up_to(ms(50)), Happening::Start { replica, life: 0 });
         }
@@ -158,6 +164,7 @@ impl World {
             Happening::Run { .. } | Happening::Start { .. } | Happening::Die { .. } => {}
             Happening::StirClients => self.stir_clients(),
             Happening::Retry { client, errand, tried } => self.retry(client, errand, tried),
+            Happening::Members(step) => self.step_members(step)?,
             Happening::Review => self.review()?,
             _ if self.nemesis.is_retired() => {}
             Happening::Mischief => self.make_mischief(),

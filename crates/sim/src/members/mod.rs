@@ -111,16 +111,17 @@ impl Members {
         }
     }
 
-    /// Starts a client that is `delays` away from the replicas. `spread` is random in 0..1.
+    /// Starts a client that is `delays` away from the replicas. `spread` is random in 0..1. Without
+    /// a `deadline` it never gives up.
     pub(crate) fn join<H: From<Step>>(
         &mut self,
         id: ClientId,
         delays: Vec<Duration>,
-        spread: f64,
+        (spread, deadline): (f64, Option<Duration>),
         agenda: &mut Agenda<H>,
     ) {
-        let options = Options { deadline: Duration::from_hours(24), ..Options::default() };
-        let options = Options { queued_max: usize::MAX, ..options };
+        let deadline = deadline.unwrap_or(Duration::from_hours(24));
+        let options = Options { deadline, queued_max: usize::MAX, ..Options::default() };
         let shared = Arc::new(Shared::new(options, Arc::default()));
         let now = self.clock.at(agenda.now());
         let protocol = Protocol::new(now, shared.clone(), &vec![true; delays.len()], spread);
@@ -224,6 +225,18 @@ impl Members {
         if wake_at.is_none_or(|planned| at < planned) {
             *wake_at = Some(at);
             agenda.at(at, Step(StepKind::Wake { client }).into());
+        }
+    }
+}
+
+impl Step {
+    /// The replica whose process takes this step, unless a client does.
+    pub(crate) fn gateway(&self) -> Option<ReplicaId> {
+        match self.0 {
+            StepKind::Wake { .. } | StepKind::ToClient { .. } => None,
+            StepKind::ToGateway { gateway, .. }
+            | StepKind::KeepAlive { gateway, .. }
+            | StepKind::Turn { gateway } => Some(gateway),
         }
     }
 }

@@ -108,7 +108,7 @@ impl Cluster {
             let site = self.site_of(member);
             let delays = (0..self.sites.len()).map(|to| self.setup.delays.one_way(site, to));
             let id = ClientId { member: MemberId(member), number: 1 };
-            self.members.join(id, delays.collect(), self.dice.fraction(), &mut self.agenda);
+            self.members.join(id, delays.collect(), (self.dice.fraction(), None), &mut self.agenda);
             self.run(ms(1), |_| {});
         }
         if self.setup.members > 0 {

@@ -1,0 +1,214 @@
+//! The production client under the nemesis. In every seed the first clients also send requests
+//! through it, under the same client numbers as they use by hand in [`clients`](crate::clients).
+//!
+//! Nobody tells it which replicas are well. It must find a gateway that settles each request by the
+//! protocol alone, and tell its application exactly once what some gateway has answered.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use kestrel_client::{Completion, Decision, Error};
+use kestrel_replica::{Event, Reply, Status, Submission};
+use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request};
+
+use crate::{
+    Mark,
+    agenda::Moment,
+    clients::{Call, ErrandId},
+    cpu::{Costs, Cpu},
+    dice::ms,
+    machine::Death,
+    members::{Members, Step, Submitted},
+    process::Lane,
+    violation::{Checked, Promise, ensure},
+    world::{Happening, World},
+};
+
+/// How many of the clients have one.
+const REAL_CLIENTS_MAX: usize = 2;
+/// One with this many requests open is given no more of its own accord.
+const OPEN_MAX: usize = 16;
+/// How often the server looks at its replica's status.
+const STATUS_INTERVAL: Duration = ms(5);
+/// The client's deadline where a request may be told for ever to try again. Elsewhere it has none.
+const DEADLINE: Duration = ms(3000);
+
+/// The real clients, the replicas' client ports, and what is open between them.
+pub(crate) struct RealClients {
+    members: Members,
+    ids: Vec<ClientId>,
+    /// By replica. Work costs nothing here.
+    cpus: Vec<Cpu>,
+    ports: Vec<PortState>,
+    open: BTreeMap<ErrandId, Open>,
+}
+
+#[derive(Default)]
+struct PortState {
+    status_due: Moment,
+    /// What has reached it while its process is paused.
+    held: Vec<Step>,
+}
+
+/// A request that its application waits for.
+struct Open {
+    client: usize,
+    request: Request,
+    /// What gateways have answered to it, all of which the oracle has passed.
+    answers: Vec<Answer>,
+}
+
+impl Open {
+    /// Whether it was told what may stay true however often it is sent.
+    fn may_never_end(&self) -> bool {
+        self.answers.iter().any(|it| matches!(it, Answer::OverBound | Answer::HistoryMissing))
+    }
+}
+
+impl From<Step> for Happening {
+    fn from(step: Step) -> Self {
+        Self::Members(step)
+    }
+}
+
+impl RealClients {
+    pub(crate) fn new(replicas: usize) -> Self {
+        Self {
+            members: Members::new(replicas, Costs::default()),
+            ids: Vec::new(),
+            cpus: (0..replicas).map(|_| Cpu::new(1)).collect(),
+            ports: (0..replicas).map(|_| PortState::default()).collect(),
+            open: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub(crate) fn has_room(&self, client: usize) -> bool {
+        self.open.values().filter(|open| open.client == client).count() < OPEN_MAX
+    }
+
+    /// How many requests up to `last` are open. Unless `all` is healed, the history or the free
+    /// range that one waits for may be out of reach.
+    pub(crate) fn open_requests(&self, last: ErrandId, all: bool) -> u64 {
+        self.open.range(..=last).filter(|(_, open)| all || !open.may_never_end()).count() as u64
+    }
+
+    /// Takes note of what a gateway answers on a stream.
+    pub(crate) fn overhear(&mut self, batch: &Batch, answers: &[Answer]) {
+        for open in self.open.values_mut().filter(|open| self.ids[open.client] == batch.client) {
+            let own = batch.requests.iter().zip(answers).filter(|(it, _)| **it == open.request);
+            open.answers.extend(own.map(|(_, answer)| *answer));
+        }
+    }
+}
+
+impl World {
+    /// Starts each of them at some distance from each replica.
+    pub(crate) fn start_real_clients(&mut self) {
+        let has_deadline = self.scenario.has_tight_limits() || self.scenario.history_expires();
+        for id in self.clients.ids().into_iter().take(REAL_CLIENTS_MAX) {
+            let delays = self.replicas().map(|_| self.dice.up_to(self.scenario.delay_max));
+            let (delays, spread) = (delays.collect(), self.dice.fraction());
+            let deadline = has_deadline.then_some(DEADLINE);
+            self.real_clients.members.join(id, delays, (spread, deadline), &mut self.agenda);
+            self.real_clients.ids.push(id);
+        }
+    }
+
+    pub(crate) fn submit_through_real_client(&mut self, client: usize, request: Request) {
+        let errand = self.clients.next_errand();
+        let RealClients { members, open, .. } = &mut self.real_clients;
+        members.submit(client, (request.clone(), errand.0), &mut self.agenda);
+        open.insert(errand, Open { client, request, answers: Vec::new() });
+    }
+
+    /// Takes a step of a client or of a port, and passes on what comes of it.
+    pub(crate) fn step_members(&mut self, step: Step) -> Checked {
+        self.take_step(step);
+        while let Ok(completion) = self.real_clients.members.completions.try_recv() {
+            self.check_completion(completion)?;
+        }
+        Ok(())
+    }
+
+    fn take_step(&mut self, step: Step) {
+        if let Some(gateway) = step.gateway() {
+            let process = self.machines[gateway.index()].process.as_ref();
+            let is_paused = process.is_some_and(|it| it.is_stalled(Lane::Replica, self.now()));
+            let held = &mut self.real_clients.ports[gateway.index()].held;
+            if is_paused || !held.is_empty() {
+                return held.push(step);
+            }
+        }
+        let RealClients { members, cpus, .. } = &mut self.real_clients;
+        let failovers = members.failovers();
+        members.step(step, cpus, &mut self.agenda);
+        if members.failovers() > failovers {
+            self.marks.hit(Mark::ClientFailedOver);
+        }
+        for Submitted { gateway, call, batch, weight } in mem::take(&mut members.submitted) {
+            let submission = Submission::new(call, &batch).weighted(weight);
+            self.process(gateway).calls.insert(call, Call::OnStream(batch));
+            self.tell(gateway, Event::Submit(submission));
+        }
+    }
+
+    /// Sends a reply that the oracle has passed down its stream.
+    pub(crate) fn reply_on_stream(&mut self, gateway: ReplicaId, reply: Reply) {
+        self.real_clients.members.port(gateway).reply(reply, &mut self.agenda);
+    }
+
+    /// The replica has started or has run, so its port runs too.
+    pub(crate) fn tend_port(&mut self, replica: ReplicaId) {
+        let now = self.now();
+        if self.real_clients.ports[replica.index()].status_due <= now {
+            self.real_clients.ports[replica.index()].status_due = now + STATUS_INTERVAL;
+            // A port's clock is the agenda's.
+            let status = Status { at: now, ..self.status(replica).expect("it is running") };
+            self.real_clients.members.port(replica).publish(status, &mut self.agenda);
+        }
+        self.release_held(replica);
+    }
+
+    /// A machine that loses power tells its clients nothing.
+    pub(crate) fn close_port(&mut self, replica: ReplicaId, death: Death) {
+        self.real_clients.members.port(replica).close(death == Death::Process, &mut self.agenda);
+        self.real_clients.ports[replica.index()].status_due = Moment::ZERO;
+        self.release_held(replica);
+    }
+
+    fn release_held(&mut self, replica: ReplicaId) {
+        for step in mem::take(&mut self.real_clients.ports[replica.index()].held) {
+            self.take_step(step);
+        }
+    }
+
+    fn check_completion(&mut self, Completion { tag, result }: Completion) -> Checked {
+        let Some(open) = self.real_clients.open.get(&ErrandId(tag)) else {
+            return Promise::NeverLost.broken(format!("{result:?} ends no open request"));
+        };
+        let (client, request) = (open.client, open.request.clone());
+        self.trace.note(self.now(), format_args!("client {client} {request:?} ends: {result:?}"));
+        let answer = match result {
+            Ok(Decision { outcome, place }) => Some(Answer::Final(outcome, place)),
+            Err(Error::Conflict) => Some(Answer::Conflict),
+            Err(Error::TooOld) => Some(Answer::TooOld),
+            Err(Error::Suspended) => Some(Answer::Suspended),
+            Err(Error::Retired) => Some(Answer::Retired),
+            Err(Error::Unknown(_)) if open.may_never_end() => None,
+            Err(Error::Unknown(_)) => {
+                self.marks.hit(Mark::ClientDeadline);
+                self.real_clients.members.submit(client, (request, tag), &mut self.agenda);
+                return Ok(());
+            }
+            Err(error) => return Promise::NeverLost.broken(format!("{request:?} ends in {error}")),
+        };
+        let answers = &open.answers;
+        let is_true = answer.is_none_or(|answer| answers.contains(&answer));
+        ensure!(is_true, OnlyFinal, "{request:?} ends in {answer:?}, but was answered {answers:?}");
+        self.real_clients.open.remove(&ErrandId(tag));
+        Ok(())
+    }
+}
