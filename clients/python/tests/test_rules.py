@@ -90,6 +90,14 @@ def test_a_gateway_that_does_not_serve_is_left_at_once_and_trusted_again_after_a
     assert network.gateway() == 0
 
 
+def test_a_replica_that_dies_unheard_while_it_does_not_serve_is_dialled_again() -> None:
+    network = Network([2])
+    network.say(0, not_serving=True)
+    network.paused.add(0)
+    network.run(2000 + 5000 + 100)
+    assert network.dials
+
+
 def test_a_silent_gateway_is_left_after_the_timeout_and_sooner_on_the_others_word() -> None:
     assert Network([2, 10, 20]).pause_gateway() == pytest.approx(2 + 170 + 20, abs=2)
     network = Network([2, 10, 20])

@@ -241,7 +241,9 @@ class Route:
         if is_measured and not is_wanted and not replica.owes():
             replica.close(now, None)
             return Action.HANG_UP
-        if replica.measured_at + (PING_INTERVAL_S if is_measured else SURVEY_PAUSE_S) <= now:
+        # One that does not serve will say when it does, unless its machine goes down meanwhile.
+        interval_s = REDIAL_MAX_S if replica.trouble else PING_INTERVAL_S
+        if replica.measured_at + (interval_s if is_measured else SURVEY_PAUSE_S) <= now:
             replica.sent(now, 0)
             return Action.PING
         return None

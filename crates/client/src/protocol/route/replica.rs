@@ -179,6 +179,8 @@ impl Replica {
         let pause = match self.surveyed {
             0 => Duration::ZERO,
             pings @ 1..SAMPLES => SURVEY_PAUSE * (1 << (pings - 1)),
+            // It will say when it serves again, unless its machine goes down meanwhile.
+            _ if self.trouble == Some(Trouble::NotServing) => REDIAL_MAX,
             _ => PING_INTERVAL,
         };
         self.measured_at + pause
