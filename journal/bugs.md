@@ -148,7 +148,7 @@ have no bandwidth. The runs are in [separate machines](separate-machines.md).
 
 ## Found by reviewing the leader's lanes
 
-None lost or changed an answer. The figures are in virtual time, from [the scenarios](../crates/replica/tests/scenarios/lanes.rs)
+None lost or changed an answer. The figures are in virtual time, from [the scenarios](../crates/sim/tests/scenarios/isolation.rs)
 that failed first.
 
 | Symptom | Cause | Fix |
