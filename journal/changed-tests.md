@@ -167,3 +167,6 @@ bounded, a refusal of any other member fails the test too.
 | The simulator forgives lost disks only once all replicas hear each other, and not as soon as all are trusted | The guarantee has that condition since [the model checker showed it](recovery.md) to be needed, so the simulator could go beyond the promise | No seed had failed by it, and no check changed. In 1,000 seeds replicas come back from 1,452 lost disks, where they did from 1,440 | not yet reviewed |
 | At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | A second engineer: stricter, and the same. |
 | The tests of the links between replicas number their frames, and `a_peer_that_breaks_the_rules_loses_its_link` has two more offences | A frame now begins with its message's number | Every offence that it had is still there and must still end the link; a malformed envelope and a skipped number are added | A second engineer: obsolete by the format, and stricter. |
+| In every seed of the simulator, the first two clients also send through the real client, about a third as many batches again. So each seed has a new schedule | It had only a stand-in, which is told which replicas are healed | The stand-ins send as before, and no fault, limit or check was removed. Replies on streams pass the same oracles. New: each request ends once, with a gateway's answer, within the same 15 and 30 s. One that was told *over bound* or *history missing* is excused until all is healed, and for good under tight limits or retention; the stand-ins always excuse it | not yet reviewed |
+| Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | not yet reviewed |
+| The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | not yet reviewed |
