@@ -13,6 +13,58 @@ measured against the attack is a guess, so the attacks came first: [`kestrel-lab
 - **The attack goes on until the newcomers are in and the replica has rejoined.** So the short forms need no limit on time, and nothing passes by
   outlasting the attacker.
 
+## What they did
+
+All seven gateways were attacked for five seconds beside 60,000 honest transfers a second, on one quiet machine with 32 cores and the reference
+delays: `ATTACK_SECONDS=5 docs/figures/attacks -- --patience 10`. Each row is **one run**, so a figure near its target may fall on either side of it.
+"Before" is 73599e5, with a patience of 5 s. "After" is bc30835, where the p99 with no attack was 123 ms.
+
+The p99 is the worst site's honest one, in ms, and should stay under 150. MiB is the largest replica, and should stay under 1,536. Then come the milliseconds
+that the slowest newcomer took, or how many got in, and those that the restarted replica took. Misses are bold. † marks an attack that was called off for
+its memory or data. Every honest transfer was answered in the end, in every run.
+
+| Attack | p99 before | MiB | Newcomers | Rejoin | p99 after | MiB | Newcomers | Rejoin |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `fake-key` | **12,662** | **2,493** | **5 of 35** | 2,050 | 148 | 754 | 158 | 1,800 |
+| `fake-key-few` | **2,517** | **1,841** | **5 of 35** | 2,305 | not measured |  |  |  |
+| `stalled-calls` | **12,104** | **2,585** † | **6 of 35** | 1,929 | 139 | 866 | 133 | 1,340 |
+| `unread-documents` | **189** | 543 | 336 | 1,662 | not measured |  |  |  |
+| `reflection` | 140 | 535 | 138 | 1,597 | 123 | 584 | 124 | 1,284 |
+| `resets` | 139 | 553 | 143 | 1,618 | not measured |  |  |  |
+| `control-frames` | **5,265** | 579 | **31 of 35** | 1,308 | 126 | 586 | 127 | 1,455 |
+| `big-headers` | **827** | 586 | 2,188 | 1,658 | not measured |  |  |  |
+| `slow-headers` | **161** | 826 | 904 | 1,755 | not measured |  |  |  |
+| `connects` | **170** | 629 | 131 | 1,710 | 126 | 614 | 138 | 1,452 |
+| `peer-connects` | 128 | 533 | 132 | **never** | not measured |  |  |  |
+| `handshakes` | **209** | 622 | **1 of 35** | **never** | 139 | 584 | 139 | 1,449 |
+| `peer-handshakes` | **203** | 609 | **0 of 35** | **never** | 135 | 582 | 140 | 1,467 |
+| `admin` | **154** | 563 | 187 | 1,852 | not measured |  |  |  |
+| `unread-feed` | **204** | **2,563** † | 189 | † | 124 | 634 | 129 | 1,294 |
+| `feed-pages` | **186** | 549 | 201 | 1,617 | not measured |  |  |  |
+| `feed-pages-json` | **1,143** | 655 | 2,103 | 1,587 | 129 | 590 | 129 | 1,250 |
+| `receipts` | **150** | 559 | 141 | 1,676 | not measured |  |  |  |
+| `barrier-reads` | 127 | 575 | 129 | 1,635 | not measured |  |  |  |
+| `invalid-batches` | **1,146** | 1,314 | 1,837 | 1,306 | 125 | 634 | 129 | 1,265 |
+| `invalid-json` | **7,371** | 626 | **31 of 35** | 2,797 | 124 | 596 | 134 | 1,228 |
+| `empty-batches` | **404** | 579 | 380 | 1,664 | 125 | 624 | 134 | 1,272 |
+| `empty-messages` | **1,928** | 555 | 2,314 | 1,799 | not measured |  |  |  |
+| `slow-bodies` | **2,448** | 1,448 | 2,271 | 1,719 | 135 | 834 | 133 | 1,892 |
+| `idle-connections` | **163** | 553 | 1,203 | 1,307 | 127 | 596 | 130 | 1,234 |
+| `refused-links` | **180** | 677 † | 173 | † | **195** | 754 † | 230 | † |
+| `new-clients` | **174** | 1,200 | 192 | **never** | **154** | 666 | 143 | 1,478 |
+| `repeats` | **154** | 622 | 157 | 2,189 | 139 | 621 | 126 | 1,506 |
+
+Before, `resets` also wrote 47 KB/s of log, and `refused-links` 74 MB/s of history on each replica. After, no log grew by more than 200 bytes a second.
+
+## What still misses
+
+`refused-links` and `new-clients` send valid requests, and the [default limits](../docs/limits.md#choosing-them) let any member burst 1.6 million transfers, so
+that a bank's file of a million goes through. For those first seconds the attack is simply overload by one member, and the others wait 154 to 195 ms. The burst of
+`refused-links` also writes its 140 MB, which with seven copies of history and log on one disk ends the run before the restart. We did not shrink the default burst to
+pass: that would hold back the file. An operator who lowers a member's rate lowers its burst with it.
+
+Not measured: several hostile members at once, attacks that last for minutes, and floods of more than 10,000 connections a second to each replica.
+
 ## Wrong guesses
 
 - The first `unread-feed` asked for its thousand pages at once. Nearly all were refused, the refusals kept the replica busy, and it grew by only 200 MiB.
