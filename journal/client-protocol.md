@@ -59,6 +59,11 @@ The old ones stay, since they do what the real one never would: they leave calls
 again. If their machines then lost power, that word never came, and the client found out at its next ping, 20 s later. Such a replica
 is now pinged every 2 s, as often as a dead one is dialled. Python had the same gap, and so had the contract.
 
+**It found a second in 2 of the next 10,000** (2949 and 6935 at `a3eda22`). A gateway whose archive or resolver had hung went on settling new transfers, but never answered a
+batch that held a repeat, and a client does not leave for slowness. A deadline for each batch would have brought back the [storm of repeats](lanes.md), and
+"no batch finished lately" would let one member's replay of old traffic take a gateway from everybody. So the resolver reports each turn that it takes, and a
+gateway stops serving when repeats wait and it has heard of none for 5 s.
+
 ## Wrong guesses
 
 - That a Python process could flood a replica past its credit by sending fast. The cluster kept up with it. The test now pauses the majority until the flood is in.

@@ -95,6 +95,8 @@ pub enum Event {
     Executed(Arc<Executed>),
     /// The batch of an [`ArchiveJob::Resolve`] has had its reply.
     Resolved(CallId),
+    /// The resolver has done some of its work, and has more.
+    Resolving,
     /// The history can be read up to this height.
     Archived(Height),
     /// The end of a [`SnapshotJob::Fetch`]: the verified snapshot that is now on disk, if any peer

@@ -83,7 +83,11 @@ impl<D: Disk> Worker for Resolver<D> {
         jobs.into_iter().for_each(|job| self.push(job, out));
         self.queues.retain(|_, queue| {
             queue.take_turn(&mut self.history.finder(), out);
-            !queue.batches.is_empty()
+            let has_more = !queue.batches.is_empty();
+            if has_more {
+                out(Work::Replica(Event::Resolving));
+            }
+            has_more
         });
         self.bytes = self.queues.values().map(|queue| queue.bytes).sum();
         Ok((!self.queues.is_empty()).then_some(now))

@@ -1,6 +1,8 @@
 //! Answer: tell clients what became of their batches. This starts from a [`FinalBlock`], and from
 //! nothing else.
 
+use std::time::Duration;
+
 use kestrel_types::{Answer, Effect, FinalBlock, Place};
 
 use super::Gateway;
@@ -39,9 +41,14 @@ impl Gateway {
     }
 
     /// The history has answered a batch that held a repeat.
-    pub(crate) fn on_resolved(&mut self, call: CallId) {
+    pub(crate) fn on_resolved(&mut self, call: CallId, now: Duration) {
         let batch = self.resolving.remove(&call).expect("a batch is resolved once");
         self.release(&batch);
+        self.on_resolving(now);
+    }
+
+    pub(crate) fn on_resolving(&mut self, now: Duration) {
+        self.resolving_moved_at = now;
     }
 
     /// Replies to a batch, unless it holds a repeat: only the history knows how that one ended.
@@ -66,6 +73,9 @@ impl Gateway {
         } else {
             let job =
                 Unresolved { call, batch: batch.bytes.clone(), first, effects: effects.into() };
+            if self.resolving.is_empty() {
+                self.on_resolving(cx.now);
+            }
             self.resolving.insert(call, batch);
             cx.command(Command::Archive(ArchiveJob::Resolve(job)));
         }

@@ -26,6 +26,9 @@ use crate::{
 
 /// What a refused member is told to wait: about half a trip through the pipeline.
 const RETRY_AFTER: Duration = Duration::from_millis(60);
+/// A history that has shown no sign of work on its repeats for this long is stuck. One that is only
+/// slow, or busy with another member's, reports after each turn, and a turn may wait for a cold disk.
+const HISTORY_STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Gateway {
     credits: Credits,
@@ -34,6 +37,8 @@ pub(crate) struct Gateway {
     pub(crate) forwarder: Forwarder,
     /// The batches that are final, and wait for the history's word on their repeats.
     resolving: BTreeMap<CallId, Submission>,
+    /// When the history last worked on any of those, or was given the first.
+    resolving_moved_at: Duration,
     reads: Reads,
 }
 
@@ -44,6 +49,7 @@ impl Gateway {
             admission_rate: u64::MAX,
             forwarder: Forwarder::new(me, tuning),
             resolving: BTreeMap::new(),
+            resolving_moved_at: Duration::ZERO,
             reads: Reads::new(archived),
         }
     }
@@ -101,6 +107,14 @@ impl Gateway {
     /// How far the history can be read.
     pub(crate) fn archived(&self) -> Height {
         self.reads.archived()
+    }
+
+    /// Whether it holds batches for which nothing is being done. Clients wait for a slow answer for as
+    /// long as it takes, so they must be told.
+    pub(crate) fn is_stalled(&self, now: Duration) -> bool {
+        let is_history_stuck =
+            !self.resolving.is_empty() && self.resolving_moved_at + HISTORY_STUCK_AFTER <= now;
+        is_history_stuck || self.forwarder.is_stalled(now)
     }
 
     /// Whether every call has had its reply.

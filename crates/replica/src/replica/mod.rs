@@ -141,7 +141,8 @@ impl Replica {
                     voter.on_synced(&mut self.log, cx);
                 }
             }
-            Event::Resolved(call) => self.gateway.on_resolved(call),
+            Event::Resolved(call) => self.gateway.on_resolved(call, now),
+            Event::Resolving => self.gateway.on_resolving(now),
             Event::Archived(height) => {
                 self.log.on_archived(height);
                 self.gateway.on_archived(height, cx);

@@ -79,6 +79,6 @@ impl Replica {
             && peers.trusted(now) + 1 >= quorum(peers.replicas())
             && !self.health.is_leaderless(now)
             && !self.health.is_behind(self.log.chain().final_height())
-            && !self.gateway.forwarder.is_stalled(now)
+            && !self.gateway.is_stalled(now)
     }
 }

@@ -207,6 +207,11 @@ impl Cluster {
         self.cpus[site].charge(self.now, Thread::Protocol, time);
     }
 
+    /// Keeps a replica from looking up repeats for a while, as a disk that hangs does.
+    pub fn hold_up_resolver(&mut self, site: usize, time: Duration) {
+        self.cpus[site].charge(self.now, Thread::Resolver, time);
+    }
+
     /// Keeps a replica's executor from running for a while, as a busy host does.
     pub fn hold_up_execution(&mut self, site: usize, time: Duration) {
         self.cpus[site].charge(self.now, Thread::Execution, time);

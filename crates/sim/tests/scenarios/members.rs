@@ -221,3 +221,22 @@ fn members_leave_a_gateway_whose_batches_do_not_reach_the_leader() {
 fn members_leave_a_gateway_whose_protocol_thread_is_stuck() {
     members_leave_a_gateway_that(|cluster| cluster.hold_up_protocol(5, 60_000 * MS));
 }
+
+/// The member's gateway dies with a transfer ordered, so its spare gets a repeat.
+#[test]
+fn members_leave_a_gateway_whose_history_is_stuck() {
+    let mut cluster = Cluster::with(Setup { members: 1, ..Setup::default() });
+    let (gateway, round_trips) = (cluster.site_of(1), cluster.status(cluster.site_of(1)).peers);
+    let farthest = round_trips.iter().max_by_key(|peer| peer.round_trip).unwrap().id.index();
+    for site in (0..7).filter(|site| *site != farthest) {
+        cluster.hold_up_resolver(site, 600_000 * MS);
+    }
+    cluster.pay(1, 1);
+    cluster.run(10 * MS, |_| {});
+    cluster.kill(gateway);
+    cluster.run(4000 * MS, |_| {});
+    assert_eq!((cluster.unanswered(), cluster.failovers()), (1, 1), "slow is not stuck");
+    // At worst it tries each of the five that are stuck, for 5 s and a failover.
+    cluster.run(5 * 6000 * MS, |_| {});
+    assert_eq!(cluster.unanswered(), 0);
+}
