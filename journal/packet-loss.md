@@ -24,12 +24,18 @@ machine that numbers, reassembles and deduplicates.
 In the timed simulation (`cargo test --test scenarios loss:: -- --nocapture`), which runs the production state machine over stand-ins
 for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site's p99 and p99.9 above the network's floor, in ms.
 
-| Network and floor | TCP alone, 1% | Datagrams, 0.1% | 1% | 1% in outages of 20 ms |
+| Network and floor | Loss | TCP alone | Redundant TCP paths | **Datagrams** |
 |---|---|---|---|---|
-| Reference, 115 | 168, 186 | 2, 3 | 3, 4 | 4, 22 |
-| Oceans, 184 | | | 8, 28 | 24, 27 |
-| Continent, 46 | | | 4, 7 | 6, 9 |
-| Reference at 100 Mbit/s, where few copies fit | | | 150, 193 | |
+| Reference, 115 | 0.1% | | 21, 40 | **2, 3** |
+| | 1% | 168, 186 | 93, 115 | **3, 4** |
+| | 1% in outages of 20 ms | | 22, 41 | **4, 22** |
+| Oceans, 184 | 1% | | 239, 265 | **8, 28** |
+| | 1% in outages | | 74, 130 | **24, 27** |
+| Continent, 46 | 1% | | 31, 45 | **4, 7** |
+| | 1% in outages | | 8, 22 | **6, 9** |
+| Reference at 100 Mbit/s, where few copies fit | 1% | | | 150, 193 |
+
+At 1% each TCP path is waiting for a repair more than half of the time, so all three often are. A datagram's loss holds up nothing else.
 
 ## How the datagrams came to be as they are
 
