@@ -21,19 +21,20 @@ machine that numbers, reassembles and deduplicates.
   TCP hides its losses, so it is always on. It is in [`experiments/redundant-tcp`](../experiments/redundant-tcp).
 - **QUIC datagrams**, by quinn. Each fragment goes twice directly and once through a third replica, and TCP repairs what is left.
 
-In the timed simulation (`cargo test --test scenarios loss:: -- --nocapture`), which runs the production state machine over stand-ins
-for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site's p99 and p99.9 above the network's floor, in ms.
+In the timed simulation (`cargo test --test scenarios loss:: -- --nocapture`), which runs the production state machine and congestion window over
+stand-ins for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site's p99 and p99.9 above the network's floor, in ms.
 
 | Network and floor | Loss | TCP alone | Redundant TCP paths | **Datagrams** |
 |---|---|---|---|---|
 | Reference, 115 | 0.1% | | 21, 40 | **2, 3** |
 | | 1% | 168, 186 | 93, 115 | **3, 4** |
 | | 1% in outages of 20 ms | | 22, 41 | **4, 22** |
-| Oceans, 184 | 1% | | 239, 265 | **8, 28** |
+| Oceans, 184 | 1% | | 239, 265 | **8, 29** |
 | | 1% in outages | | 74, 130 | **24, 27** |
 | Continent, 46 | 1% | | 31, 45 | **4, 7** |
 | | 1% in outages | | 8, 22 | **6, 9** |
-| Reference at 100 Mbit/s, where few copies fit | 1% | | | 150, 193 |
+| Reference at 100 Mbit/s, where few copies fit | 1% | | | 112, 183 |
+| Reference at 125 Mbit/s, the replicas being told 1,000 | 1% | | | 9, 20 |
 
 At 1% each TCP path is waiting for a repair more than half of the time, so all three often are. A datagram's loss holds up nothing else.
 
@@ -62,6 +63,10 @@ limit of 25, and sending relayed copies at once in such weather gave 24.4 (and 4
 [pause](tcp.md#the-congestion-window) that we had to work around. [The window](../crates/transport/src/congestion.rs) shrinks when a whole round's
 packets are 15 ms late, or a tenth are lost. Copies use only the upper half of what the window allows, and only while the site sends less than half
 of `tuning.link_mbit`. Originals that do not fit go by TCP, as do more than 16 MB/s to one peer. Against a shallow buffer it is as unfair to CUBIC as BBR is.
+
+At first it fell to 0.7 of what had been delivered, in every late round. On a busy machine two such rounds pushed the originals back to
+TCP, and with CUBIC the p99 was 1.2 s. It now waits a round to see the effect of a decrease, and shrinks from its own size, so a delay of
+300 ms costs only copies. The scenario for that failed before the change.
 
 **A stranger cannot start a handshake.** The first packet must name an id that both replicas derive from their TLS session, and each
 open path has a connected socket, so the kernel keeps a flood away from it. We considered keying plain UDP from that session, as

@@ -30,6 +30,8 @@ const LOSS_MEMORY: Duration = Duration::from_millis(500);
 pub struct Window {
     bytes: u64,
     calm_rounds: u64,
+    /// The round after a decrease still shows the queue from before it.
+    has_just_decreased: bool,
     /// The round trip with no queue in it.
     base: Duration,
     round: Round,
@@ -57,6 +59,7 @@ impl Default for Window {
         Self {
             bytes: BYTES_AT_FIRST,
             calm_rounds: CALM_ROUNDS_AT_FIRST,
+            has_just_decreased: false,
             base: Duration::MAX,
             round: Round::new(Duration::ZERO),
             acknowledged_lately: 0.0,
@@ -107,9 +110,13 @@ impl Window {
         self.acknowledged_lately *= kept;
         self.lost_lately *= kept;
 
+        if std::mem::take(&mut self.has_just_decreased) {
+            return;
+        }
         // A sender that stays within the least window has nothing to give back to a queue.
         if is_lossy || (queue_delay > QUEUE_DELAY_MAX && acknowledged > BYTES_MIN) {
-            self.bytes = (self.bytes.min(acknowledged) * 7 / 10).max(BYTES_MIN);
+            self.bytes = (self.bytes * 7 / 10).min(acknowledged).max(BYTES_MIN);
+            self.has_just_decreased = true;
             (self.calm_rounds, self.lost_lately) = (0, 0.0);
         } else if queue_delay <= QUEUE_DELAY_MAX {
             self.calm_rounds += 1;

@@ -9,7 +9,7 @@ use kestrel_replica::{
 use kestrel_transport::Output;
 use kestrel_types::{Block, Digest, Height, ReplicaId};
 
-use super::{Cluster, workers};
+use super::{Cluster, packets::Fate, workers};
 use crate::{
     agenda::Moment,
     cpu::Thread,
@@ -32,6 +32,7 @@ pub(super) enum Happening {
     Transmit(usize),
     /// What a peer's transport sent arrives.
     Packets(usize, ReplicaId, Output),
+    Fate(usize, Fate),
     Members(Step),
 }
 
@@ -60,6 +61,7 @@ impl Cluster {
                 }
             }
             Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
+            Happening::Fate(site, fate) => self.learn_fate(site, fate),
             Happening::Transmit(site) => self.transmit(site),
             Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {

@@ -41,7 +41,7 @@ pub struct Setup {
     /// The network. There is a replica at each of its sites.
     pub delays: Delays,
     /// Sends the replicas' messages in packets, through the production transport. Such a network
-    /// loses only what [`Packets`] says: no site of it can be cut off or jammed.
+    /// loses only what [`Packets`] says: no site of it can be cut off.
     pub packets: Option<Packets>,
     /// What work costs.
     pub costs: Costs,

@@ -20,12 +20,16 @@ fn networks() -> [Delays; 3] {
     [Delays::reference(), oceans.parse().unwrap(), continent.parse().unwrap()]
 }
 
-/// How far the worst site's p99 and p99.9 are above the floor.
 fn excess(delays: Delays, packets: Packets) -> [Duration; 2] {
+    excess_with_uplink(delays, packets, packets.uplink_bytes_per_second)
+}
+
+/// How far the worst site's p99 and p99.9 are above the floor.
+fn excess_with_uplink(delays: Delays, packets: Packets, uplink: u64) -> [Duration; 2] {
     let floor = delays.floor(7).wait;
     let setup = Setup { delays, packets: Some(packets), members: 70, ..Setup::default() };
     let mut cluster = Cluster::with(setup);
-    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(packets.uplink_bytes_per_second));
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(uplink));
     let term = cluster.status(0).term;
     cluster.run(10_000 * MS, |cluster| cluster.offer(60_000));
     cluster.run(2000 * MS, |_| {});
@@ -71,4 +75,26 @@ fn without_udp_a_loss_costs_a_round_trip() {
 fn copies_give_way_on_a_narrow_link() {
     let narrow = Packets { uplink_bytes_per_second: GIGABIT / 10, ..SINGLY };
     assert!(excess(Delays::reference(), narrow)[0] <= 2 * 120 * MS);
+}
+
+/// The same limit holds when only the congestion window can tell that three copies do not fit.
+#[test]
+fn copies_give_way_on_a_link_that_is_narrower_than_the_replicas_were_told() {
+    assert!(excess_with_uplink(Delays::reference(), SINGLY, GIGABIT / 8)[0] <= 2 * 120 * MS);
+}
+
+/// Under loss TCP may be far slower than the load, so a passing queue should cost only copies.
+/// Blocks alone are 6 MB a second. A tenth of one second's may be repaired needlessly each time.
+#[test]
+fn a_passing_delay_does_not_drive_the_load_back_to_the_streams() {
+    let setup = Setup { packets: Some(SINGLY), members: 70, ..Setup::default() };
+    let mut cluster = Cluster::with(setup);
+    cluster.run(1000 * MS, |cluster| cluster.offer(60_000));
+    let before = cluster.stream_bytes();
+    for jam in [20 * MS, Duration::ZERO, Duration::ZERO, Duration::ZERO].repeat(3) {
+        cluster.sites.iter_mut().for_each(|site| site.jam = jam);
+        cluster.run(300 * MS, |cluster| cluster.offer(60_000));
+    }
+    let bytes = cluster.stream_bytes() - before;
+    assert!(bytes <= 3 * 600_000, "{bytes}");
 }
