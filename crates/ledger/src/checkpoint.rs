@@ -58,13 +58,13 @@ impl Manifest {
         self.roots[..table].iter().map(Vec::len).sum::<usize>() + chunk
     }
 
-    /// The digest of the state that it describes, if it is well formed.
-    pub(crate) fn state(&self) -> Option<Digest> {
+    /// Whether it is well formed, and is that of this header's state.
+    pub fn matches(&self, header: &Header) -> bool {
         let mut tables = self.lens.iter().zip(&self.roots);
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
         let root = |roots: &Vec<Digest>| merkle::root(roots.iter().map(|root| root.0).collect());
-        fits.then(|| self.charter.state(self.lens, self.roots.each_ref().map(root)))
+        fits && self.charter.state(self.lens, self.roots.each_ref().map(root)) == header.state
     }
 }
 

@@ -39,7 +39,7 @@ pub struct Restore {
 impl Restore {
     /// Checks `manifest` against `header`, which the caller must have reason to trust.
     pub fn new(header: Header, manifest: Manifest, options: Options) -> Result<Self, RestoreError> {
-        if manifest.state() != Some(header.state) {
+        if !manifest.matches(&header) {
             return Err(RestoreError::Manifest);
         }
         let (mut state, pool) = (State::default(), Pool::new(options.threads));

@@ -16,7 +16,7 @@ use kestrel_types::{Finality, Height, ReplicaId, RulesVersion, Verifier};
 
 use super::{
     SnapshotOptions,
-    file::begin_restore,
+    file::manifest_of,
     message::{Message, Reply, Request},
     sources::Sources,
     store::FETCHING,
@@ -218,15 +218,16 @@ impl<D: Disk> Fetch<D> {
         }
         let proven = summary.anchor.finality().filter(|it| it.verify(&*self.verifier).is_ok());
         proven.map_or(Ok(()), |proven| proven.header.require_rules(self.rules_max))?;
-        let restore = proven.and_then(|_| begin_restore(summary, self.ledger));
-        let Some((finality, restore)) = proven.cloned().zip(restore) else {
+        let Some((finality, manifest)) = proven.cloned().zip(manifest_of(summary)) else {
             self.shun(peer);
             return Ok(());
         };
-        match self.download {
+        // The ledger that was being filled goes first: a machine has room for two, and not for three.
+        match self.download.take() {
             Some(_) => self.may_trade_up = false,
             None => self.give_up = self.waited + self.options.patience * STALLS_MAX,
         }
+        let restore = Restore::new(finality.header, manifest, self.ledger).expect("it matches");
         let draft = Draft::resume(disk, FETCHING, summary)?;
         let sources = Sources::new(summary.chunks, peer);
         self.download = Some(Download { finality, sources, restore, draft });

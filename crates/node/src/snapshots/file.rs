@@ -127,14 +127,11 @@ pub fn load_snapshot(
     Ok((ledger, file.summary().anchor.finality().cloned()))
 }
 
-fn manifest_of(summary: &Summary) -> Option<Manifest> {
+/// A snapshot's manifest, if that matches its header.
+pub(super) fn manifest_of(summary: &Summary) -> Option<Manifest> {
     let manifest = codec::decode::<Manifest>(&summary.manifest).ok();
-    manifest.filter(|manifest| manifest.chunks() == summary.chunks as usize)
-}
-
-/// Makes ready for a snapshot's chunks, if its manifest matches its header.
-pub(super) fn begin_restore(summary: &Summary, options: Options) -> Option<Restore> {
-    Restore::new(*summary.anchor.header(), manifest_of(summary)?, options).ok()
+    let manifest = manifest.filter(|manifest| manifest.chunks() == summary.chunks as usize);
+    manifest.filter(|manifest| manifest.matches(summary.anchor.header()))
 }
 
 /// The ledger that a file holds, unless the file is damaged.
@@ -142,7 +139,8 @@ pub(crate) fn restore<D: Disk>(
     file: &SnapshotFile<D>,
     options: Options,
 ) -> io::Result<Option<Ledger>> {
-    let Some(mut restore) = begin_restore(file.summary(), options) else { return Ok(None) };
+    let begin = |manifest| Restore::new(*file.summary().anchor.header(), manifest, options).ok();
+    let Some(mut restore) = manifest_of(file.summary()).and_then(begin) else { return Ok(None) };
     let failure = OnceLock::new();
     let added = restore.add_many(0..file.summary().chunks as usize, |index| {
         file.chunk(index as u32).map_err(|error| failure.set(error)).ok()?
