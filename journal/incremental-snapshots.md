@@ -59,3 +59,19 @@ Both were found by reading, before they happened.
 - **A backup** had two intervals to copy a snapshot in, which was four minutes and would have been 30 s. It now holds a lease, as a peer does.
 - **Catching up** fetches a snapshot whenever it is 22 s of peak traffic behind. Fetching 2 GB takes longer than that, and there is now always a newer
   one, so it would have fetched for ever. The gap that a fetch leaves no longer counts, and the threshold grows with the ledger.
+
+A third was found on separate machines. A fetch that traded up to a newer snapshot made room for it before it let go of the old one, so it held
+three ledgers, and the kernel killed it at 28 GB. That had always been possible, and was now likely.
+
+## Fresh pages
+
+`experiments/storage`, `fresh`: the memory that a ledger of 3 million accounts first touches in a step from 60,000 to 1,000,000/s.
+
+| MB | Undo records | Two checkpoints in turn | In all |
+|---|--:|--:|--:|
+| Before | 53 | 138 | 191 |
+| A checkpoint keeps no rows of the chunks that it has written | 61 | 73 | 134 |
+
+The rest is live data. Touching it in advance would cost every replica that memory at rest, and was not done. We did not measure the cores that this saves
+in a cluster. Taking a checkpoint of 100 million accounts also cleared a bitmap of 12 MB, and had taken [6 and 43 ms](state-digest.md#wrong-guesses). Bitmaps are now made
+a chunk at a time, and it takes 0.08 ms.

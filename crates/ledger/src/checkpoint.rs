@@ -179,6 +179,19 @@ impl Checkpoint {
         encode()
     }
 
+    /// Gives up the first so many chunks, which must not be read again. The memory that kept their
+    /// overwritten rows then serves the others. It does nothing while a clone lives.
+    pub fn release(&mut self, mut chunks: usize) {
+        if Arc::strong_count(&self.pin) == 1 {
+            for (table, roots) in
+                self.state.write().tables_mut().into_iter().zip(&self.manifest.roots)
+            {
+                table.release(&self.pin, chunks.min(roots.len()));
+                chunks = chunks.saturating_sub(roots.len());
+            }
+        }
+    }
+
     /// How a chunk differs from that of the `earlier` state at height `since`. That is known only
     /// if this ledger started there or took one of its last few checkpoints there, and if the chunk
     /// had as many rows.

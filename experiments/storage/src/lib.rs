@@ -46,8 +46,13 @@ pub fn draw(accounts: u64) -> AccountId {
 
 /// Transfers between such accounts.
 pub fn block(height: u64, accounts: u64, seqs: &mut [u64]) -> Block {
+    block_of(BLOCK_TRANSFERS, height, accounts, seqs)
+}
+
+/// The same with any number of transfers.
+pub fn block_of(transfers: u64, height: u64, accounts: u64, seqs: &mut [u64]) -> Block {
     let mut bytes = Vec::new();
-    for _ in 0..BLOCK_TRANSFERS {
+    for _ in 0..transfers {
         let [from, to] = [(); 2].map(|()| draw(accounts));
         let member = from.0 % MEMBERS + 1;
         seqs[member as usize] += 1;

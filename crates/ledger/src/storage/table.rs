@@ -193,7 +193,7 @@ impl<R: Row> Table<R> {
     }
 
     fn pinned(&self, pin: &Pin) -> &Pinned<R> {
-        let pinned = self.pinned.iter().find(|pinned| pinned.pin.as_ptr() == Arc::as_ptr(pin));
+        let pinned = self.pinned.iter().find(|pinned| pinned.is_for(pin));
         pinned.expect("the pin is alive")
     }
 }
@@ -255,6 +255,9 @@ pub(crate) trait AnyTable: Send + Sync {
 
     /// Keeps the present final rows for as long as `pin` lives.
     fn pin(&mut self, pin: &Pin);
+
+    /// Stops keeping those of the first so many chunks.
+    fn release(&mut self, pin: &Pin, chunks: usize);
 
     /// The slots that final blocks have overwritten or emptied since the last call.
     fn take_dirty(&mut self) -> SlotSet;
@@ -343,6 +346,11 @@ impl<R: Row> AnyTable for Table<R> {
         self.pinned.push(pinned);
     }
 
+    fn release(&mut self, pin: &Pin, chunks: usize) {
+        let pinned = self.pinned.iter_mut().find(|pinned| pinned.is_for(pin));
+        pinned.expect("the pin is alive").release(chunks);
+    }
+
     fn take_dirty(&mut self) -> SlotSet {
         std::mem::take(&mut self.dirty)
     }
@@ -352,7 +360,7 @@ impl<R: Row> AnyTable for Table<R> {
         let slots = chunk_slots(chunk, pinned.len);
         let present = self.rows.get(slots.start..slots.end.min(self.rows.len()));
         let mut rows = present.unwrap_or_default().to_vec();
-        let overwritten = pinned.by_chunk[chunk].clone();
+        let overwritten = pinned.overwritten(chunk).to_vec();
         Box::new(move || {
             rows.resize(slots.len(), R::blank());
             for (slot, row) in overwritten {
@@ -370,7 +378,7 @@ impl<R: Row> AnyTable for Table<R> {
         offsets.iter().filter_map(present).for_each(prefetch);
         let rows = offsets.iter().map(|offset| present(offset).map_or_else(R::blank, R::clone));
         let mut rows: Vec<_> = rows.collect();
-        let overwritten = self.pinned(pin).by_chunk[chunk].clone();
+        let overwritten = self.pinned(pin).overwritten(chunk).to_vec();
         Box::new(move || {
             for (slot, row) in overwritten {
                 if let Ok(nth) = offsets.binary_search(&((slot as usize % CHUNK_ROWS) as u16)) {

@@ -56,20 +56,40 @@ pub(super) struct Pinned<R> {
     pub(super) pin: Weak<()>,
     /// How many rows it has.
     pub(super) len: usize,
-    pub(super) by_chunk: Vec<Vec<(Slot, R)>>,
+    by_chunk: Vec<Vec<(Slot, R)>>,
+    /// How many chunks, from the first, will not be read again.
+    released: usize,
     saved: SlotSet,
 }
 
 impl<R: Clone> Pinned<R> {
     pub(super) fn new(pin: &Pin, len: usize) -> Self {
         let by_chunk = vec![Vec::new(); len.div_ceil(CHUNK_ROWS)];
-        Self { pin: Arc::downgrade(pin), len, by_chunk, saved: SlotSet::default() }
+        Self { pin: Arc::downgrade(pin), len, by_chunk, released: 0, saved: SlotSet::default() }
+    }
+
+    /// What has been overwritten in one chunk.
+    pub(super) fn overwritten(&self, chunk: usize) -> &[(Slot, R)] {
+        assert!(chunk >= self.released, "a released chunk is not read again");
+        &self.by_chunk[chunk]
+    }
+
+    /// Stops keeping the rows of the first so many chunks.
+    pub(super) fn release(&mut self, chunks: usize) {
+        self.by_chunk[self.released..chunks].fill_with(Vec::new);
+        self.released = chunks;
+    }
+
+    /// Whether this is the pin that it lives by.
+    pub(super) fn is_for(&self, pin: &Pin) -> bool {
+        self.pin.as_ptr() == Arc::as_ptr(pin)
     }
 
     /// Must see every block above the checkpoint, oldest first.
     pub(super) fn save(&mut self, undo: &Undo<R>) {
+        let needed = self.released * CHUNK_ROWS..self.len;
         for (slot, row) in undo.entries() {
-            if (slot as usize) < self.len && self.saved.insert(slot) {
+            if needed.contains(&(slot as usize)) && self.saved.insert(slot) {
                 self.by_chunk[slot as usize / CHUNK_ROWS].push((slot, row.clone()));
             }
         }

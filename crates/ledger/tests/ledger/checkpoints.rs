@@ -34,6 +34,20 @@ fn a_checkpoint_can_be_read_while_blocks_come_and_go() {
 }
 
 #[test]
+fn releasing_the_chunks_that_were_read_leaves_the_others_and_any_clone_as_they_were() {
+    let (mut traffic, mut ledger, _) = start(5, WIDE, 1);
+    let (mut alone, mut shared) = (ledger.checkpoint(), ledger.checkpoint());
+    let (clone, expected) = (shared.clone(), chunks(&alone));
+    for (index, chunk) in expected.iter().enumerate() {
+        extend(&mut traffic, &mut ledger, 3);
+        assert!(alone.chunk(index) == *chunk);
+        alone.release(index + 1);
+        shared.release(index + 1);
+    }
+    assert!(chunks(&clone) == expected);
+}
+
+#[test]
 fn a_wrong_chunk_is_refused_and_can_be_replaced() {
     let (mut traffic, mut ledger, _) = start(2, WIDE, 1);
     let stale = chunks(&ledger.checkpoint());

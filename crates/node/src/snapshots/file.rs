@@ -59,6 +59,7 @@ impl<D: Disk> Saving<D> {
             written += self.write_chunk(self.next_chunk, delta, slice_bytes)?;
             self.next_chunk += 1;
         }
+        self.checkpoint.release(self.next_chunk);
         Ok((written, done / self.planned.max(1.0)))
     }
 
