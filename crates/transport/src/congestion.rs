@@ -79,8 +79,10 @@ impl Window {
         self.round.acknowledged += bytes;
         // Both overstate the path's delay: the sample when the peer held its acknowledgement back,
         // and the estimate for some time after a thread has been late.
-        let delay = now.saturating_sub(sent).min(round_trip);
-        self.round.round_trip_min = self.round.round_trip_min.min(delay);
+        let sample = now.saturating_sub(sent);
+        self.round.round_trip_min = self.round.round_trip_min.min(sample).min(round_trip);
+        // The estimate begins as a guess, which may be too low.
+        self.base = self.base.min(sample);
         if sent > self.round.started {
             self.end_round(now);
         }
@@ -99,8 +101,7 @@ impl Window {
     fn end_round(&mut self, now: Duration) {
         let Round { started, acknowledged, round_trip_min } =
             std::mem::replace(&mut self.round, Round::new(now));
-        self.base = self.base.min(round_trip_min);
-        let queue_delay = round_trip_min - self.base;
+        let queue_delay = round_trip_min.saturating_sub(self.base);
         self.base += queue_delay / BASE_ROUNDS;
 
         self.acknowledged_lately += acknowledged as f64;
@@ -158,6 +159,17 @@ mod tests {
         let mut window = Window::default();
         for round in 1..100 {
             let smoothed = if round < 50 { BASE } else { 2 * BASE };
+            let (before, sent) = (window.bytes(), 2 * round * BASE);
+            window.on_ack(sent + BASE, sent, before, smoothed);
+            assert!(window.bytes() >= before);
+        }
+    }
+
+    #[test]
+    fn a_first_guess_at_the_round_trip_is_not_taken_for_the_base() {
+        let mut window = Window::default();
+        for round in 1..100 {
+            let smoothed = if round == 1 { BASE / 2 } else { BASE };
             let (before, sent) = (window.bytes(), 2 * round * BASE);
             window.on_ack(sent + BASE, sent, before, smoothed);
             assert!(window.bytes() >= before);
