@@ -54,7 +54,7 @@ root changed has a delta, so the simulator loads both snapshots at every start: 
 
 ## What frequent snapshots would have broken
 
-Both were found by reading, before they happened.
+Two were found by reading, before they happened.
 
 - **A backup** had two intervals to copy a snapshot in, which was four minutes and would have been 30 s. It now holds a lease, as a peer does.
 - **Catching up** fetches a snapshot whenever it is 22 s of peak traffic behind. Fetching 2 GB takes longer than that, and there is now always a newer
@@ -62,6 +62,37 @@ Both were found by reading, before they happened.
 
 A third was found on separate machines. A fetch that traded up to a newer snapshot made room for it before it let go of the old one, so it held
 three ledgers, and the kernel killed it at 28 GB. That had always been possible, and was now likely.
+
+## On separate machines
+
+Seven 8-core VMs with the reference delays, [as before](separate-machines.md), except that each site's load ran on its replica's VM. 60,000/s
+from 10,000 members and 60,000 clients. *Before* is `5c9ee30`. *After* is this change on `main` as it stood a little later, before datagrams and before the
+last change below. One run each, on the same VMs, with every transfer answered and none wrongly.
+
+| p99 in ms, by site | 0 | 1 | 2 | 3, the leader | 4 | 5 | 6 | A snapshot |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 3 million, after; 5 to 120 s | 134 | 121 | 132 | **160** | 123 | 125 | 144 | 37 MB every 16 s |
+| 100 million, before; 30 to 165 s | 129 | 119 | 112 | **161** | 119 | 115 | 152 | 2 GB, once |
+| 100 million, after; 80 to 210 s | 129 | 108 | 125 | 162 | **197** | 119 | 139 | 97 MB every 16 s, after two of 2 GB |
+
+**The target of 5% is met at six sites, and missed at site 4.** Its VM lost up to four cores to its host for the 30 s in which it was slow, and the site
+was like the others until then. The leader's site is otherwise the worst at either size, with a median of 71 ms; we did not find out why.
+
+**Wrong guess.** We took the 171 to 191 ms for the cost of writing 2 GB. But the old build shows no such cost here, and neither do the new one's first two
+snapshots, which are whole. The earlier runs were on busier hosts, and that is the likelier cause. What increments buy is the restart.
+
+| A restart at peak serves again after, s | Boot | In all |
+|---|---|---|
+| Before, just after a snapshot, as the load ended; [14 s](separate-machines.md#100-million-accounts) with the longest log | 8.1 | 8.7 |
+| After, four replicas in turn, the quickest with a cold cache | 3.7, 3.7, 4.3, 5.6 | **5.4, 5.6, 6.8, 9.3** |
+| After, five restarts in another run, four of them during or soon after a whole snapshot; 52,000/s | 4.7 to 8.5 | 6.8 to 11.8 |
+
+**The target of 5 s is missed.** Loading takes 2.8 to 4.3 s and replay 0.4 to 1.3. Then the peers confirm the boot marker in half a second, and the replica
+pulls and executes the blocks that it missed meanwhile. A genesis alone loads in 2.1 to 3.3 s, against 3.0 to 4.7 before. Either build takes 5 s or more, and once 13,
+when the VM must first get its memory from the host. On the machine where we profiled it, a boot is about a sixth hashing, a sixth decoding, a sixth the index of accounts, and an eighth the kernel's
+clearing of pages. Nothing is left that is large alone: the next step would be to replay while the tree is still being hashed.
+
+An emptied replica, at about 52,000/s, fetched one snapshot from its peers' layers, pulled 13,901 blocks and served after 36 s, with at most 21.5 GiB.
 
 ## Fresh pages
 
