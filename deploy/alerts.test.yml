@@ -99,3 +99,18 @@ tests:
             exp_annotations: { summary: "Address 192.0.2.7 keeps being refused." }
           - exp_labels: { job: kestrel, severity: ticket, member: "17" }
             exp_annotations: { summary: "Member 17 keeps being refused." }
+
+  - name: nobody is refused, but one cluster has a standing queue from 10m, and another only a burst
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_queue_delay_seconds{job="full", instance="a"}', values: 0.003x39 0.2x29 0 0.2x49 }
+      - { series: 'kestrel_queue_delay_seconds{job="full", instance="b"}', values: 0.003x39 0.2x29 0 0.2x49 }
+      - { series: 'kestrel_retries_total{job="full", instance="a", reason="overloaded"}', values: 0x120 }
+      - { series: 'kestrel_queue_delay_seconds{job="bursty", instance="c"}', values: 0.003x39 2.8x19 0.003x60 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: KestrelOverloaded }
+      - eval_time: 22m
+        alertname: KestrelOverloaded
+        exp_alerts:
+          - exp_labels: { job: full, severity: ticket }
+            exp_annotations: { summary: "Members send more than the cluster can order." }

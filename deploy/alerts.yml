@@ -69,12 +69,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses callers more than 100 times a second."
 
+      # Clients that keep to their credit are not refused, so overload shows as a standing queue. Every
+      # replica repeats the leader's figure. The credit bounds it, so the threshold must stay well under
+      # what one gateway's budget of 400 ms leaves after a trip through the pipeline.
       - alert: KestrelOverloaded
-        expr: rate(kestrel_retries_total{reason="overloaded"}[2m]) > 0
+        expr: |
+          max by (job) (avg_over_time(kestrel_queue_delay_seconds[2m])) > 0.05
+            or rate(kestrel_retries_total{reason="overloaded"}[2m]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} keeps turning members away."
+          summary: "{{ with $labels.instance }}{{ . }} keeps turning members away{{ else }}Members send more than the cluster can order{{ end }}."
 
       - alert: KestrelSlowDisk
         expr: histogram_quantile(0.99, rate(kestrel_worker_round_seconds_bucket{worker="log"}[2m])) > 0.05

@@ -204,3 +204,4 @@ that failed first.
 | A client sent nothing for 20 s to a cluster that was serving again (2 seeds of the first 400 with the real client). | Its replicas had said that they did not serve, and then lost power. It waited for their word on connections that were dead. | [A replica that does not serve is pinged every 2 s](client-protocol.md#the-real-client-in-the-fault-simulation). |
 | A client waited for ever at a gateway whose history had hung (2 seeds in 10,000). | Its batches held repeats, the gateway still said that it served, and clients no longer leave because answers are slow. | A gateway whose repeats get no work for 5 s stops serving (`members_leave_a_gateway_whose_history_is_stuck`). |
 | An empty replica of 100 million accounts was killed for lack of memory while it fetched a snapshot. | It was offered a newer one, and made room for that before it dropped the first: three ledgers at once. | [It drops the first before](incremental-snapshots.md#what-frequent-snapshots-would-have-broken). Only a run on large machines shows it; there is no small test. |
+| A real overload raised no alarm. | `KestrelOverloaded` counted refusals, which clients that keep to their credit do not cause. | It also fires when `queue_delay_seconds` averages over 50 ms. In the timed simulation that is 4 ms at 87% of capacity, 280 ms with one member flooding, and 1.1 s at 130%. |
