@@ -164,9 +164,9 @@ bounded, a refusal of any other member fails the test too.
 | The outsider's check expects a payee's receipt to hide the sender's numbers, and spoils a receipt's seal where it has no blind | Receipts changed so | It demands the same of every other field, and now also the currency of each amount, with a doctored record for that | A second engineer: obsolete by the format, and stricter. |
 | `a_leader_that_has_stepped_down_keeps_no_queue` demands that there is no admission rate, and no longer that the queue is empty | Not declared. The queue's wait left the status | A replica without a leader never has a rate, so that line could not fail | A second engineer: **not as strict.** `a_leader_that_comes_back_orders_nothing_that_it_had_queued` now demands it by its effect, and passes. |
 | `a_replica_that_diverged_stays_down` looks for other words in the message; tests take `sender()` with no number; the history's model packs two batches to a parcel; the scenarios' disks finish syncs in order | Not declared. The advice to empty the disk was a defect, and the interfaces changed | They demand the same | A second engineer: as strict. |
-| The simulator forgives lost disks only once all replicas hear each other, and not as soon as all are trusted | The guarantee has that condition since [the model checker showed it](recovery.md) to be needed, so the simulator could go beyond the promise | No seed had failed by it, and no check changed. In 1,000 seeds replicas come back from 1,452 lost disks, where they did from 1,440 | not yet reviewed |
+| The simulator forgives lost disks only once all replicas hear each other, and not as soon as all are trusted | The guarantee has that condition since [the model checker showed it](recovery.md) to be needed, so the simulator could go beyond the promise | No seed had failed by it, and no check changed. In 1,000 seeds replicas come back from 1,452 lost disks, where they did from 1,440 | A second engineer: the old rule went beyond the promise. **Narrower in exactly that:** a fourth disk no longer goes back while all are trusted but some are out of touch. The condition is the guarantee's, and no check changed. |
 | At each start on an undamaged disk, the simulator loads the newest two snapshots and demands that none was ever set aside. The fuzzer's backup is made by loading and saving the snapshots, and `a_wrong_chunk_is_refused_and_can_be_replaced` passes its chunks through a closure | Snapshots became [stacks of layers](incremental-snapshots.md), so one file is no longer a whole snapshot | The first only adds a demand. The others have the same inputs and assertions | A second engineer: stricter, and the same. |
 | The tests of the links between replicas number their frames, and `a_peer_that_breaks_the_rules_loses_its_link` has two more offences | A frame now begins with its message's number | Every offence that it had is still there and must still end the link; a malformed envelope and a skipped number are added | A second engineer: obsolete by the format, and stricter. |
-| In every seed of the simulator, the first two clients also send through the real client, about a third as many batches again. So each seed has a new schedule | It had only a stand-in, which is told which replicas are healed | The stand-ins send as before, and no fault, limit or check was removed. Replies on streams pass the same oracles. New: each request ends once, with a gateway's answer, within the same 15 and 30 s. One that was told *over bound* or *history missing* is excused until all is healed, and for good under tight limits or retention; the stand-ins always excuse it | not yet reviewed |
-| Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | not yet reviewed |
-| The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | not yet reviewed |
+| In every seed of the simulator, the first two clients also send through the real client, about a third as many batches again. So each seed has a new schedule | It had only a stand-in, which is told which replicas are healed | The stand-ins send as before, and no fault, limit or check was removed. Replies on streams pass the same oracles. New: each request ends once, with a gateway's answer, within the same 15 and 30 s. One that was told *over bound* or *history missing* is excused until all is healed, and for good under tight limits or retention; the stand-ins always excuse it | A second engineer: stricter. The stand-ins' checks were moved, not changed, and the excuses cover only the new requests. Those count as progress within the 15 s, but the 30 s still bind every errand. |
+| Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | A second engineer: obsolete by the stream, but **not as strict.** Nothing demanded that the sound call beside a malformed one be answered, or that calls in one pause keep their client numbers and their own answers. `test_rules.py` now demands both, and passes. The large batch is still over its limit, with the same assertions. |
+| The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | A second engineer, by the test as it stands: both drafts were wrong, since neither reached the credit. A timeout or a member's own limit fails it, and both balances must be exact. It cannot tell the credit from the member's share of memory, which is refused in the same words. |

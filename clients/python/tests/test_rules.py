@@ -196,3 +196,15 @@ def test_a_problem_without_a_retry_ends_only_its_own_batch() -> None:
     invalid = problem_pb2.Problem(code=problem_pb2.PROBLEM_CODE_INVALID)
     outbox.on_reply(0, gateway, BatchReply(id=malformed.id, problem=invalid))
     assert isinstance(malformed.ends[0], Invalid) and not sound.is_done.is_set()
+    outbox.on_reply(0, gateway, BatchReply(id=sound.id, answers=[Answer(height=5)]))
+    assert sound.is_done.is_set() and sound.ends == {0: Answer(height=5)}
+
+
+def test_calls_that_share_a_message_keep_their_client_numbers_and_their_answers() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=9)
+    calls = {client: outbox.add(client, [Request(seq=1)]) for client in (1, 2)}
+    message = outbox.next_message(0, gateway)
+    assert message and [batch.client for batch in message.batches] == [1, 2]
+    for batch in reversed(message.batches):
+        outbox.on_reply(0, gateway, BatchReply(id=batch.id, answers=[Answer(height=batch.client)]))
+    assert all(call.ends == {0: Answer(height=client)} for client, call in calls.items())

@@ -68,7 +68,7 @@ pub(crate) struct Machine {
     pub(crate) taint: Taint,
     /// How its disk went back since the replica was last trusted.
     loss: Option<Loss>,
-    /// Whether its disk went back since all replicas were last trusted at once.
+    /// Whether its disk went back since all replicas were last trusted at once, and in touch.
     lost_lately: bool,
     ever_trusted: bool,
 }
