@@ -97,3 +97,4 @@ prototypes that came before the first commit.
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, twice directly and once through a third replica. TCP repairs the rest. |
 | [Incremental snapshots](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [A client protocol for banks](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. |
+| [One flow controller](flow-control.md) | reported capacity times a gain that follows delay; a fair queue; credit |
