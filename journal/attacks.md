@@ -17,7 +17,7 @@ measured against the attack is a guess, so the attacks came first: [`kestrel-lab
 
 All seven gateways were attacked for five seconds beside 60,000 honest transfers a second, on one quiet machine with 32 cores and the reference
 delays: `ATTACK_SECONDS=5 docs/figures/attacks -- --patience 10`. Each row is **one run**, so a figure near its target may fall on either side of it.
-"Before" is 73599e5, with a patience of 5 s. "After" is bc30835, where the p99 with no attack was 123 ms.
+"Before" is 73599e5, with a patience of 5 s. "After" is bc30835, where the p99 with no attack was 123 ms, and for eleven rows 8c22281.
 
 The p99 is the worst site's honest one, in ms, and should stay under 150. MiB is the largest replica, and should stay under 1,536. Then come the milliseconds
 that the slowest newcomer took, or how many got in, and those that the restarted replica took. Misses are bold. † marks an attack that was called off for
@@ -26,28 +26,28 @@ its memory or data. Every honest transfer was answered in the end, in every run.
 | Attack | p99 before | MiB | Newcomers | Rejoin | p99 after | MiB | Newcomers | Rejoin |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | `fake-key` | **12,662** | **2,493** | **5 of 35** | 2,050 | 148 | 754 | 158 | 1,800 |
-| `fake-key-few` | **2,517** | **1,841** | **5 of 35** | 2,305 | not measured |  |  |  |
+| `fake-key-few` | **2,517** | **1,841** | **5 of 35** | 2,305 | **168** | 583 | 142 | 1,525 |
 | `stalled-calls` | **12,104** | **2,585** † | **6 of 35** | 1,929 | 139 | 866 | 133 | 1,340 |
-| `unread-documents` | **189** | 543 | 336 | 1,662 | not measured |  |  |  |
+| `unread-documents` | **189** | 543 | 336 | 1,662 | **156** | 613 | 145 | 1,480 |
 | `reflection` | 140 | 535 | 138 | 1,597 | 123 | 584 | 124 | 1,284 |
-| `resets` | 139 | 553 | 143 | 1,618 | not measured |  |  |  |
+| `resets` | 139 | 553 | 143 | 1,618 | 134 | 619 | 132 | 1,566 |
 | `control-frames` | **5,265** | 579 | **31 of 35** | 1,308 | 126 | 586 | 127 | 1,455 |
-| `big-headers` | **827** | 586 | 2,188 | 1,658 | not measured |  |  |  |
-| `slow-headers` | **161** | 826 | 904 | 1,755 | not measured |  |  |  |
+| `big-headers` | **827** | 586 | 2,188 | 1,658 | 128 | 577 | 129 | 1,239 |
+| `slow-headers` | **161** | 826 | 904 | 1,755 | 132 | 637 | 137 | 1,181 |
 | `connects` | **170** | 629 | 131 | 1,710 | 126 | 614 | 138 | 1,452 |
-| `peer-connects` | 128 | 533 | 132 | **never** | not measured |  |  |  |
+| `peer-connects` | 128 | 533 | 132 | **never** | 133 | 595 | 136 | 1,248 |
 | `handshakes` | **209** | 622 | **1 of 35** | **never** | 139 | 584 | 139 | 1,449 |
 | `peer-handshakes` | **203** | 609 | **0 of 35** | **never** | 135 | 582 | 140 | 1,467 |
-| `admin` | **154** | 563 | 187 | 1,852 | not measured |  |  |  |
+| `admin` | **154** | 563 | 187 | 1,852 | 137 | 601 | 127 | 1,497 |
 | `unread-feed` | **204** | **2,563** † | 189 | † | 124 | 634 | 129 | 1,294 |
-| `feed-pages` | **186** | 549 | 201 | 1,617 | not measured |  |  |  |
+| `feed-pages` | **186** | 549 | 201 | 1,617 | 124 | 573 | 127 | 1,228 |
 | `feed-pages-json` | **1,143** | 655 | 2,103 | 1,587 | 129 | 590 | 129 | 1,250 |
-| `receipts` | **150** | 559 | 141 | 1,676 | not measured |  |  |  |
-| `barrier-reads` | 127 | 575 | 129 | 1,635 | not measured |  |  |  |
+| `receipts` | **150** | 559 | 141 | 1,676 | 129 | 583 | 130 | 1,222 |
+| `barrier-reads` | 127 | 575 | 129 | 1,635 | 128 | 613 | 132 | 1,233 |
 | `invalid-batches` | **1,146** | 1,314 | 1,837 | 1,306 | 125 | 634 | 129 | 1,265 |
 | `invalid-json` | **7,371** | 626 | **31 of 35** | 2,797 | 124 | 596 | 134 | 1,228 |
 | `empty-batches` | **404** | 579 | 380 | 1,664 | 125 | 624 | 134 | 1,272 |
-| `empty-messages` | **1,928** | 555 | 2,314 | 1,799 | not measured |  |  |  |
+| `empty-messages` | **1,928** | 555 | 2,314 | 1,799 | 124 | 595 | 126 | 1,198 |
 | `slow-bodies` | **2,448** | 1,448 | 2,271 | 1,719 | 135 | 834 | 133 | 1,892 |
 | `idle-connections` | **163** | 553 | 1,203 | 1,307 | 127 | 596 | 130 | 1,234 |
 | `refused-links` | **180** | 677 † | 173 | † | **195** | 754 † | 230 | † |
@@ -57,6 +57,11 @@ its memory or data. Every honest transfer was answered in the end, in every run.
 Before, `resets` also wrote 47 KB/s of log, and `refused-links` 74 MB/s of history on each replica. After, no log grew by more than 200 bytes a second.
 
 ## What still misses
+
+Four of the 28 miss the p99. None misses another criterion, though `refused-links` showed its rejoin (1.5 s) only in a run of one second.
+
+`fake-key-few` (168 ms) and `unread-documents` (156 ms) ran while the host withheld 126 s of CPU time from the machine in 53 s, the most of any run. That may be the
+cause, since the larger `fake-key` passed. They were not run again, so they count as misses.
 
 `refused-links` and `new-clients` send valid requests, and the [default limits](../docs/limits.md#choosing-them) let any member burst 1.6 million transfers, so
 that a bank's file of a million goes through. For those first seconds the attack is simply overload by one member, and the others wait 154 to 195 ms. The burst of
