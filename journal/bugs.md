@@ -205,3 +205,5 @@ that failed first.
 | A client waited for ever at a gateway whose history had hung (2 seeds in 10,000). | Its batches held repeats, the gateway still said that it served, and clients no longer leave because answers are slow. | A gateway whose repeats get no work for 5 s stops serving (`members_leave_a_gateway_whose_history_is_stuck`). |
 | An empty replica of 100 million accounts was killed for lack of memory while it fetched a snapshot. | It was offered a newer one, and made room for that before it dropped the first: three ledgers at once. | [It drops the first before](incremental-snapshots.md#what-frequent-snapshots-would-have-broken). Only a run on large machines shows it; there is no small test. |
 | A real overload raised no alarm. | `KestrelOverloaded` counted refusals, which clients that keep to their credit do not cause. | It also fires when `queue_delay_seconds` averages over 50 ms. In the timed simulation that is 4 ms at 87% of capacity, 280 ms with one member flooding, and 1.1 s at 130%. |
+| Under loss on a busy machine, the load fell back to TCP and the p99 reached 1.2 s. | The datagrams' window shrank twice over in every late round. | It shrinks from its own size, and then waits a round. Found by `bench --loss 1 --congestion-control cubic`; see [packet loss](packet-loss.md). |
+| On paths with round trips over 115 ms, copies hardly helped. | The window took quinn's first guess of 100 ms for the path's base delay. | The base comes from samples alone. Found by `bench --loss 1` on a network with long delays. |

@@ -38,6 +38,37 @@ stand-ins for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site
 
 At 1% each TCP path is waiting for a repair more than half of the time, so all three often are. A datagram's loss holds up nothing else.
 
+## On real processes
+
+**None of these is from a quiet machine, and each is one run of 8 to 10 s**, at 60,000/s. They show the size of the gain, and do not
+show that the targets (130 and 150 ms; 140 in outages) are met. `docs/figures/loss` repeats them.
+
+| Worst site's p99, p99.9 in ms; cores of the leader and a follower | No loss | 1% | 1% in outages of 20 ms |
+|---|---|---|---|
+| `c32e0ba`, alone on a host that stole CPU time | 134, 145; 1.46, 1.29 | 149, 161; 1.67, 1.42 | 142, 149; 1.81, 1.60 |
+
+The rest ran without link-time optimisation and with 300,000 accounts, on a machine that others half filled. Lossless runs there gave a p99
+of 130 to 350 ms, and runs with loss in its busiest minutes up to 590. These are from its calmer minutes.
+
+| | Floor | p99, p99.9 |
+|---|---|---|
+| 1%, TCP alone (`--block-udp`) | 115 | 289, 303 |
+| 1%, redundant TCP paths | 115 | 230, 263 |
+| 1%, datagrams | 115 | 154, 165 |
+| 1%, datagrams, CUBIC forced | 115 | 131, 153 |
+| 0.1%, datagrams | 115 | 135, 145 |
+| 1% in outages, datagrams | 115 | 141, 149 |
+| Oceans at 1%; in outages | 184 | 203, 217; 212, 220 |
+| Continent at 1%; in outages, in a busy minute | 46 | 65, 99; 196, 272 |
+
+With no loss, the commits before and after ran side by side at 15,000/s, twice: p99 128.5 against 126.3 and 143.8 against 142.7, and a follower's cores
+0.74 against 0.77 and 0.53 against 0.52. At 1% the leader sends about 230 Mbit/s in place of 83.
+
+Oceans first gave 858 ms, which the simulation could not have shown. quinn reports the first acknowledgement before it replaces its guess
+of 100 ms for the round trip, so the window took every longer path for one with a queue. Its base now comes from samples alone.
+
+The fuzz target `datagram` ran 800,000 inputs under libFuzzer with no finding.
+
 ## How the datagrams came to be as they are
 
 **Redundancy is on only while packets are being lost.** Heartbeats always go as datagrams as well as by TCP, and gaps in their numbers
@@ -77,6 +108,10 @@ the link's next life.
 
 ## What is left
 
+- **Losing the leader at 1% loss is no better than with TCP alone, and probably worse:** the longest stall was 625 to 1,100 ms in five runs, against 540 to
+  870 in three. Our guess is that the backlog gets few copies, and that a 64 KB message which lacks one fragment then goes whole through a
+  cold TCP connection. Repairing fragments by datagram first would test that. Sparing light senders' windows did not help.
+- Nothing here has been measured at 2,000,000/s, where each message is now copied once more on its way to the stream.
 - Each datagram is a system call. `sendmmsg`, segmentation offload and packets of 1,450 bytes in place of 1,200 are untried.
 - Where copies do not fit, a loss still costs a round trip, and so it does where UDP is blocked. There the peak needs BBR on a lossy network.
 - History and snapshots stay on TCP, so catching up over a lossy network is slow under CUBIC.
