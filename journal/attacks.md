@@ -58,10 +58,10 @@ Before, `resets` also wrote 47 KB/s of log, and `refused-links` 74 MB/s of histo
 
 ## What still misses
 
-Four of the 28 miss the p99. None misses another criterion, though `refused-links` showed its rejoin (1.5 s) only in a run of one second.
+Four of the 28 missed the p99 in their first run, and two still do. None misses another criterion, though `refused-links` showed its rejoin (1.5 s) only in a run of one second.
 
 `fake-key-few` (168 ms) and `unread-documents` (156 ms) ran while the host withheld 126 s of CPU time from the machine in 53 s, the most of any run. That may be the
-cause, since the larger `fake-key` passed. They were not run again, so they count as misses.
+cause. Three further runs of 10 s each on `ebfb873` gave 134, 124 and 129 ms for the first and 139, 130 and 138 for the second, and met the other criteria too.
 
 `refused-links` and `new-clients` send valid requests, and the [default limits](../docs/limits.md#choosing-them) let any member burst 1.6 million transfers, so
 that a bank's file of a million goes through. For those first seconds the attack is simply overload by one member, and the others wait 154 to 195 ms. The burst of

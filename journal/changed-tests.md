@@ -170,3 +170,4 @@ bounded, a refusal of any other member fails the test too.
 | In every seed of the simulator, the first two clients also send through the real client, about a third as many batches again. So each seed has a new schedule | It had only a stand-in, which is told which replicas are healed | The stand-ins send as before, and no fault, limit or check was removed. Replies on streams pass the same oracles. New: each request ends once, with a gateway's answer, within the same 15 and 30 s. One that was told *over bound* or *history missing* is excused until all is healed, and for good under tight limits or retention; the stand-ins always excuse it | A second engineer: stricter. The stand-ins' checks were moved, not changed, and the excuses cover only the new requests. Those count as progress within the 15 s, but the 30 s still bind every errand. |
 | Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | A second engineer: obsolete by the stream, but **not as strict.** Nothing demanded that the sound call beside a malformed one be answered, or that calls in one pause keep their client numbers and their own answers. `test_rules.py` now demands both, and passes. The large batch is still over its limit, with the same assertions. |
 | The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | A second engineer, by the test as it stands: both drafts were wrong, since neither reached the credit. A timeout or a member's own limit fails it, and both balances must be exact. It cannot tell the credit from the member's share of memory, which is refused in the same words. |
+| When a swamped run of the simulator ends, a replica may lack the block after its newest, if a peer proves that newest block by later ones | Seeds 542330 and 577547, of 100,000, ended while a replica had filled in its history up to a block whose certificate is a later block's. Its answer, *try again*, was true. Swamped runs do not wait for archiving | Other runs are unchanged, and a swamped one was already excused its gaps | A second engineer: the cause is confirmed in both traces, and no promise breaks. The first form would have excused lost certificates too, so a peer must now prove that height, as the review proposed |

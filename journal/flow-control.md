@@ -64,5 +64,32 @@ That is five mechanisms for fourteen. The constants fell much less: not at all i
 - A light member still waited for the whole of a flooder's block. Under overload, light members now get a small block of their own in front of it. In the simulation on eight cores the
   others then wait 140, 131 and 131 ms beside 1, 10 and 20 flooders.
 
+## On real cores
 
+**The step is far slower than before, and this is not fixed yet.** The simulation had said 250 ms. These are short runs of `docs/figures/brief` on one 32-core VM, on `c32e0ba` and `c983fd6`.
+In most of them the host withheld a quarter of a core to a core. The old design was not run beside them, so its figures are the first round's. Every answer was right.
 
+| Worst site's p99, ms | Old design | Blocks of 10 ms, the default | 20 ms | 30 ms | Target |
+|---|---|---|---|---|---|
+| A step from 15,000/s to 1,000,000/s, for 4 or 5 s | 670 | **5,608, 5,851**; 2,502 † | 203; 204 †, 2,626 † | 232, 207 | 250 |
+| A file of 200,000: its own longest wait; the others | 640 to 740; 131 to 144 | 369; 158 | 310; 168 † | | 450; 130 |
+| The others, beside ten members that offer 2,500,000/s | 170 to 267, beside smaller floods | 237; 232 † | 253 † | 222 | 150 |
+| Transfers a second in that flood | | about 700,000 | 1,263,000 † | 1,588,000 | |
+| One member floods four cores at 10,000/s: the others; transfers a second | 197; 252,000 | | 402; 287,000 † | | 150 |
+| `ordered` and `serial` at 250,000/s | 5,500 and 11,000 | 211 and 442 | | | 206 and 469 |
+| The default run for 8 s on `ebfb873`: p99; p99.9 | 122; 125 | 124.3, 123.4, 126.1; 131, 133, 131 | | | no worse |
+
+† With a trial rule, in which the gain follows the least latency of the last trip.
+
+The size of blocks is `tuning.block_work_max_us`. With 10 ms the leader's executor could do 1.1 to 1.6 million a second, and the gain held the rate at 500,000 to 900,000.
+Blocks took 75 to 134 ms to become final, against an allowance of about 81. We think that the allowance, which is counted in blocks' execution time, leaves no room for what a real block costs besides:
+copying, sending, decoding and fresh pages. The gain then falls quickly and rises by a few percent a trip, and smaller blocks cost more for each transfer.
+
+- **We guessed that the delay was noise**, which a minimum over one trip would filter, as in CoDel. It did not cure the step, nor did 30 ms more of allowance (2,866 ms). Neither was kept.
+- **Small blocks bought the light members nothing on real cores**: 237 ms beside a flood with 10 ms, and 222 with 30. In the simulation they buy a great deal, so it lacks some cost.
+- We first read a goodput of 32% on four cores as a collapse. That run also had the 60,000/s of 900 members on those cores, which alone takes most of them.
+
+We did not raise the default. The scenarios that hold light members to 150 ms, and to 250 beside a slow majority, were written for 10 ms, and pinning them there would leave the default untested.
+Until the cause is fixed, a cluster that must take a million a second should set `tuning.block_work_max_us = 30000`.
+
+Not yet done: the minute-long overloads, ten runs of the step, a run alternating with the old design, and taking out each rule in turn to see a test fail.

@@ -81,6 +81,14 @@ impl World {
         let damaged = self.machines[replica.index()].taint.damaged;
         let mut staying = history.gaps();
         staying.retain(|gap| self.scenario.is_swamped() || self.may_stay(&history, gap));
+        // A block that came from a peer may be proven there by later ones, which a swamped replica
+        // need not have archived yet.
+        let (newest, next) = (history.newest(), history.newest().next());
+        let processes = self.machines.iter().flat_map(|machine| &machine.process);
+        let mut proofs = processes.flat_map(|it| it.node.history.finality(newest));
+        if self.scenario.is_swamped() && proofs.any(|proof| !proof.descendants.is_empty()) {
+            staying.push(next..=next);
+        }
         for height in (1..=history.newest().0).map(Height) {
             match history.finality(height) {
                 Ok(finality) => {
