@@ -115,7 +115,7 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
 }
 
 fn table(reports: &[Option<Report>]) -> String {
-    let heading = "replica  role          term     ordered    executed       final  state digest  release  rules up to";
+    let heading = "replica  role          term     ordered    executed       final  state digest  release   runs rules";
     let rows = reports.iter().enumerate().map(|(id, report)| match report {
         Some(report) => format!("{id:>7}  {}", row(report)),
         None => format!("{id:>7}  unreachable"),
@@ -150,10 +150,10 @@ fn row(report: &Report) -> String {
         Standing::Draining => "draining",
     };
     let Report { term, ordered, executed, final_height, final_digest, .. } = report;
-    let Versions { release, rules_max, .. } = &report.versions;
+    let Versions { release, supported_rules, .. } = &report.versions;
     format!(
         "{role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}  \
-         {release:<7}{rules_max:>13}"
+         {release:<7}{supported_rules:>13}"
     )
 }
 
@@ -161,9 +161,10 @@ fn row(report: &Report) -> String {
 fn rules(reports: &[Option<Report>]) -> String {
     let reached = reports.iter().flatten();
     let in_force = reached.map(|report| report.versions.rules).max().unwrap_or_default();
-    let newest = |report: &Option<Report>| report.as_ref().map(|it| it.versions.rules_max);
+    let sets = reports.iter().map(|report| report.as_ref().map(|it| it.versions.supported_rules));
+    let common = sets.reduce(|a, b| Some(a?.intersection(b?))).flatten();
     let sentence = format!("Rules version {in_force} is in force.");
-    match reports.iter().map(newest).min().flatten().filter(|common| *common > in_force) {
+    match common.map(|set| set.highest()).filter(|common| *common > in_force) {
         Some(common) => format!(
             "{sentence} Every replica can run version {common}: once you will not roll back, \
              run `kestrel rules activate {common}`."

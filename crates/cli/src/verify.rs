@@ -14,8 +14,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Ledger, Options};
 use kestrel_store::{Disk, RealDisk, backup::Manifest, history::StoredBlock, snapshot};
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Header, Height, RulesVersion,
-    Verifier,
+    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Header, Height, RulesSet, Verifier,
 };
 use rayon::prelude::*;
 
@@ -83,7 +82,7 @@ impl<D: Disk> Part<D> {
             "the backup is of cluster {found:.12}, and the profile of {expected:.12}"
         );
         manifest.end.verify(verifier).context("the backup's last header is not certified")?;
-        manifest.end.header.require_rules(RulesVersion::KNOWN_MAX)?;
+        manifest.end.header.require_rules(RulesSet::KNOWN)?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
         Ok(Self { disk, manifest, follows: None })
     }
@@ -251,8 +250,7 @@ fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
         openings.sort_unstable_by_key(|opening| opening.account);
         openings
     };
-    for (ours, theirs) in ledger.try_execute(&blocks, RulesVersion::KNOWN_MAX)?.iter().zip(recorded)
-    {
+    for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.iter().zip(recorded) {
         ensure!(
             ours.header == theirs.header && openings(ours) == openings(theirs),
             "executing block {} gives another result than the one recorded",

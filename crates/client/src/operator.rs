@@ -2,7 +2,8 @@
 
 use kestrel_api::pb;
 use kestrel_types::{
-    AccountId, Balance, ClientId, Effect, Height, Request, RulesVersion, Support, Timestamp,
+    AccountId, Balance, ClientId, Effect, Height, Request, RulesSet, RulesVersion, Support,
+    Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -65,10 +66,14 @@ impl Client {
         let request = pb::GetStatusRequest {};
         let status =
             self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
-        let peers = status.peers.iter().map(|peer| (peer.replica, peer.rules_max));
-        let mut all = Vec::from_iter(peers.chain([(status.replica, Some(status.rules_max))]));
-        all.sort_unstable();
-        Ok(Support(all.into_iter().map(|(_, newest)| newest.map(RulesVersion)).collect()))
+        let set = |newest: Option<u32>, has_trial| {
+            Some(RulesSet { newest: RulesVersion(newest?), has_trial })
+        };
+        let peers = status.peers.iter().map(|it| (it.replica, set(it.rules_max, it.trial_rules)));
+        let mut all = Vec::from_iter(peers);
+        all.push((status.replica, set(Some(status.rules_max), status.trial_rules)));
+        all.sort_unstable_by_key(|(replica, _)| *replica);
+        Ok(Support(all.into_iter().map(|(_, set)| set).collect()))
     }
 
     /// For `kestrel backup`: a chunk of the snapshot at this height, or else the summary of the

@@ -60,7 +60,7 @@ impl Host {
             id: ReplicaId(id),
             incarnation: Incarnation(life),
             entropy: [id; 32],
-            rules_max: Default::default(),
+            supported_rules: Default::default(),
             signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
             verifier: Arc::new(Credulous),
             tuning: Tuning { retained_blocks_max: 8, snapshot_gap_blocks: 8, ..Tuning::default() },

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_ledger::{Checkpoint, Ledger, Options, Restore};
 use kestrel_replica::{Envelope, Message};
-use kestrel_types::{Block, BlockId, Height, RulesVersion, Term, codec};
+use kestrel_types::{Block, BlockId, Height, RulesSet, Term, codec};
 
 use crate::{
     host::{Host, genesis},
@@ -28,7 +28,7 @@ pub(crate) fn envelopes() -> Vec<Vec<u8>> {
 pub(crate) fn block(bytes: &[u8]) {
     let id = BlockId { term: Term(1), height: Height(1) };
     let (mut ledger, blocks) = (genesis(), [Block { id, bytes: bytes.to_vec().into() }]);
-    let Ok(executed) = ledger.try_execute(&blocks, RulesVersion::KNOWN_MAX) else { return };
+    let Ok(executed) = ledger.try_execute(&blocks, RulesSet::KNOWN) else { return };
     ledger.rollback(Height(0));
     assert_eq!(ledger.execute(&blocks), executed);
     ledger.finalize(id.height);

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kestrel_types::{
-    Block, ClusterId, Digest, Effect, Executed, Header, Height, RulesVersion, UpgradeNeeded,
+    Block, ClusterId, Digest, Effect, Executed, Header, Height, RulesSet, UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
@@ -65,19 +65,29 @@ impl Ledger {
         &self.headers[0]
     }
 
-    /// Executes blocks speculatively, each under the rules that its parent names. Nothing in their
-    /// bytes can make this fail, except that one activates rules above `rules_max` or unknown to
-    /// this build. No block is executed under those, and the ledger must then be thrown away.
+    /// Executes blocks speculatively, each under the rules that its parent names, for as long as
+    /// those are among `supported_rules`. Nothing else in their bytes can make it stop short.
     ///
     /// # Panics
     ///
-    /// If their heights do not follow the [`tip`](Self::tip)'s one by one.
+    /// If it can go on from the [`tip`](Self::tip), and their heights do not follow that one by one.
+    pub fn execute_while_supported(
+        &mut self,
+        blocks: &[Block],
+        supported_rules: RulesSet,
+    ) -> Vec<Arc<Executed>> {
+        self.execute_by(blocks, supported_rules, |rules, block, _| execute(rules, block))
+    }
+
+    /// The same for blocks that are known to be final, so that it is an error if any of them
+    /// activates other rules.
     pub fn try_execute(
         &mut self,
         blocks: &[Block],
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
     ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
-        self.execute_by(blocks, rules_max, |rules, block, _| execute(rules, block))
+        let executed = self.execute_while_supported(blocks, supported_rules);
+        self.tip().require_rules(supported_rules).map(|()| executed)
     }
 
     /// [`try_execute`](Self::try_execute) for tests and benchmarks, which make their own blocks.
@@ -86,7 +96,7 @@ impl Ledger {
     ///
     /// Also if a block activates rules that this build does not know.
     pub fn execute(&mut self, blocks: &[Block]) -> Vec<Arc<Executed>> {
-        self.try_execute(blocks, RulesVersion::KNOWN_MAX).expect("the rules are known")
+        self.try_execute(blocks, RulesSet::KNOWN).expect("the rules are known")
     }
 
     /// Executes blocks that are known to be final, and makes them so. `states` is the `state` of
@@ -104,7 +114,7 @@ impl Ledger {
         &mut self,
         blocks: &[Block],
         states: &[Digest],
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
     ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
         assert_eq!(self.headers.len(), 1, "no block is speculative");
         assert_eq!(blocks.len(), states.len() + 1, "only the last state is computed");
@@ -115,7 +125,7 @@ impl Ledger {
             self.headers[0] = executed[executed.len() - 1].header;
             self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
             self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
-            self.tip().require_rules(rules_max)?;
+            self.tip().require_rules(supported_rules)?;
         }
         Ok(executed)
     }
@@ -123,17 +133,16 @@ impl Ledger {
     pub(crate) fn execute_by(
         &mut self,
         blocks: &[Block],
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
         executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
-    ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
+    ) -> Vec<Arc<Executed>> {
         let mut executed = Vec::new();
-        while executed.len() < blocks.len() {
+        while executed.len() < blocks.len() && self.tip().require_rules(supported_rules).is_ok() {
             let run = self.run(&blocks[executed.len()..], &[], &executor);
             self.headers.extend(run.iter().map(|executed| executed.header));
             executed.extend(run);
-            self.tip().require_rules(rules_max)?;
         }
-        Ok(executed)
+        executed
     }
 
     /// Executes at least the first of the blocks, and none that follows an activation.
@@ -146,7 +155,10 @@ impl Ledger {
         let parent = *self.tip();
         let heights = (parent.height.0 + 1..).map(Height).take(blocks.len());
         assert!(blocks.iter().map(|block| block.id.height).eq(heights), "blocks follow the tip");
-        assert!(parent.next_rules.is_known(), "no block is executed under unknown rules");
+        assert!(
+            RulesSet::KNOWN.contains(parent.next_rules),
+            "no block is executed under unknown rules"
+        );
 
         let Self { state, forest, openings, pool, .. } = self;
         let stages = Stages { state, forest, openings, trusted };

@@ -8,8 +8,7 @@
 use std::sync::Arc;
 
 use kestrel_types::{
-    Block, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, RulesVersion,
-    Transfer,
+    Block, Effect, Executed, LINKED_TRANSFERS_MAX, MemberId, Operation, Refusal, RulesSet, Transfer,
 };
 
 use crate::{
@@ -122,10 +121,9 @@ impl Ledger {
         rival: &dyn Rival,
         requests_min: usize,
     ) -> Vec<Arc<Executed>> {
-        let executed = self.execute_by(blocks, RulesVersion::KNOWN_MAX, |rules, block, lanes| {
+        self.execute_by(blocks, RulesSet::KNOWN, |rules, block, lanes| {
             execute(rules, block, rival, requests_min, lanes)
-        });
-        executed.expect("the rules are known")
+        })
     }
 }
 

@@ -14,7 +14,7 @@ use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currencies, Currency,
     Digest, Effect, Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation,
-    Outcome, Request, RequestTree, RulesVersion, Timestamp,
+    Outcome, Request, RequestTree, RulesSet, Timestamp,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -44,7 +44,7 @@ pub struct Model {
     /// What genesis and the operator have created. Balances must always add up to it.
     money: Vec<(Currency, i128)>,
     /// What the last block attests.
-    support: Vec<Option<RulesVersion>>,
+    support: Vec<Option<RulesSet>>,
     secret: [u8; 32],
     limits: Limits,
 }

@@ -207,7 +207,10 @@ impl Model {
                 refuse_if([
                     (rules <= self.header.next_rules, RulesNotNewer),
                     (2 * counted.len() <= self.support.len(), RulesUnsupported),
-                    (counted.iter().any(|it| it.is_none_or(|it| it < rules)), RulesUnsupported),
+                    (
+                        counted.iter().any(|it| it.is_none_or(|it| !it.contains(rules))),
+                        RulesUnsupported,
+                    ),
                 ])?;
                 self.header.next_rules = rules;
             }

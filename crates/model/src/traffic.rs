@@ -6,8 +6,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
-    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesVersion, Seq, Support, Term, Ticket,
-    Timestamp, Transfer, codec,
+    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
+    Term, Ticket, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -119,7 +119,7 @@ impl Traffic {
     }
 
     fn support(&mut self) -> Support {
-        let (old, new) = (Some(RulesVersion::NEWEST), Some(RulesVersion::TRIAL));
+        let (old, new) = (Some(RulesSet::RELEASED), Some(RulesSet::KNOWN));
         let one = |_| [None, old, new, new, new, new, new, new][self.random.random_range(0..8)];
         Support((0..3).map(one).collect())
     }

@@ -40,8 +40,10 @@ pub fn boot<D: Disk>(
         Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
     let mut store = SnapshotStore::open(disk.clone())?;
     // To an older release a snapshot under newer rules looks damaged, and would be set aside.
-    let rules_max = config.rules_max;
-    store.kept().try_for_each(|file| file.summary().anchor.header().require_rules(rules_max))?;
+    let supported_rules = config.supported_rules;
+    store
+        .kept()
+        .try_for_each(|file| file.summary().anchor.header().require_rules(supported_rules))?;
     let mut history = History::open(disk.clone(), options.history)?;
 
     let (ledger, finality) = load(&mut store, &mut contents, &history.reader(), &options, genesis)?;
@@ -52,7 +54,7 @@ pub fn boot<D: Disk>(
         let message = format!("the ledger belongs to cluster {found}, and not to {expected}");
         return Err(Fatal::Unusable(message));
     }
-    start.require_rules(rules_max)?;
+    start.require_rules(supported_rules)?;
     let blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
@@ -64,7 +66,7 @@ pub fn boot<D: Disk>(
     };
 
     history.skip_to(start);
-    let mut execution = ExecutionWorker::new(ledger, finality, rules_max, &options);
+    let mut execution = ExecutionWorker::new(ledger, finality, supported_rules, &options);
     let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
     execution.ledger().set_options(options.ledger);
     // The next snapshot will remove the older one, which that replay may have needed.
@@ -99,7 +101,7 @@ pub fn boot<D: Disk>(
         resolver: Resolver::new(history.reader()),
         archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
         snapshot_reader: store.reader(),
-        snapshots: SnapshotWorker::new(store, verifier, rules_max, &options, save)?,
+        snapshots: SnapshotWorker::new(store, verifier, supported_rules, &options, save)?,
     })
 }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_replica::{Event, ExecutionJob};
-use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, Height, RulesVersion};
+use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, Height, RulesSet};
 
 use crate::{Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
@@ -28,9 +28,9 @@ pub enum ExecutionWork {
 /// Executes, undoes and finalises blocks, and picks the moments for snapshots.
 pub struct ExecutionWorker {
     ledger: Ledger,
-    /// The replica stops at a block that activates newer rules than these, even a speculative one.
-    /// It could never learn that the block is final if that came about through a descendant.
-    pub(crate) rules_max: RulesVersion,
+    /// Blocks that follow an activation of other rules are dropped. The replica sees that from the
+    /// activation's header, and hands them over again only after a rollback.
+    pub(crate) supported_rules: RulesSet,
     /// Proves the ledger's final header.
     finality: Option<Finality>,
     staged: Option<Box<(Ledger, Finality)>>,
@@ -49,13 +49,13 @@ impl ExecutionWorker {
     pub(crate) fn new(
         ledger: Ledger,
         finality: Option<Finality>,
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
         options: &Options,
     ) -> Self {
         Self {
             last_snapshot: *ledger.final_header(),
             ledger,
-            rules_max,
+            supported_rules,
             finality,
             staged: None,
             schedule: options.schedule,
@@ -115,7 +115,7 @@ impl ExecutionWorker {
     }
 
     /// Executes `first` and the blocks that are queued right behind it.
-    fn execute(&mut self, first: Block, now: Duration) -> Result<(), Fatal> {
+    fn execute(&mut self, first: Block, now: Duration) {
         let mut bytes = first.bytes.len();
         let mut blocks = vec![first];
         while let Some(ExecutionWork::Job(ExecutionJob::Execute(next))) = self.queue.front()
@@ -125,10 +125,9 @@ impl ExecutionWorker {
             blocks.push(next.clone());
             self.queue.pop_front();
         }
-        self.unreported = self.ledger.try_execute(&blocks, self.rules_max)?;
+        self.unreported = self.ledger.execute_while_supported(&blocks, self.supported_rules);
         let requests: usize = self.unreported.iter().map(|block| block.effects.len()).sum();
         self.busy_until = now + self.slowdown * requests as u32;
-        Ok(())
     }
 
     fn install(&mut self, wanted: bool) {
@@ -178,7 +177,7 @@ impl Worker for ExecutionWorker {
             self.unreported.drain(..).for_each(|block| out(Work::Replica(Event::Executed(block))));
             let Some(work) = self.queue.pop_front() else { return Ok(None) };
             match work {
-                ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now)?,
+                ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now),
                 ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
                 ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
                     // Each checkpoint grows while it lives, so none waits behind another.

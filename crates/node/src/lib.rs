@@ -88,7 +88,7 @@ impl From<Command> for Work {
             Command::Archive(job) => Self::Archive(ArchiveWork::Job(job)),
             Command::Snapshot(job) => Self::Snapshot(SnapshotWork::Job(job)),
             Command::Notice(notice) => Self::Notice(notice),
-            Command::Halt(divergence) => Self::Log(LogWork::Halt(divergence)),
+            Command::Halt(reason) => Self::Log(LogWork::Halt(reason)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use kestrel_replica::{Divergence, Event, LogJob};
+use kestrel_replica::{Event, Halt, LogJob};
 use kestrel_store::{Disk, Log};
 use kestrel_types::Height;
 
@@ -18,8 +18,8 @@ pub enum LogWork {
     Job(LogJob),
     /// A snapshot at this height is durable, and so is the history up to it.
     Compact(Height),
-    /// Keep this evidence, and stop.
-    Halt(Box<Divergence>),
+    /// Keep any evidence, and stop.
+    Halt(Halt),
 }
 
 /// Makes a replica's promises durable.
@@ -66,7 +66,8 @@ impl<D: Disk> Worker for LogWorker<D> {
                     let older = mem::replace(&mut self.snapshot, height).min(height);
                     out(Work::Snapshot(SnapshotWork::Discard(self.log.compact(older))));
                 }
-                LogWork::Halt(divergence) => {
+                LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
+                LogWork::Halt(Halt::Diverged(divergence)) => {
                     return Err(quarantine::diverged(&self.disk, *divergence));
                 }
             }

@@ -40,7 +40,12 @@ pub(crate) fn replay<D: Disk>(
         done.iter().try_for_each(|block| history.append(block))?;
         rest = &rest[done.len()..];
     }
-    execute(disk, rest, execution)?;
+    let supported_rules = execution.supported_rules;
+    check_all(
+        disk,
+        rest,
+        execution.ledger().execute_while_supported(&blocks(rest), supported_rules),
+    )?;
     let height = execution.final_state().header().height;
     execution.ledger().rollback(height);
     Ok((blocks(rest), save))
@@ -70,8 +75,9 @@ fn redo(
 ) -> Result<Vec<FinalBlock>, Fatal> {
     let trusted = run[..run.len() - 1].iter().filter_map(|logged| logged.header);
     let states: Vec<_> = trusted.map(|header| header.state).collect();
-    let rules_max = execution.rules_max;
-    let done = check_all(disk, run, execution.ledger().redo(&blocks(run), &states, rules_max)?)?;
+    let supported_rules = execution.supported_rules;
+    let done =
+        check_all(disk, run, execution.ledger().redo(&blocks(run), &states, supported_rules)?)?;
     execution.note_final(&done);
     Ok(done)
 }
@@ -82,8 +88,8 @@ fn execute(
     log: &[Logged],
     execution: &mut ExecutionWorker,
 ) -> Result<Vec<FinalBlock>, Fatal> {
-    let rules_max = execution.rules_max;
-    check_all(disk, log, execution.ledger().try_execute(&blocks(log), rules_max)?)
+    let supported_rules = execution.supported_rules;
+    check_all(disk, log, execution.ledger().try_execute(&blocks(log), supported_rules)?)
 }
 
 fn is_certified(logged: &Logged) -> bool {

@@ -81,6 +81,14 @@ impl Certifier {
         Some(Ok(blocks))
     }
 
+    /// Whether a certificate shows that the chain's block at this height is final, although it or a
+    /// block above it may not have been executed.
+    pub(crate) fn proves(&self, chain: &Chain, height: Height) -> bool {
+        let mut above =
+            self.waiting.range(height..).map(|(_, certificate)| certificate.claim.block);
+        height <= chain.final_height() || above.any(|block| chain.contains(block))
+    }
+
     pub(crate) fn newest(&self) -> Option<&Certificate> {
         self.newest.as_ref()
     }

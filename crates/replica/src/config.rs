@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
     Block, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance, ReplicaId,
-    RulesVersion, Signature, Verifier,
+    RulesSet, Signature, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,8 @@ pub struct Config {
     pub signer: Signer,
     /// Checks the others', and knows how many there are.
     pub verifier: Arc<dyn Verifier>,
-    /// The newest rules that it can run.
-    pub rules_max: RulesVersion,
+    /// The rules that it can run.
+    pub supported_rules: RulesSet,
     /// Its timers and bounds.
     pub tuning: Tuning,
 }

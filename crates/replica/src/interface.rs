@@ -9,7 +9,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_types::{
     Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
-    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timestamp, codec,
+    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timestamp, UpgradeNeeded,
+    codec,
 };
 
 use crate::message::{Envelope, Message, Route};
@@ -147,7 +148,16 @@ pub enum Command {
     /// Something worth logging or counting.
     Notice(Notice),
     /// Stop serving. The replica does nothing after this.
-    Halt(Box<Divergence>),
+    Halt(Halt),
+}
+
+/// Why a replica cannot go on. Each reason rests on a final block.
+#[derive(Debug)]
+pub enum Halt {
+    /// It computed another header for that block than a majority did.
+    Diverged(Box<Divergence>),
+    /// That block activates rules that it lacks.
+    Upgrade(UpgradeNeeded),
 }
 
 /// The end of a call.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_types::{
     Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Provenance, ReplicaId,
-    RulesVersion, Term, Ticket, Vote,
+    RulesSet, Term, Ticket, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -137,8 +137,8 @@ pub struct Pulse {
     pub echo: Option<Duration>,
     /// What the sender can do.
     pub standing: Standing,
-    /// The newest rules that it can run.
-    pub rules_max: RulesVersion,
+    /// The rules that it can run.
+    pub supported_rules: RulesSet,
     /// What it knows of its disk. This matters only while it is recovering.
     pub provenance: Provenance,
     /// The newest generation of each replica that it has on disk.

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, RulesVersion, Support, Term};
+use kestrel_types::{Incarnation, ReplicaId, RulesSet, Support, Term};
 
 use crate::{
     config::Tuning,
@@ -25,7 +25,7 @@ const UNMEASURED: Duration = Duration::from_millis(150);
 pub(crate) struct Peers {
     me: Endpoint,
     /// The newest rules that this replica can run.
-    rules_max: RulesVersion,
+    supported_rules: RulesSet,
     /// By id. This replica's own entry stays blank.
     peers: Vec<Peer>,
     /// A peer that has been silent for this long is taken to be gone.
@@ -63,11 +63,16 @@ impl Peers {
     pub(crate) fn new(
         me: Endpoint,
         replicas: usize,
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
-        Self { me, rules_max, peers, silence: tuning.election_timeout + 2 * tuning.pulse_interval }
+        Self {
+            me,
+            supported_rules,
+            peers,
+            silence: tuning.election_timeout + 2 * tuning.pulse_interval,
+        }
     }
 
     /// Lets a message through only if both its ends are current.
@@ -145,8 +150,8 @@ impl Peers {
         self.me
     }
 
-    pub(crate) fn rules_max(&self) -> RulesVersion {
-        self.rules_max
+    pub(crate) fn supported_rules(&self) -> RulesSet {
+        self.supported_rules
     }
 
     pub(crate) fn replicas(&self) -> usize {
@@ -186,10 +191,10 @@ impl Peers {
         self.live_heartbeat(id, now).map(|heartbeat| heartbeat.standing)
     }
 
-    /// The newest rules that each replica can run, going by those that are live.
+    /// The rules that each replica can run, going by those that are live.
     pub(crate) fn support(&self, now: Duration) -> Support {
-        let theirs = |id| self.live_heartbeat(id, now).map(|heartbeat| heartbeat.rules_max);
-        let of = |id| if id == self.me.replica { Some(self.rules_max) } else { theirs(id) };
+        let theirs = |id| self.live_heartbeat(id, now).map(|heartbeat| heartbeat.supported_rules);
+        let of = |id| if id == self.me.replica { Some(self.supported_rules) } else { theirs(id) };
         Support(self.all().map(of).collect())
     }
 

@@ -66,7 +66,7 @@ pub struct Status {
     pub window_bytes: usize,
     /// The replicas that its roll call would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
-    /// The newest rules that it and each live peer can run.
+    /// The rules that it and each live peer can run.
     pub support: Support,
     /// Whether it knows that some replica has joined the cluster. An empty disk learns that from
     /// the first peer that does.

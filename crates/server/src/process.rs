@@ -196,7 +196,7 @@ fn boot(
         entropy: rand::random(),
         signer: Box::new(move |claim| claim.sign(cluster, &signing_key)),
         verifier: Arc::new(config.keys()),
-        rules_max: config.rules_max(),
+        supported_rules: config.supported_rules(),
         tuning: config.tuning(),
     };
     let options = node_options(config);

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use kestrel_replica::{Standing, Status};
-use kestrel_types::{Height, Provenance, ReplicaId, RulesVersion, Term, Timestamp};
+use kestrel_types::{Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::usage::{Late, Summary};
@@ -79,8 +79,8 @@ pub struct Versions {
     pub release: String,
     /// The rules in force after its final height.
     pub rules: RulesVersion,
-    /// The newest rules that it can run.
-    pub rules_max: RulesVersion,
+    /// The rules that it can run.
+    pub supported_rules: RulesSet,
 }
 
 impl Versions {
@@ -88,7 +88,7 @@ impl Versions {
         Self {
             release: env!("CARGO_PKG_VERSION").into(),
             rules: status.final_header.next_rules,
-            rules_max: status.support.0[status.id.index()].expect("a replica knows itself"),
+            supported_rules: status.support.0[status.id.index()].expect("a replica knows itself"),
         }
     }
 }

@@ -43,7 +43,7 @@ impl World {
                 keys.sign(claim, replica)
             }),
             verifier: self.keys.clone(),
-            rules_max: self.upgrade.start(replica),
+            supported_rules: self.upgrade.start(replica),
             tuning: self.scenario.tuning.clone(),
         };
         let options = self.scenario.options(machine.boot);
@@ -122,8 +122,8 @@ impl World {
                 machine.replace_disk(SimDisk::new(), Loss::Emptied);
                 Death::Process
             }
-            (Fatal::Upgrade(_), _) => {
-                self.on_upgrade_needed(replica, lane)?;
+            (Fatal::Upgrade(needed), _) => {
+                self.on_upgrade_needed(replica, lane, *needed)?;
                 Death::Process
             }
             _ => {

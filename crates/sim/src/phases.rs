@@ -73,6 +73,7 @@ impl World {
     pub(crate) fn review(&mut self) -> Checked {
         self.agenda.after(REVIEW_INTERVAL, Happening::Review);
         self.answers.note_time(self.now());
+        self.check_stops()?;
         for replica in self.replicas() {
             if let Some(status) = self.status(replica) {
                 self.check_status(&status)?;

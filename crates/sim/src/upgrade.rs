@@ -6,7 +6,10 @@
 //! end, as one would that forwarded an operation of later rules.
 
 use kestrel_replica::{Envelope, Message};
-use kestrel_types::{Admin, Effect, Executed, Header, Operation, Outcome, ReplicaId, RulesVersion};
+use kestrel_types::{
+    Admin, Effect, Executed, Header, Height, Operation, Outcome, ReplicaId, RulesSet, RulesVersion,
+    UpgradeNeeded,
+};
 
 use crate::{
     Mark,
@@ -32,6 +35,8 @@ pub(crate) struct Upgrade {
     /// and the newest that it ever started.
     ever_ran: Vec<RulesVersion>,
     activation_was_sent: bool,
+    /// Replicas that stopped for want of the new rules, with the height that they blamed.
+    stops: Vec<(ReplicaId, Height)>,
 }
 
 impl Upgrade {
@@ -42,18 +47,26 @@ impl Upgrade {
         let release = |_| if dice.chance(done_already) { NEW } else { OLD };
         let installed = (0..replicas).map(release).collect();
         let (running, ever_ran) = (vec![OLD; replicas], vec![OLD; replicas]);
-        Self { dice, is_planned, installed, running, ever_ran, activation_was_sent: false }
+        Self {
+            dice,
+            is_planned,
+            installed,
+            running,
+            ever_ran,
+            activation_was_sent: false,
+            stops: Vec::new(),
+        }
     }
 
     pub(crate) fn is_planned(&self) -> bool {
         self.is_planned
     }
 
-    /// A replica starts. Returns the newest rules that it can run in this life.
-    pub(crate) fn start(&mut self, replica: ReplicaId) -> RulesVersion {
+    /// A replica starts. Returns the rules that it can run in this life.
+    pub(crate) fn start(&mut self, replica: ReplicaId) -> RulesSet {
         let (id, release) = (replica.index(), self.installed[replica.index()]);
         (self.running[id], self.ever_ran[id]) = (release, release.max(self.ever_ran[id]));
-        release
+        if release == NEW { RulesSet::KNOWN } else { RulesSet::RELEASED }
     }
 }
 
@@ -114,7 +127,13 @@ impl World {
 
     /// A replica stopped, or would not start, for want of newer rules. The operator gives it those,
     /// though during the storm perhaps only after another try, or one with an empty disk.
-    pub(crate) fn on_upgrade_needed(&mut self, replica: ReplicaId, lane: Option<Lane>) -> Checked {
+    pub(crate) fn on_upgrade_needed(
+        &mut self,
+        replica: ReplicaId,
+        lane: Option<Lane>,
+        needed: UpgradeNeeded,
+    ) -> Checked {
+        self.upgrade.stops.push((replica, needed.height.previous()));
         let Upgrade { dice, installed, running, activation_was_sent, .. } = &mut self.upgrade;
         let has_reason = *activation_was_sent && running[replica.index()] == OLD;
         ensure!(has_reason, KeepsRunning, "replica {replica} asked for an upgrade needlessly");
@@ -131,9 +150,33 @@ impl World {
         Ok(())
     }
 
-    /// A replica has reached this header, by executing or from a snapshot.
+    /// Only a final activation may stop a replica. Raft's commit can come before the certificate, so
+    /// a stop is judged once the block at its height is certified.
+    pub(crate) fn check_stops(&self) -> Checked {
+        for (replica, height) in &self.upgrade.stops {
+            let is_active = self.chain.header(*height).is_none_or(|it| it.next_rules == NEW);
+            ensure!(
+                is_active,
+                KeepsRunning,
+                "replica {replica} stopped at a block {height} that was replaced"
+            );
+        }
+        Ok(())
+    }
+
+    /// A replica has booted to this header, or has fetched a snapshot at it.
     pub(crate) fn check_rules(&self, replica: ReplicaId, header: &Header) -> Checked {
-        let can_run = header.next_rules <= self.upgrade.running[replica.index()];
+        self.check_can_run(replica, header.next_rules, header)
+    }
+
+    /// A replica may execute the block that activates rules that it lacks, and none under them.
+    pub(crate) fn check_can_run(
+        &self,
+        replica: ReplicaId,
+        rules: RulesVersion,
+        header: &Header,
+    ) -> Checked {
+        let can_run = rules <= self.upgrade.running[replica.index()];
         ensure!(can_run, OneOrder, "replica {replica} went on to rules that it lacks: {header:?}");
         Ok(())
     }

@@ -21,17 +21,9 @@ impl RulesVersion {
     /// The newest rules of this release. It runs all older ones too.
     pub const NEWEST: Self = Self::V1;
 
-    /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, without
+    /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
     /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
     pub const TRIAL: Self = Self(9999);
-
-    /// The limit of tools such as `audit`, which run whatever rules this build knows.
-    pub const KNOWN_MAX: Self = Self::TRIAL;
-
-    /// Whether this build can execute blocks under these rules.
-    pub fn is_known(self) -> bool {
-        self <= Self::NEWEST || self == Self::TRIAL
-    }
 }
 
 /// A new cluster starts with the newest rules.
@@ -55,13 +47,56 @@ impl FromStr for RulesVersion {
     }
 }
 
-/// The newest rules that each replica can run, by id, as the leader knew it when it cut a block.
+/// The versions of the rules that one program can run. The trial rules have the highest number, and
+/// say nothing of the versions between them and the newest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulesSet {
+    /// It holds every version up to this one.
+    pub newest: RulesVersion,
+    /// Whether it also holds [`RulesVersion::TRIAL`].
+    pub has_trial: bool,
+}
+
+impl RulesSet {
+    /// What a replica of this release runs, unless it is configured for a rehearsal.
+    pub const RELEASED: Self = Self { newest: RulesVersion::NEWEST, has_trial: false };
+
+    /// All that this build can execute. Tools such as `audit` run any of them.
+    pub const KNOWN: Self = Self { has_trial: true, ..Self::RELEASED };
+
+    /// Whether it holds this version.
+    pub fn contains(self, rules: RulesVersion) -> bool {
+        rules <= self.newest || (self.has_trial && rules == RulesVersion::TRIAL)
+    }
+
+    /// The highest version that it holds.
+    pub fn highest(self) -> RulesVersion {
+        if self.has_trial { RulesVersion::TRIAL } else { self.newest }
+    }
+
+    /// The versions that both hold.
+    #[must_use]
+    pub fn intersection(self, other: Self) -> Self {
+        Self { newest: self.newest.min(other.newest), has_trial: self.has_trial && other.has_trial }
+    }
+}
+
+/// As in `1`, `1-3` or `1-3,9999`.
+impl fmt::Display for RulesSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let from = if self.newest > RulesVersion::V1 { "1-" } else { "" };
+        let trial = if self.has_trial { format!(",{}", RulesVersion::TRIAL) } else { "".into() };
+        f.pad(&format!("{from}{}{trial}", self.newest))
+    }
+}
+
+/// The rules that each replica can run, by id, as the leader knew it when it cut a block.
 /// `None` stands for a replica that the leader had not heard from lately.
 ///
 /// It is part of the block, like the time, so that every replica gives an activation the same
 /// verdict whatever it can run itself. An empty one attests nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Support(pub Vec<Option<RulesVersion>>);
+pub struct Support(pub Vec<Option<RulesSet>>);
 
 impl Support {
     /// Whether all the replicas but those in `without` can run `rules`, and are a majority.
@@ -69,7 +104,7 @@ impl Support {
         let replicas = self.0.iter().zip((0..=u8::MAX).map(ReplicaId));
         let mut counted = replicas.filter(|(_, id)| !without.contains(id));
         counted.clone().count() >= quorum(self.0.len())
-            && counted.all(|(newest, _)| *newest >= Some(rules))
+            && counted.all(|(set, _)| set.is_some_and(|set| set.contains(rules)))
     }
 }
 
@@ -88,10 +123,10 @@ pub struct UpgradeNeeded {
 }
 
 impl Header {
-    /// Checks that a program that runs the rules up to `rules_max` can go on from this header.
-    pub fn require_rules(&self, rules_max: RulesVersion) -> Result<(), UpgradeNeeded> {
+    /// Checks that a program that runs the `supported` rules can go on from this header.
+    pub fn require_rules(&self, supported: RulesSet) -> Result<(), UpgradeNeeded> {
         let rules = self.next_rules;
-        if rules.is_known() && rules <= rules_max {
+        if supported.contains(rules) && RulesSet::KNOWN.contains(rules) {
             return Ok(());
         }
         Err(UpgradeNeeded { rules, height: Height(self.height.0.saturating_add(1)) })
@@ -117,10 +152,12 @@ mod tests {
 
     #[test]
     fn an_activation_needs_every_replica_that_is_not_left_out_and_a_majority() {
-        let (old, new) = (Some(RulesVersion(1)), Some(RulesVersion(2)));
+        let set = |newest, has_trial| Some(RulesSet { newest: RulesVersion(newest), has_trial });
+        let (old, new) = (set(1, false), set(2, false));
         for (support, without, allowed) in [
             (vec![new, new, new], vec![], true),
-            (vec![new, new, Some(RulesVersion(3))], vec![], true),
+            (vec![new, new, set(3, false)], vec![], true),
+            (vec![new, new, set(1, true)], vec![], false),
             (vec![new, new, old], vec![], false),
             (vec![new, new, None], vec![], false),
             (vec![new, new, old], vec![2], true),

@@ -11,7 +11,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, RulesVersion, codec};
+use kestrel_types::{Height, MemberId, RulesSet, codec};
 use serde_json::json;
 
 use crate::{init::ensure_empty, member::session::Connection};
@@ -47,7 +47,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
     let (_, end) = client.header(None).await?;
     let end = end.context("the cluster has certified no block yet")?;
-    end.header.require_rules(RulesVersion::KNOWN_MAX)?;
+    end.header.require_rules(RulesSet::KNOWN)?;
 
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };

@@ -26,7 +26,7 @@ pub(crate) struct Args {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Show the rules in force, and the newest that each replica can run.
+    /// Show the rules in force, and those that each replica can run.
     Show,
     /// Put newer rules in force. No replica can then go back to a release that lacks them.
     Activate {
@@ -56,12 +56,12 @@ async fn show(session: &Session) -> Result<ExitCode> {
     let (header, _) = session.wait("the newest header", session.client.header(None)).await?;
     let (rules, support) = (header.next_rules, session.client.support().await?);
     let text = format!("rules version {rules} is in force\n{}", describe(&support));
-    session.show(&json!({ "rules": rules, "rules_max": support }), text)
+    session.show(&json!({ "rules": rules, "supported_rules": support }), text)
 }
 
 fn describe(support: &Support) -> String {
-    let lines = support.0.iter().enumerate().map(|(id, newest)| match newest {
-        Some(newest) => format!("  replica {id} can run the rules up to version {newest}"),
+    let lines = support.0.iter().enumerate().map(|(id, set)| match set {
+        Some(set) => format!("  replica {id} can run these versions: {set}"),
         None => format!("  replica {id} has not been heard from lately"),
     });
     Vec::from_iter(lines).join("\n")

@@ -5,7 +5,7 @@
 
 use anyhow::Context;
 use kestrel_lab::cluster::eventually;
-use kestrel_types::{Refusal, RulesVersion};
+use kestrel_types::{Refusal, RulesSet, RulesVersion};
 
 use super::*;
 
@@ -125,7 +125,10 @@ async fn seven_are_upgraded_in_turn_and_one_is_rolled_back_before_the_activation
         assert_eq!(received(&cluster, id).await?, paid);
     }
     let shown = kestrel_json(&cluster.dir(), "rules show --profile cluster.toml")?;
-    assert_eq!(shown, serde_json::json!({ "rules": NEW, "rules_max": vec![NEW; 7] }));
+    assert_eq!(
+        shown,
+        serde_json::json!({ "rules": NEW, "supported_rules": vec![RulesSet::KNOWN; 7] })
+    );
 
     // An audit executes the whole history, each block under its own rules.
     kestrel_json(&cluster.dir(), "backup --out backup --profile cluster.toml")?;
@@ -172,5 +175,16 @@ async fn a_replica_that_meets_newer_rules_stops_and_comes_back_once_upgraded() -
     })
     .await?;
     assert_eq!(received(&cluster, behind).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_trial_rules_do_not_pass_for_a_version_below_them() -> Result<()> {
+    let cluster = Cluster::launch(spec(7).set("execution.trial_rules=true")).await?;
+    status_says(&cluster, &format!("rules activate {NEW}")).await;
+    let next_release = format!("rules activate {} --deadline-ms 20000", OLD.0 + 1);
+    assert_refused(&cluster, &next_release, Refusal::RulesUnsupported).await?;
+    pay_a_while(&cluster).await?;
+    assert_eq!(cluster.crashes(), [""; 0]);
     Ok(())
 }

@@ -92,7 +92,7 @@ fn a_replica_boots_on_every_disk_and_loses_nothing() -> Result<()> {
             entropy: [0; 32],
             signer: Box::new(|_| unreachable!("it only boots")),
             verifier: Arc::new(files::keys()),
-            rules_max: RulesVersion::KNOWN_MAX,
+            supported_rules: RulesSet::KNOWN,
             tuning: Tuning::default(),
         };
         let options = kestrel_node::Options { cluster: files::CLUSTER, ..Default::default() };

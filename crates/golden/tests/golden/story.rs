@@ -51,7 +51,7 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     }
     let activate =
         Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [ReplicaId(2)].into() };
-    let support = Support(vec![Some(RulesVersion::TRIAL), Some(RulesVersion::TRIAL), None]);
+    let support = Support(vec![Some(RulesSet::KNOWN), Some(RulesSet::KNOWN), None]);
     let batch = operators_batch(1000, vec![admin(activate)]);
     blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
     blocks

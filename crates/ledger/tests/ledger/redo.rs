@@ -1,7 +1,7 @@
 //! Redoing final blocks with trusted digests gives what executing them gave, or shows that it did not.
 
 use kestrel_model::Shape;
-use kestrel_types::{Block, Digest, Executed, RulesVersion};
+use kestrel_types::{Block, Digest, Executed, RulesSet};
 
 use crate::{LARGE, SMALL, chunks, extend, start};
 
@@ -20,10 +20,7 @@ fn equals_executing(seed: u64, shape: Shape, threads: usize, lengths: &[u64]) {
         let run = extend(&mut traffic, &mut original, *length);
         original.finalize(original.tip().height);
         let (blocks, states) = split(&run);
-        assert!(
-            copy.redo(&blocks, &states, RulesVersion::KNOWN_MAX).unwrap() == run,
-            "seed {seed}"
-        );
+        assert!(copy.redo(&blocks, &states, RulesSet::KNOWN).unwrap() == run, "seed {seed}");
         assert_eq!(copy.final_header(), original.final_header());
         assert!(chunks(&copy.checkpoint()) == chunks(&original.checkpoint()), "seed {seed}");
     }
@@ -51,7 +48,7 @@ fn any_wrong_digest_shows_in_the_last_header() {
     for wrong in 0..states.len() {
         let (mut copy, mut states) = (start(0, SMALL, 1).1, states.clone());
         states[wrong].0[0] ^= 1;
-        copy.redo(&blocks, &states, RulesVersion::KNOWN_MAX).unwrap();
+        copy.redo(&blocks, &states, RulesSet::KNOWN).unwrap();
         assert_ne!(copy.final_header(), original.tip());
     }
 }

@@ -38,7 +38,7 @@ fn upgrade_to(rules: RulesVersion) -> (Ledger, Vec<Block>) {
         batch(4, &[activate(rules), activate(rules), pay_one()]),
         batch(7, &[pay_one()]),
     ];
-    let support = Support(vec![Some(rules); 3]);
+    let support = Support(vec![Some(RulesSet { newest: rules, has_trial: false }); 3]);
     let block = |(batch, height)| attested_block(Height(height), Timestamp(0), &support, &[batch]);
     (start(0, SMALL, 1).1, batches.into_iter().zip(1..).map(block).collect())
 }
@@ -46,7 +46,7 @@ fn upgrade_to(rules: RulesVersion) -> (Ledger, Vec<Block>) {
 #[test]
 fn new_rules_start_with_the_block_after_their_activation() {
     let (mut ledger, blocks) = upgrade_to(NEW);
-    let executed = ledger.try_execute(&blocks, NEW).unwrap();
+    let executed = ledger.try_execute(&blocks, RulesSet::KNOWN).unwrap();
     let rules: Vec<_> = executed.iter().map(|it| (it.header.rules, it.header.next_rules)).collect();
     assert_eq!(rules, [(OLD, OLD), (OLD, NEW), (NEW, NEW)]);
     let refused = |refusal| Effect::Recorded(Outcome::Refused(refusal));
@@ -60,14 +60,15 @@ fn new_rules_start_with_the_block_after_their_activation() {
 #[test]
 fn no_block_is_executed_under_rules_that_are_too_new() {
     let unknown = RulesVersion(OLD.0 + 1);
-    for (rules, rules_max) in [(NEW, OLD), (unknown, OLD), (unknown, NEW)] {
+    let (old, new) = (RulesSet::RELEASED, RulesSet::KNOWN);
+    for (rules, supported_rules) in [(NEW, old), (unknown, old), (unknown, new)] {
         let expected = Some(UpgradeNeeded { rules, height: Height(3) });
         let (mut ledger, blocks) = upgrade_to(rules);
-        assert_eq!(ledger.try_execute(&blocks, rules_max).err(), expected);
+        assert_eq!(ledger.try_execute(&blocks, supported_rules).err(), expected);
         assert_eq!(ledger.tip().height, Height(2));
 
         let (mut ledger, blocks) = upgrade_to(rules);
-        assert_eq!(ledger.redo(&blocks, &[Digest::default(); 2], rules_max).err(), expected);
+        assert_eq!(ledger.redo(&blocks, &[Digest::default(); 2], supported_rules).err(), expected);
         assert_eq!(ledger.tip().height, Height(2));
     }
 }

@@ -12,7 +12,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Draft, Summary},
 };
-use kestrel_types::{Finality, Height, ReplicaId, RulesVersion, Verifier};
+use kestrel_types::{Finality, Height, ReplicaId, RulesSet, Verifier};
 
 use super::{
     SnapshotOptions,
@@ -35,7 +35,7 @@ pub(super) struct Fetch<D: Disk> {
     above: Height,
     options: SnapshotOptions,
     verifier: Arc<dyn Verifier>,
-    rules_max: RulesVersion,
+    supported_rules: RulesSet,
     ledger: kestrel_ledger::Options,
     ran_at: Duration,
     /// How long it has waited for peers. All its timers run on this clock.
@@ -71,14 +71,14 @@ impl<D: Disk> Fetch<D> {
         above: Height,
         options: SnapshotOptions,
         verifier: Arc<dyn Verifier>,
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
         ledger: kestrel_ledger::Options,
     ) -> Self {
         Self {
             above,
             options,
             verifier,
-            rules_max,
+            supported_rules,
             ledger,
             ran_at: now,
             waited: Duration::ZERO,
@@ -217,7 +217,7 @@ impl<D: Disk> Fetch<D> {
             }
         }
         let proven = summary.anchor.finality().filter(|it| it.verify(&*self.verifier).is_ok());
-        proven.map_or(Ok(()), |proven| proven.header.require_rules(self.rules_max))?;
+        proven.map_or(Ok(()), |proven| proven.header.require_rules(self.supported_rules))?;
         let Some((finality, manifest)) = proven.cloned().zip(manifest_of(summary)) else {
             self.shun(peer);
             return Ok(());

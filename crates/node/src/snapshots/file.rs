@@ -10,7 +10,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Anchor, Draft, SnapshotFile, Summary},
 };
-use kestrel_types::{Finality, Height, RulesVersion, codec};
+use kestrel_types::{Finality, Height, RulesSet, codec};
 
 use super::plan;
 use crate::Fatal;
@@ -123,7 +123,7 @@ pub fn load_snapshot(
         _ => error.into(),
     })?;
     let file = file.ok_or_else(damaged)?;
-    file.summary().anchor.header().require_rules(RulesVersion::KNOWN_MAX)?;
+    file.summary().anchor.header().require_rules(RulesSet::KNOWN)?;
     let ledger = restore(&file, options)?.ok_or_else(damaged)?;
     Ok((ledger, file.summary().anchor.finality().cloned()))
 }

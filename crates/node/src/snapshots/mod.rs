@@ -21,7 +21,7 @@ pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};
 use kestrel_store::{Disk, snapshot::Anchor};
-use kestrel_types::{Finality, RulesVersion, Verifier, codec};
+use kestrel_types::{Finality, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
@@ -74,7 +74,7 @@ pub struct SnapshotWorker<D: Disk> {
     options: SnapshotOptions,
     ledger: kestrel_ledger::Options,
     verifier: Arc<dyn Verifier>,
-    rules_max: RulesVersion,
+    supported_rules: RulesSet,
     store: SnapshotStore<D>,
     peers: Vec<Route>,
     saving: Option<Saving<D>>,
@@ -94,7 +94,7 @@ impl<D: Disk> SnapshotWorker<D> {
     pub(crate) fn new(
         store: SnapshotStore<D>,
         verifier: Arc<dyn Verifier>,
-        rules_max: RulesVersion,
+        supported_rules: RulesSet,
         options: &Options,
         save: Option<SnapshotWork>,
     ) -> Result<Self, Fatal> {
@@ -102,7 +102,7 @@ impl<D: Disk> SnapshotWorker<D> {
             options: options.snapshots,
             ledger: options.ledger,
             verifier,
-            rules_max,
+            supported_rules,
             store,
             peers: Vec::new(),
             saving: None,
@@ -224,8 +224,14 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
                 SnapshotWork::Job(SnapshotJob::Fetch(above)) => {
                     let (verifier, ledger) = (self.verifier.clone(), self.ledger);
-                    let fetch =
-                        Fetch::new(now, above, self.options, verifier, self.rules_max, ledger);
+                    let fetch = Fetch::new(
+                        now,
+                        above,
+                        self.options,
+                        verifier,
+                        self.supported_rules,
+                        ledger,
+                    );
                     self.fetch = Some(fetch);
                 }
                 SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {

@@ -1,5 +1,5 @@
 use kestrel_node::Fatal;
-use kestrel_replica::{Command, Divergence, Event};
+use kestrel_replica::{Command, Divergence, Event, Halt};
 use kestrel_store::{Disk, File, History, snapshot};
 use kestrel_types::{Provenance::*, *};
 
@@ -134,7 +134,7 @@ fn a_replica_that_diverged_stays_down() {
     let divergence = Divergence { ours: wrong, theirs: certify(&header(5)) };
     type Cause<'a> = &'a dyn Fn(&Host) -> Result<(), Fatal>;
     let causes: [Cause<'_>; 3] = [
-        &|host| host.boot().command(Command::Halt(Box::new(divergence.clone()))),
+        &|host| host.boot().command(Command::Halt(Halt::Diverged(Box::new(divergence.clone())))),
         &|host| host.boot().write([Record::Header(wrong)]).and(host.try_boot().map(drop)),
         &|host| {
             host.boot().write([Record::Certificate(certify(&wrong))]).and(host.try_boot().map(drop))
@@ -204,4 +204,30 @@ fn a_wrong_state_anywhere_in_a_certified_run_is_caught() {
         let error = host.try_boot().err();
         assert!(matches!(error, Some(Fatal::Diverged(_) | Fatal::Quarantined(_))), "{first_wrong}");
     }
+}
+
+#[test]
+fn an_activation_stops_a_boot_only_once_it_is_certified() {
+    let activate = Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [].into() };
+    let batch = Batch {
+        client: ClientId { member: MemberId::OPERATOR, number: 0 },
+        key: KeyId(0),
+        requests: vec![Request { seq: Seq(0), operation: Operation::Admin(activate.into()) }],
+    };
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+    let parcels = [Parcel { ticket, bytes: codec::encode(&batch).into() }];
+    let support = Support(vec![Some(RulesSet::KNOWN); 3]);
+    let bytes = Block::pack_with(Timestamp(0), &[0; 32], &support, &parcels);
+    let blocks = [Block { bytes, ..block(2, 1) }, block(2, 2)];
+    let executed = genesis().execute(&blocks);
+    assert_eq!(executed[1].header.rules, RulesVersion::TRIAL);
+
+    let host = Host::new(0);
+    let records =
+        executed.iter().map(|it| [Record::Block(it.block.clone()), Record::Header(it.header)]);
+    host.trusted().write(records.flatten()).unwrap();
+    let mut rig = host.boot();
+    assert_eq!(rig.status().ordered, Height(2));
+    rig.write([Record::Certificate(certify(&executed[1].header))]).unwrap();
+    assert!(matches!(host.try_boot(), Err(Fatal::Upgrade(_))));
 }

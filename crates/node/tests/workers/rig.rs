@@ -148,7 +148,7 @@ impl Host {
             id: self.id,
             incarnation: Incarnation(self.disk.operations()),
             entropy: [0; 32],
-            rules_max: Default::default(),
+            supported_rules: Default::default(),
             signer: Box::new(|_| Signature::from_bytes(&SIGNED)),
             verifier: Arc::new(Credulous),
             tuning: Tuning::default(),

@@ -165,6 +165,10 @@ fn limits(tuning: &Tuning, replicas: usize) -> Limits {
 /// Which rules the replicas can run. That takes room in a block only during an upgrade.
 fn attest(log: &Log, cx: &Context<'_>) -> Support {
     let support = cx.peers.support(cx.now);
-    let in_force = Some(log.chain().final_header().next_rules);
-    if support.0.iter().any(|newest| *newest > in_force) { support } else { Support::default() }
+    let in_force = log.chain().final_header().next_rules;
+    if support.0.iter().flatten().any(|set| set.highest() > in_force) {
+        support
+    } else {
+        Support::default()
+    }
 }

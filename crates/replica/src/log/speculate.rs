@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kestrel_types::{Block, BlockId, Executed, Header, Height};
+use kestrel_types::{Block, BlockId, Executed, Header, Height, RulesSet, UpgradeNeeded};
 
 use crate::{
     average::Average,
@@ -19,6 +19,7 @@ use crate::{
 /// final <= offered <= durable <= executed <= dispatched <= end.
 pub(crate) struct Chain {
     final_header: Header,
+    supported_rules: RulesSet,
     slots: VecDeque<Slot>,
     bytes: usize,
     /// Given to the execution worker.
@@ -54,10 +55,16 @@ struct Slot {
 }
 
 impl Chain {
-    pub(crate) fn new(final_header: Header, blocks: Vec<Block>, now: Duration) -> Self {
+    pub(crate) fn new(
+        final_header: Header,
+        blocks: Vec<Block>,
+        supported_rules: RulesSet,
+        now: Duration,
+    ) -> Self {
         let height = final_header.height;
         let mut chain = Self {
             final_header,
+            supported_rules,
             slots: VecDeque::new(),
             bytes: 0,
             dispatched: height,
@@ -125,6 +132,13 @@ impl Chain {
     /// The speculative header at `height`.
     pub(crate) fn header(&self, height: Height) -> Option<&Header> {
         self.slot(height)?.result.as_ref().map(|(executed, _)| &executed.header)
+    }
+
+    /// Why execution cannot go on, if the last executed block activates rules that this replica
+    /// lacks. That block may yet be replaced, unless it is final.
+    pub(crate) fn missing_rules(&self) -> Option<UpgradeNeeded> {
+        let last = self.header(self.executed).unwrap_or(&self.final_header);
+        last.require_rules(self.supported_rules).err()
     }
 
     /// When execution was given the block that it is working on.
@@ -208,12 +222,15 @@ impl Chain {
         assert!(header.height > self.final_height(), "the final height never falls");
         let passes = self.contains(header.id());
         let kept = self.blocks_after(header.height).filter(|_| passes).cloned().collect();
-        *self = Self::new(header, kept, now);
+        *self = Self::new(header, kept, self.supported_rules, now);
         passes
     }
 
     /// The next block up to `height` that execution has not been given.
     pub(super) fn dispatch(&mut self, height: Height, now: Duration) -> Option<Block> {
+        if self.missing_rules().is_some() {
+            return None;
+        }
         let mark = self.execution.mark(now, self.executing_since());
         let slot = self.slots.get_mut(self.dispatched.above(self.final_header.height) as usize);
         let slot = slot.filter(|slot| slot.block.id.height <= height)?;
@@ -234,6 +251,10 @@ impl Chain {
         self.latencies.executed.add(now - slot.arrived_at);
         self.executed = slot.block.id.height;
         slot.result = Some((executed, write));
+        if self.missing_rules().is_some() {
+            // The execution worker drops the blocks that follow.
+            self.dispatched = self.executed;
+        }
     }
 
     pub(super) fn on_synced(&mut self, synced: WriteId, now: Duration) {

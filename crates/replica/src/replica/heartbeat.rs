@@ -140,7 +140,7 @@ impl Replica {
             is_serving: self.is_serving(now),
             provenance: self.disks.provenance,
             generations: self.disks.generations.durable(),
-            rules_max: self.shell.peers.rules_max(),
+            supported_rules: self.shell.peers.supported_rules(),
             leads: None,
             follows: self.leader_in_touch().map(|_| self.log.term()),
             ordered: chain.end().height,

@@ -15,8 +15,8 @@ use crate::{
     gateway::{Gateway, Target},
     health::Health,
     interface::{
-        ArchiveJob, CallId, Clock, Command, Event, Notice, Patience, Reply, Retry, SnapshotJob,
-        Tick,
+        ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Patience, Reply, Retry,
+        SnapshotJob, Tick,
     },
     ledger_time::LedgerClock,
     log::{Chain, Log},
@@ -79,13 +79,13 @@ impl Shell {
 impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
-        let Config { id, incarnation, entropy, signer, verifier, rules_max, tuning } = config;
+        let Config { id, incarnation, entropy, signer, verifier, supported_rules, tuning } = config;
         let Recovered { provenance, promise, generations, final_header, certificate, blocks } =
             recovered;
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         Self {
-            log: Log::new(promise, Chain::new(final_header, blocks, now)),
+            log: Log::new(promise, Chain::new(final_header, blocks, supported_rules, now)),
             mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
@@ -104,7 +104,7 @@ impl Replica {
             is_halted: false,
             shell: Shell {
                 clock,
-                peers: Peers::new(me, replicas, rules_max, &tuning),
+                peers: Peers::new(me, replicas, supported_rules, &tuning),
                 tuning,
                 commands: Vec::new(),
             },
@@ -374,10 +374,7 @@ impl Replica {
         while let Some(finalized) = self.certifier.finalize_next(&mut self.log, cx) {
             let blocks = match finalized {
                 Ok(blocks) => blocks,
-                Err(divergence) => {
-                    self.is_halted = true;
-                    return cx.command(Command::Halt(divergence));
-                }
+                Err(divergence) => return self.halt(Halt::Diverged(divergence)),
             };
             let own = blocks.iter().filter(|block| self.gateway.answer(block, cx)).count();
             match &mut self.mode {
@@ -394,6 +391,21 @@ impl Replica {
                 voter.on_final(self.log.chain().final_height(), cx);
             }
         }
+        // Raft's commit index counts too: if too few can execute a descendant, none is certified.
+        let (chain, committed) = (self.log.chain(), self.mode.voter().map(Voter::committed));
+        if let Some(needed) = chain.missing_rules()
+            && (committed >= Some(chain.executed())
+                || self.certifier.proves(chain, chain.executed()))
+        {
+            self.halt(Halt::Upgrade(needed));
+        }
+    }
+
+    fn halt(&mut self, reason: Halt) {
+        let cx = &mut self.shell.context();
+        self.log.writer.flush(cx);
+        cx.command(Command::Halt(reason));
+        self.is_halted = true;
     }
 
     /// The leader, if that is another replica and each of the two hears the other.

@@ -61,10 +61,14 @@ fn role(page: &mut Page<'_>, status: &Status) -> fmt::Result {
 }
 
 fn versions(page: &mut Page<'_>, status: &Status) -> fmt::Result {
-    let Versions { release, rules, rules_max } = Versions::of(status);
+    let Versions { release, rules, supported_rules } = Versions::of(status);
     page.gauges("build_info", "1 for the version of its software.", "version", [(release, 1.0)])?;
     page.gauge("rules_version", "The rules in force.", rules.0.into())?;
-    page.gauge("rules_version_max", "The newest rules that it can run.", rules_max.0.into())
+    page.gauge(
+        "rules_version_max",
+        "The highest rules that it can run.",
+        supported_rules.highest().0.into(),
+    )
 }
 
 fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {

@@ -19,7 +19,7 @@ use std::{
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, ReplicaId, RulesVersion, SigningKey, VerifyingKey,
+    ClusterId, ClusterKeys, Digest, ReplicaId, RulesSet, SigningKey, VerifyingKey,
 };
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
@@ -279,9 +279,9 @@ impl Config {
         self.tuning.link_mbit.unwrap_or(1000)
     }
 
-    /// The newest rules that the replica runs.
-    pub(crate) fn rules_max(&self) -> RulesVersion {
-        if self.execution.trial_rules { RulesVersion::TRIAL } else { RulesVersion::NEWEST }
+    /// The rules that the replica runs.
+    pub(crate) fn supported_rules(&self) -> RulesSet {
+        if self.execution.trial_rules { RulesSet::KNOWN } else { RulesSet::RELEASED }
     }
 
     pub(crate) fn tuning(&self) -> Tuning {

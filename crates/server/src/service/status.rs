@@ -45,7 +45,7 @@ impl Service {
             Provenance::Unknown => pb::Provenance::Unknown,
             Provenance::WentBack => pb::Provenance::WentBack,
         };
-        let Versions { release, rules_max, .. } = Versions::of(&status);
+        let Versions { release, supported_rules, .. } = Versions::of(&status);
         Ok(pb::ReplicaStatus {
             replica: status.id.0.into(),
             standing: standing(status.standing).into(),
@@ -69,18 +69,21 @@ impl Service {
             waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
             peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
             release,
-            rules_max: rules_max.0,
+            rules_max: supported_rules.newest.0,
+            trial_rules: supported_rules.has_trial,
         })
     }
 }
 
 fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
+    let supported_rules = support.0[peer.id.index()];
     pb::PeerStatus {
         replica: peer.id.0.into(),
         standing: peer.standing.map(standing).unwrap_or_default().into(),
         final_height: peer.final_height.0,
         round_trip_us: peer.round_trip.map(micros),
-        rules_max: support.0[peer.id.index()].map(|rules| rules.0),
+        rules_max: supported_rules.map(|set| set.newest.0),
+        trial_rules: supported_rules.is_some_and(|set| set.has_trial),
     }
 }
 

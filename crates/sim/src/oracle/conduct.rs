@@ -86,7 +86,7 @@ impl World {
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
             Work::Replica(Event::Executed(executed)) => {
                 self.chain.learn(replica, executed)?;
-                self.check_rules(replica, &executed.header)?;
+                self.check_can_run(replica, executed.header.rules, &executed.header)?;
                 self.check_activations(executed)?;
                 self.check_time(&executed.header)?;
             }

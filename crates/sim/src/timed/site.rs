@@ -68,7 +68,7 @@ impl Site {
             id: ReplicaId(id),
             incarnation: Incarnation(100 + u64::from(id)),
             entropy: [id; 32],
-            rules_max: Default::default(),
+            supported_rules: Default::default(),
             signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
             verifier: Arc::new(Credulous(replicas)),
             tuning: tuning.clone(),

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timestamp};
+use kestrel_types::{FinalBlock, Header, Height, RulesSet, Timestamp};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -306,9 +306,7 @@ impl<D: Disk> History<D> {
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
         // Blocks under newer rules would not decode, and be dropped as if they were damaged.
         let mut headers = segment::scan(&bytes).flatten().map(|(block, _)| block.header);
-        headers
-            .try_for_each(|it| it.require_rules(RulesVersion::KNOWN_MAX))
-            .map_err(io::Error::other)?;
+        headers.try_for_each(|it| it.require_rules(RulesSet::KNOWN)).map_err(io::Error::other)?;
         let mut blocks = segment::scan(&bytes)
             .map(|frame| frame.and_then(|(block, at)| Some((block.decode()?, at))))
             .peekable();

@@ -52,7 +52,7 @@ fn main() {
             id: ReplicaId(0),
             incarnation: Incarnation(threads),
             entropy: [0; 32],
-            rules_max: Default::default(),
+            supported_rules: Default::default(),
             signer: Box::new(|_| unreachable!()),
             verifier: Arc::new(ClusterKeys {
                 cluster: ClusterId::default(),
