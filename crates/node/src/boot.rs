@@ -7,19 +7,26 @@
 //! - the log gives up no block until a snapshot above it is durable, so a log that begins above
 //!   every sound snapshot shows that the disk has lost something;
 //! - the history may lack anything that the log still holds.
+//!
+//! The build that boots may itself be faulty. So whatever passes its checksums is left as it is until
+//! this build has reproduced what the disk certifies, and a start that fails can simply be repeated
+//! with another build.
+
+use std::cell::Cell;
 
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, History, HistoryReader, Life, Log, LogContents, Nonce, Owner, snapshot::SnapshotFile,
+    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Nonce, Owner,
+    snapshot::SnapshotFile,
 };
-use kestrel_types::{Finality, Height, Promise, Provenance, Record};
+use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
-    quarantine,
+    divergence::Reporter,
     replay::replay,
-    snapshots::{SnapshotStore, restore},
+    snapshots::{Flaw, SnapshotStore, restore},
 };
 
 /// Fetching this many accounts takes about as long as pulling and executing one block.
@@ -35,44 +42,59 @@ pub fn boot<D: Disk>(
     genesis: impl Fn() -> Result<Ledger, Fatal>,
     clock: Clock,
 ) -> Result<Node<D>, Fatal> {
-    quarantine::check(&disk)?;
-    let (mut log, mut contents) =
-        Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
-    let mut store = SnapshotStore::open(disk.clone())?;
+    let (reporter, mut store) =
+        (Reporter::new(disk.clone(), &options), SnapshotStore::open(disk.clone())?);
     // To an older release a snapshot under newer rules looks damaged, and would be set aside.
     let supported_rules = config.supported_rules;
-    store
-        .kept()
-        .try_for_each(|file| file.summary().anchor.header().require_rules(supported_rules))?;
+    for header in store.kept().map(|file| file.summary().anchor.header()) {
+        require_own(header, &options, "a snapshot")?;
+        header.require_rules(supported_rules)?;
+    }
+    // A build that can read no file at all must not go on to take the log for damaged.
+    let first_state = Cell::new(store.kept().next().is_none().then(&genesis).transpose()?);
+    let genesis = || first_state.take().map_or_else(&genesis, Ok);
+    let (mut log, mut contents) =
+        Log::open(disk.clone(), witness, life(&config, &options), options.log)?;
     let mut history = History::open(disk.clone(), options.history)?;
 
-    let (ledger, finality) = load(&mut store, &mut contents, &history.reader(), &options, genesis)?;
+    let (verifier, reader) = (config.verifier.clone(), history.reader());
+    let (ledger, finality) =
+        load(&mut store, &mut contents, &reader, &options, (&*verifier, &reporter), genesis)?;
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     if start.cluster != options.cluster {
         let (found, expected) = (start.cluster.0, options.cluster.0);
-        let message = format!("the ledger belongs to cluster {found}, and not to {expected}");
+        let message = format!("the genesis belongs to cluster {found}, and not to {expected}");
         return Err(Fatal::Unusable(message));
     }
+    // Only the blocks from before a restore name another cluster.
+    let newest = reader.header(reader.newest()).ok().filter(|it| it.height >= start.height);
+    newest.map_or(Ok(()), |header| require_own(&header, &options, "the history"))?;
     start.require_rules(supported_rules)?;
+    let is_cut_off = begins_above(&contents, start.height);
     let blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
-        if contents.start().is_some_and(|needed| needed > start.height) {
-            log.went_back("the snapshot that its log follows is damaged or missing")?;
+        if !is_cut_off {
+            log.append(Record::Restart(start.id()));
         }
-        log.append(Record::Restart(start.id()));
         Vec::new()
     };
 
     history.skip_to(start);
     let mut execution = ExecutionWorker::new(ledger, finality, supported_rules, &options);
-    let (blocks, save) = replay(&disk, blocks, &mut execution, &mut history)?;
+    let (tail, save) = replay(&reporter, blocks, &mut execution, &mut history)?;
     execution.ledger().set_options(options.ledger);
     // The next snapshot will remove the older one, which that replay may have needed.
     history.sync()?;
     let final_header = *execution.final_state().header();
     let certificate = execution.finality().map(|finality| finality.certificate.clone());
+    if let Some(Err(why)) = certificate.as_ref().map(|it| it.verify(&*verifier)) {
+        let finding = format!("the last certificate in its log does not verify: {why}");
+        return Err(reporter.report(&finding, &certificate));
+    }
+    let headers = tail.iter().map_while(|logged| logged.header).collect();
+    let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 
     // The replica may have taken these from its peers without ever having been in their terms.
     let terms = blocks.iter().map(|block| block.id.term);
@@ -82,20 +104,22 @@ pub fn boot<D: Disk>(
         promise = Promise { term, voted_for: Some(config.id) };
         log.append(Record::Promise(promise));
     }
-    let provenance = log.provenance();
-    // The boot marker must follow every write, also while the peers have yet to confirm it.
-    if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
+    let provenance = if is_cut_off { Provenance::WentBack } else { log.provenance() };
+    if !is_cut_off {
+        store.set_aside()?;
+        // The boot marker must follow every write, also while the peers have yet to confirm it.
+        if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
+    }
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
-    let verifier = config.verifier.clone();
     let generations = contents.generations;
     let recovered =
-        Recovered { provenance, promise, generations, final_header, certificate, blocks };
+        Recovered { provenance, promise, generations, final_header, certificate, blocks, headers };
     Ok(Node {
         replica: Replica::new(config, recovered, clock),
-        log: LogWorker::new(disk, log, start.height),
+        log: LogWorker::new(reporter, log, start.height, is_cut_off.then_some(start.id())),
         execution,
         history: history.reader(),
         resolver: Resolver::new(history.reader()),
@@ -103,6 +127,19 @@ pub fn boot<D: Disk>(
         snapshot_reader: store.reader(),
         snapshots: SnapshotWorker::new(store, verifier, supported_rules, &options, save)?,
     })
+}
+
+fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fatal> {
+    if header.cluster == options.cluster {
+        return Ok(());
+    }
+    let cluster = header.cluster.0;
+    Err(Fatal::Unusable(format!("{what} belongs to cluster {cluster}. {FOREIGN_DATA}")))
+}
+
+/// Whether the log needs a later state than the one at this height.
+fn begins_above(log: &LogContents, height: Height) -> bool {
+    log.start().is_some_and(|needed| needed > height)
 }
 
 fn life(config: &Config, options: &Options) -> Life {
@@ -124,10 +161,14 @@ fn load<D: Disk>(
     log: &mut LogContents,
     history: &HistoryReader<D>,
     options: &Options,
+    (verifier, reporter): (&dyn Verifier, &Reporter<D>),
     genesis: impl Fn() -> Result<Ledger, Fatal>,
 ) -> Result<(Ledger, Option<Finality>), Fatal> {
     let restore = |file: &SnapshotFile<D>| {
         let finality = file.summary().anchor.finality().cloned();
+        if finality.as_ref().is_some_and(|it| it.verify(verifier).is_err()) {
+            return Ok(Err(Flaw::Digest));
+        }
         Ok::<_, Fatal>(restore(file, options.ledger_at_boot)?.map(|ledger| (ledger, finality)))
     };
     let newest = store.kept().next_back().and_then(|file| file.summary().anchor.finality());
@@ -137,21 +178,33 @@ fn load<D: Disk>(
     {
         // The replay must get as far as the snapshot, even if the log lost its own copy of this.
         log.apply(Record::Certificate(certificate.clone()));
-        let older =
-            store.kept().nth_back(1).map_or_else(|| Ok(Some((genesis()?, None))), restore)?;
-        if let Some(older) = older
+        let older = store.kept().nth_back(1).map_or_else(|| Ok(Ok((genesis()?, None))), restore)?;
+        if let Ok(older) = older
             && log.after(older.0.final_header().id()).is_some()
         {
             return Ok(older);
         }
     }
-    loop {
-        let Some(newest) = store.kept().next_back() else { return Ok((genesis()?, None)) };
+    let mut doubted = None;
+    let (ledger, finality) = loop {
+        let Some(newest) = store.kept().next_back() else { break (genesis()?, None) };
+        let header = *newest.summary().anchor.header();
         match restore(newest)? {
-            Some(state) => return Ok(state),
-            None => store.condemn(newest.height())?,
+            Ok(state) => break state,
+            Err(Flaw::Digest) => doubted = Some(header),
+            Err(Flaw::Checksum) => {}
         }
+        store.pass_over(header.height);
+    };
+    // Only a replay from an older state can show that the file is at fault, and not this build.
+    if let Some(header) = doubted.filter(|_| begins_above(log, ledger.final_header().height)) {
+        let finding = format!(
+            "its snapshot at height {} passes its checksums, but does not match its certificate",
+            header.height
+        );
+        return Err(reporter.report(&finding, &header));
     }
+    Ok((ledger, finality))
 }
 
 /// Power loss can leave holes in what the history had not synced, and not only cut it short.

@@ -2,14 +2,15 @@
 
 use std::io;
 
-use kestrel_replica::Divergence;
 use kestrel_types::UpgradeNeeded;
 
-const REBUILD: &str = "The file `diverged` in its data directory holds the evidence. Delete nothing. \
-                       If `kestrel status` shows that the others still settle transfers, rename \
-                       that directory and start this replica again, and it is rebuilt from them. \
-                       If they have stopped too, leave every disk as it is: the fault is then in \
-                       the program or the genesis, and those disks hold the only ledger";
+const DIVERGED: &str = "Delete nothing. The file `diverged` in its data directory holds the \
+                        evidence, and each start checks again. If the program, the settings or the \
+                        genesis have changed, put back what last ran, and start it. Otherwise, if \
+                        `kestrel status` shows that the others still settle transfers, rename that \
+                        directory and start this replica again, and it is rebuilt from them. If \
+                        they have stopped too, leave every disk as it is: those disks hold the only \
+                        ledger";
 
 /// A failure after which the replica must do nothing more. Nothing that it acknowledged is lost.
 #[derive(Debug, thiserror::Error)]
@@ -27,12 +28,10 @@ pub enum Fatal {
     /// The cluster has moved on to rules that this replica cannot run.
     #[error("{0}, and start the replica again. Its data is sound: leave that as it is")]
     Upgrade(#[from] UpgradeNeeded),
-    /// This replica computed another result than a majority did.
-    #[error("{0}. {REBUILD}")]
-    Diverged(Box<Divergence>),
-    /// So it did in an earlier life, or it contradicted itself when it replayed its log.
-    #[error("this replica is known to have diverged: {0}. {REBUILD}")]
-    Quarantined(String),
+    /// This replica cannot reproduce what a majority certified, although every checksum passes. The
+    /// fault may be in its files, or in the program, the settings or the genesis.
+    #[error("{0}. {DIVERGED}")]
+    Diverged(String),
 }
 
 impl From<io::Error> for Fatal {

@@ -16,10 +16,10 @@
 
 mod archive;
 mod boot;
+mod divergence;
 mod execution;
 mod fatal;
 mod log;
-mod quarantine;
 mod replay;
 mod snapshots;
 
@@ -135,6 +135,8 @@ pub struct Node<D: Disk> {
 pub struct Options {
     /// A disk that belongs to another cluster is refused.
     pub cluster: ClusterId,
+    /// Names this build of the program, for the report of a divergence.
+    pub build: String,
     /// Names this boot of the machine. A witness from another counts for nothing.
     pub boot_id: String,
     /// The ledger's threads.

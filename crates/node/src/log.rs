@@ -1,12 +1,12 @@
 //! The log worker: one sync for all the writes that queued up during the last.
 
-use std::{mem, time::Duration};
+use std::{io, mem, time::Duration};
 
 use kestrel_replica::{Event, Halt, LogJob};
 use kestrel_store::{Disk, Log};
-use kestrel_types::Height;
+use kestrel_types::{BlockId, Height, Record};
 
-use crate::{Fatal, SnapshotWork, Work, Worker, quarantine};
+use crate::{Fatal, SnapshotWork, Work, Worker, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
@@ -24,16 +24,32 @@ pub enum LogWork {
 
 /// Makes a replica's promises durable.
 pub struct LogWorker<D: Disk> {
-    disk: D,
+    reporter: Reporter<D>,
     log: Log<D>,
     /// The newest snapshot that the log is known to pass through. Compaction lags by one, so that
     /// the log still follows the older snapshot if the newer is found damaged.
     snapshot: Height,
+    /// The state that the replica booted to, if the log begins above it. The log is given up only at
+    /// the first write, so until then it is enough to put the missing snapshot back.
+    restart_at: Option<BlockId>,
 }
 
 impl<D: Disk> LogWorker<D> {
-    pub(crate) fn new(disk: D, log: Log<D>, snapshot: Height) -> Self {
-        Self { disk, log, snapshot }
+    pub(crate) fn new(
+        reporter: Reporter<D>,
+        log: Log<D>,
+        snapshot: Height,
+        restart_at: Option<BlockId>,
+    ) -> Self {
+        Self { reporter, log, snapshot, restart_at }
+    }
+
+    fn restart_if_due(&mut self) -> io::Result<()> {
+        if let Some(base) = self.restart_at.take() {
+            self.log.went_back("the snapshot that its log follows is damaged or missing")?;
+            self.log.append(Record::Restart(base));
+        }
+        Ok(())
     }
 }
 
@@ -48,6 +64,7 @@ impl<D: Disk> Worker for LogWorker<D> {
     ) -> Result<Option<Duration>, Fatal> {
         let mut awaited = None;
         for job in jobs {
+            self.restart_if_due()?;
             match job {
                 LogWork::Job(LogJob::Write(id, records)) => {
                     records.into_iter().for_each(|record| self.log.append(record));
@@ -68,7 +85,13 @@ impl<D: Disk> Worker for LogWorker<D> {
                 }
                 LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
                 LogWork::Halt(Halt::Diverged(divergence)) => {
-                    return Err(quarantine::diverged(&self.disk, *divergence));
+                    // The next start must reproduce the certified header, or stop again.
+                    self.log.append(Record::Certificate(divergence.theirs.clone()));
+                    let fatal = self.reporter.report(&divergence, &divergence);
+                    if let Err(error) = self.log.sync() {
+                        tracing::error!(%error, "could not log the certificate");
+                    }
+                    return Err(fatal);
                 }
             }
         }

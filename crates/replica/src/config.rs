@@ -44,6 +44,8 @@ pub struct Recovered {
     pub certificate: Option<Certificate>,
     /// The blocks that follow the final header, in order.
     pub blocks: Vec<Block>,
+    /// The headers that the log holds for the first of them.
+    pub headers: Vec<Header>,
 }
 
 /// How much the stages overlap. Only `Speculative` is meant for production: the other two show

@@ -288,6 +288,9 @@ pub enum Notice {
     SteppedDown,
     /// Speculative blocks were undone.
     RolledBack { blocks: u64 },
+    /// An earlier life logged another header for this block, so the replica signs nothing until the
+    /// others have certified or replaced it.
+    Disputed { height: Height },
     /// Blocks of an older term became final through a descendant.
     InheritedFinal { blocks: u64 },
     /// The replica left Raft to pull final blocks from its peers.

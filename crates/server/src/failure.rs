@@ -33,7 +33,7 @@ impl Failure {
     /// From `sysexits.h`. After 65 and 78 there is no use in starting it again as it is.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Self::Fatal(Fatal::Diverged(_) | Fatal::Quarantined(_)) => 65,
+            Self::Fatal(Fatal::Diverged(_)) => 65,
             Self::Bug(_) => 70,
             Self::Fatal(Fatal::Disk(_)) => 74,
             Self::Occupied(_) => 75,

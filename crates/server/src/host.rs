@@ -65,6 +65,16 @@ pub(crate) fn boot_id() -> String {
     }
 }
 
+/// The release, and a hash of the program's file, since two builds can claim the same release.
+pub(crate) fn build() -> String {
+    let mut hasher = blake3::Hasher::new();
+    let program = std::env::current_exe().and_then(File::open);
+    match program.and_then(|file| hasher.update_reader(file).map(|it| it.finalize())) {
+        Ok(hash) => format!("{}+{:.12}", env!("CARGO_PKG_VERSION"), hash.to_hex().as_str()),
+        Err(_) => env!("CARGO_PKG_VERSION").into(),
+    }
+}
+
 /// Listens with a backlog long enough for every member to reconnect at once.
 pub(crate) fn listen(key: &str, address: SocketAddr) -> Result<TcpListener, Failure> {
     let listener = TcpListener::bind(address).map_err(|error| match error.kind() {

@@ -206,6 +206,13 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::RolledBack { blocks } => {
             ("rollback", format!("rolled back {blocks} speculative blocks"))
         }
+        Notice::Disputed { height } => (
+            "disputed",
+            format!(
+                "an earlier start computed another header for block {height}: signing nothing \
+                 until the others certify or replace it. If they cannot, run the earlier release"
+            ),
+        ),
         Notice::InheritedFinal { blocks } => {
             ("inherited", format!("{blocks} blocks of an earlier term became final"))
         }

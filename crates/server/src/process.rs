@@ -200,6 +200,7 @@ fn boot(
         tuning: config.tuning(),
     };
     let options = node_options(config);
+    tracing::info!(build = options.build, "booting");
     let ledger_options = options.ledger_at_boot;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, ledger_options)?.0);
     let node = kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())?;
@@ -220,6 +221,7 @@ fn node_options(config: &Config) -> Options {
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
+        build: host::build(),
         boot_id: host::boot_id(),
         ledger: kestrel_ledger::Options { threads },
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },

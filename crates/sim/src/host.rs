@@ -29,6 +29,10 @@ impl World {
         if machine.process.is_some() || machine.abandoned {
             return Ok(());
         }
+        // The operator may rebuild a replica that miscomputed, or just start a sound release.
+        if machine.taint.wrong_headers && self.dice.chance(0.3) {
+            machine.replace_disk(SimDisk::new(), Loss::Emptied);
+        }
         let incarnation = Incarnation(self.dice.any());
         // Half start at zero, as real processes do: only there can a time in the past underflow.
         machine.monotonic_start = us((incarnation.0 % (2 * DAY_US)).saturating_sub(DAY_US));
@@ -59,6 +63,9 @@ impl World {
         let process = Process::new(node, signed, latencies, (self.now(), clock));
         let found = (provenance, process.final_height, process.node.history.gaps());
         self.trace.note(self.now(), format_args!("r{replica} START {found:?}"));
+        if self.machines[replica.index()].forget_wrong_headers(process.final_height) {
+            self.marks.hit(Mark::BackFromDivergence);
+        }
         self.machines[replica.index()].process = Some(process);
         self.check_start(replica)?;
         self.tend_port(replica);
@@ -105,6 +112,7 @@ impl World {
     fn fail(&mut self, replica: ReplicaId, lane: Option<Lane>, fatal: &Fatal) -> Checked {
         self.trace.note(self.now(), format_args!("r{replica} FATAL in {lane:?}: {fatal}"));
         let machine = &mut self.machines[replica.index()];
+        let miscomputes = machine.process.as_ref().is_some_and(|process| process.miscomputes);
         let death = match (fatal, machine.failing) {
             (Fatal::Disk(_), Some((fault, death))) => {
                 self.marks.hit(match (fault, lane) {
@@ -114,12 +122,8 @@ impl World {
                 });
                 death
             }
-            (Fatal::Diverged(_), _) if machine.taint.wrong_headers => {
+            (Fatal::Diverged(_), _) if miscomputes => {
                 self.marks.hit(Mark::StoppedByDivergence);
-                Death::Process
-            }
-            (Fatal::Quarantined(_), _) if machine.taint.wrong_headers && lane.is_none() => {
-                machine.replace_disk(SimDisk::new(), Loss::Emptied);
                 Death::Process
             }
             (Fatal::Upgrade(needed), _) => {
@@ -188,7 +192,8 @@ impl World {
                 self.trace.note(self.now(), format_args!("r{replica} {notice:?}"))
             }
             Work::Replica(Event::Executed(mut executed)) if self.process(replica).miscomputes => {
-                Arc::<Executed>::make_mut(&mut executed).header.state.0[replica.index()] ^= 1;
+                let header = &mut Arc::<Executed>::make_mut(&mut executed).header;
+                self.machines[replica.index()].miscompute(header, replica);
                 self.enqueue(replica, Work::Replica(Event::Executed(executed)));
             }
             work => self.enqueue(replica, work),

@@ -4,6 +4,7 @@ use std::{mem, time::Duration};
 
 use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
+use kestrel_types::{Header, Height, ReplicaId};
 
 use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process, wall_clock::WallClock};
 
@@ -31,6 +32,8 @@ pub(crate) enum Loss {
 pub(crate) struct Taint {
     pub(crate) damaged: bool,
     pub(crate) wrong_headers: bool,
+    /// The highest block at which a chain of wrong headers began.
+    wrong_from: Height,
 }
 
 /// A host that the replica has left, and that has not rebooted since.
@@ -210,6 +213,24 @@ impl Machine {
         if let Some(process) = &mut self.process {
             process.miscomputes = true;
         }
+    }
+
+    /// Makes a header wrong, and the child of its parent's wrong one, as a faulty build would.
+    pub(crate) fn miscompute(&mut self, header: &mut Header, replica: ReplicaId) {
+        let known = &mut self.process.as_mut().expect("it is running").wrong_headers;
+        let right = header.hash();
+        let (parent, from) =
+            known.get(&header.parent).copied().unwrap_or((header.parent, header.height));
+        header.parent = parent;
+        header.state.0[replica.index()] ^= 1;
+        known.insert(right, (header.hash(), from));
+        self.taint.wrong_from = self.taint.wrong_from.max(from);
+    }
+
+    /// Wrong headers do no harm once a start finds them overruled by a certificate. Returns whether
+    /// this one does.
+    pub(crate) fn forget_wrong_headers(&mut self, final_height: Height) -> bool {
+        final_height >= self.taint.wrong_from && mem::take(&mut self.taint.wrong_headers)
     }
 
     fn go_back(&mut self, loss: Loss) {

@@ -49,6 +49,10 @@ marks! {
     StoppedByDisk,
     /// A replica that computed a wrong header stopped.
     StoppedByDivergence,
+    /// One started again on the disk on which it had logged wrong headers.
+    BackFromDivergence,
+    /// One withheld its votes, because it had logged another header that no certificate refuted yet.
+    Disputed,
     /// Every replica lost power at once.
     Blackout,
     /// A replica came back by its witness.

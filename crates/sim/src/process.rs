@@ -9,7 +9,7 @@ use std::{
 use kestrel_node::{ArchiveWork, ExecutionWork, Fatal, LogWork, Node, SnapshotWork, Work, Worker};
 use kestrel_replica::{CallId, Clock, Event, Unresolved};
 use kestrel_store::SimDisk;
-use kestrel_types::{Claim, Height, Term};
+use kestrel_types::{Claim, Digest, Height, Term};
 
 use crate::{
     agenda::{Moment, NEVER},
@@ -116,6 +116,8 @@ pub(crate) struct Process {
     pub(crate) calls: BTreeMap<CallId, Call>,
     pub(crate) trusted: bool,
     pub(crate) miscomputes: bool,
+    /// By the hash of each right header: that of its own, and the height at which they parted.
+    pub(crate) wrong_headers: BTreeMap<Digest, (Digest, Height)>,
     /// The highest term that it has given to its log.
     pub(crate) term: Term,
     /// What that was when it told its log to mark the disk as trusted.
@@ -148,6 +150,7 @@ impl Process {
             calls: BTreeMap::new(),
             trusted: false,
             miscomputes: false,
+            wrong_headers: BTreeMap::new(),
             term: status.term,
             sealed_in: status.term,
             led: None,

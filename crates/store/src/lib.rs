@@ -11,3 +11,4 @@ mod version;
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
 pub use history::{History, HistoryOptions, HistoryReader, Retention};
 pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner};
+pub use version::FOREIGN_DATA;

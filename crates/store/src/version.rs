@@ -15,6 +15,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Disk, frame};
 
+/// What to do about a data directory that is another replica's or another cluster's.
+pub const FOREIGN_DATA: &str = "Delete nothing. Check `data_dir` in the settings, and that the right \
+    disk is mounted. If this replica has no data of its own, as after `kestrel restore`, rename \
+    that whole directory and start the replica again";
+
 /// One version of one kind of file.
 pub(crate) struct Format {
     pub(crate) kind: [u8; 8],
@@ -36,23 +41,15 @@ impl Format {
         name: &str,
     ) -> io::Result<Option<T>> {
         let bytes = disk.read(name)?.unwrap_or_default();
-        frame::split(&bytes, 0).map_or(Ok(None), |(payload, _)| self.decode(name, payload))
+        frame::split(&bytes, 0).map(|(payload, _)| self.decode(name, payload)).transpose()
     }
 
-    /// Decodes the payload of a file's first frame. Another version is an error, where anything
-    /// else that is wrong counts as damage.
-    pub(crate) fn decode<T: DeserializeOwned>(
-        &self,
-        name: &str,
-        payload: &[u8],
-    ) -> io::Result<Option<T>> {
-        let Some((version, head)) =
-            payload.strip_prefix(&self.kind).and_then(<[u8]>::split_first_chunk)
-        else {
-            return Ok(None);
-        };
+    /// Decodes the payload of a file's first frame, which has passed its checksum.
+    pub(crate) fn decode<T: DeserializeOwned>(&self, name: &str, payload: &[u8]) -> io::Result<T> {
+        let rest = payload.strip_prefix(&self.kind).and_then(<[u8]>::split_first_chunk);
+        let (version, head) = rest.ok_or_else(|| unreadable(name))?;
         match u32::from_le_bytes(*version) {
-            version if version == self.version => Ok(codec::decode(head).ok()),
+            version if version == self.version => codec::decode(head).map_err(|_| unreadable(name)),
             version => Err(unsupported(format!(
                 "{name} has format version {version}, and this build reads only version {}: run \
                  the release that wrote it",
@@ -65,4 +62,12 @@ impl Format {
 /// The error for a file that is sound, but not for this reader.
 pub(crate) fn unsupported(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::Unsupported, message)
+}
+
+/// The error for bytes that pass their checksum and do not decode. They are what some build wrote, so
+/// they must not be repaired as if they were damaged.
+pub(crate) fn unreadable(name: &str) -> io::Error {
+    unsupported(format!(
+        "{name} passes its checksums, but this build cannot read it: run the release that wrote it"
+    ))
 }

@@ -117,14 +117,22 @@ pub fn load_snapshot(
     name: &str,
     options: Options,
 ) -> Result<(Ledger, Option<Finality>), Fatal> {
-    let damaged = || Fatal::Unusable(format!("{name} is damaged: replace it with a sound copy"));
+    let unusable = |flaw| {
+        Fatal::Unusable(match flaw {
+            Flaw::Checksum => format!("{name} is damaged: replace it with a sound copy"),
+            Flaw::Digest => format!(
+                "{name} passes its checksums, but this build computes another digest of it: run \
+                 the release that last read it"
+            ),
+        })
+    };
     let file = SnapshotFile::open(disk, name).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => Fatal::Unusable(error.to_string()),
         _ => error.into(),
     })?;
-    let file = file.ok_or_else(damaged)?;
+    let file = file.ok_or_else(|| unusable(Flaw::Checksum))?;
     file.summary().anchor.header().require_rules(RulesSet::KNOWN)?;
-    let ledger = restore(&file, options)?.ok_or_else(damaged)?;
+    let ledger = restore(&file, options)?.map_err(unusable)?;
     Ok((ledger, file.summary().anchor.finality().cloned()))
 }
 
@@ -135,16 +143,31 @@ pub(super) fn manifest_of(summary: &Summary) -> Option<Manifest> {
     manifest.filter(|manifest| manifest.matches(summary.anchor.header()))
 }
 
-/// The ledger that a file holds, unless the file is damaged.
+/// Why a snapshot does not load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    /// Its bytes are not the ones that were written.
+    Checksum,
+    /// They are, so either the build that wrote them is at fault, or this one is.
+    Digest,
+}
+
+/// The ledger that a file holds.
 pub(crate) fn restore<D: Disk>(
     file: &SnapshotFile<D>,
     options: Options,
-) -> io::Result<Option<Ledger>> {
+) -> io::Result<Result<Ledger, Flaw>> {
     let begin = |manifest| Restore::new(*file.summary().anchor.header(), manifest, options).ok();
-    let Some(mut restore) = manifest_of(file.summary()).and_then(begin) else { return Ok(None) };
-    let failure = OnceLock::new();
+    let Some(mut restore) = manifest_of(file.summary()).and_then(begin) else {
+        return Ok(Err(Flaw::Digest));
+    };
+    let (failure, flaw) = (OnceLock::new(), OnceLock::new());
     let added = restore.add_many(0..file.summary().chunks as usize, |index| {
-        file.chunk(index as u32).map_err(|error| failure.set(error)).ok()?
+        let chunk = file.chunk(index as u32).map_err(|error| failure.set(error)).ok()?;
+        chunk.ok_or_else(|| flaw.set(Flaw::Checksum)).ok()
     });
-    failure.into_inner().map_or_else(|| Ok(added.and_then(|()| restore.finish()).ok()), Err)
+    let flaw = flaw.into_inner().unwrap_or(Flaw::Digest);
+    failure
+        .into_inner()
+        .map_or_else(|| Ok(added.and_then(|()| restore.finish()).or(Err(flaw))), Err)
 }

@@ -16,7 +16,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use fetch::{Fetch, Fetched};
 use file::Saving;
-pub(crate) use file::restore;
+pub(crate) use file::{Flaw, restore};
 pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};

@@ -29,6 +29,8 @@ pub(crate) struct SnapshotStore<D: Disk> {
     kept: Vec<Arc<SnapshotFile<D>>>,
     /// Those, and the superseded ones that somebody is still reading.
     reader: SnapshotReader<D>,
+    /// Those that could not be used, and still have their names.
+    passed_over: Vec<Height>,
 }
 
 /// Lends a replica's snapshots to any thread. One that is borrowed again every few seconds stays
@@ -65,7 +67,8 @@ impl<D: Disk> SnapshotStore<D> {
     /// A crash may have left the names of superseded snapshots. They go with the next [`add`](Self::add).
     pub(crate) fn open(disk: D) -> io::Result<Self> {
         disk.remove(SAVING)?;
-        let mut store = Self { disk, kept: Vec::new(), reader: SnapshotReader(Arc::default()) };
+        let reader = SnapshotReader(Arc::default());
+        let mut store = Self { disk, kept: Vec::new(), reader, passed_over: Vec::new() };
         for height in snapshot::heights(&store.disk)?.into_iter().rev() {
             let is_lower_layer = store.kept().any(|file| file.layers().any(|it| it == height));
             if store.kept.len() < KEPT && !is_lower_layer {
@@ -107,20 +110,31 @@ impl<D: Disk> SnapshotStore<D> {
     ) -> io::Result<()> {
         assert!(parent.is_none_or(|parent| self.holds(parent)), "a parent's files are on disk");
         draft.publish(&snapshot::name(height))?;
+        self.passed_over.retain(|it| *it != height);
         self.keep(height, parent)?;
+        self.set_aside()?;
         self.kept.drain(..self.kept.len().saturating_sub(KEPT));
         snapshot::keep_only(&self.disk, &self.kept().collect::<Vec<_>>())
     }
 
-    /// Sets a damaged snapshot aside.
-    pub(crate) fn condemn(&mut self, height: Height) -> io::Result<()> {
-        tracing::warn!(%height, "a snapshot is damaged; keeping it as `{DAMAGED}`");
+    /// Stops using a snapshot, and leaves its files as they are for the next start to try again.
+    pub(crate) fn pass_over(&mut self, height: Height) {
+        tracing::warn!(%height, "a snapshot cannot be used");
         self.kept.retain(|file| file.height() != height);
         self.reader.0.lock().remove(&height);
-        match self.disk.rename(&snapshot::name(height), DAMAGED) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
+        self.passed_over.push(height);
+    }
+
+    /// Renames those that were passed over, once the replica is sure not to need them.
+    pub(crate) fn set_aside(&mut self) -> io::Result<()> {
+        for height in self.passed_over.drain(..) {
+            tracing::warn!(%height, "keeping a snapshot as `{DAMAGED}`");
+            match self.disk.rename(&snapshot::name(height), DAMAGED) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
+        Ok(())
     }
 
     /// Answers a peer.
@@ -142,7 +156,10 @@ impl<D: Disk> SnapshotStore<D> {
                         Some(bytes) => {
                             return Ok(Reply::Chunk { height, index, bytes: bytes.into() });
                         }
-                        None => self.condemn(height)?,
+                        None => {
+                            self.pass_over(height);
+                            self.set_aside()?;
+                        }
                     }
                 }
                 Ok(Reply::Gone { height })
@@ -168,7 +185,8 @@ impl<D: Disk> SnapshotStore<D> {
     fn keep(&mut self, height: Height, parent: Option<&SnapshotFile<D>>) -> io::Result<()> {
         let file = SnapshotFile::open_above(&self.disk, &snapshot::name(height), parent)?;
         let Some(file) = file.filter(|file| file.height() == height).map(Arc::new) else {
-            return self.condemn(height);
+            self.pass_over(height);
+            return Ok(());
         };
         let replaced = [Some(height), parent.map(SnapshotFile::height)];
         self.kept.retain(|kept| !replaced.contains(&Some(kept.height())));

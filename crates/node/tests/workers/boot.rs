@@ -129,24 +129,102 @@ fn a_block_of_a_later_term_than_the_promise_spends_that_terms_vote() {
 }
 
 #[test]
-fn a_replica_that_diverged_stays_down() {
+fn a_replica_that_diverged_stays_down_for_as_long_as_it_cannot_reproduce_the_certificate() {
     let wrong = Header { state: Digest([9; 32]), ..header(5) };
-    let divergence = Divergence { ours: wrong, theirs: certify(&header(5)) };
+    let divergence = Divergence { ours: header(5), theirs: certify(&wrong) };
     type Cause<'a> = &'a dyn Fn(&Host) -> Result<(), Fatal>;
-    let causes: [Cause<'_>; 3] = [
+    let causes: [Cause<'_>; 2] = [
         &|host| host.boot().command(Command::Halt(Halt::Diverged(Box::new(divergence.clone())))),
-        &|host| host.boot().write([Record::Header(wrong)]).and(host.try_boot().map(drop)),
         &|host| {
-            host.boot().write([Record::Certificate(certify(&wrong))]).and(host.try_boot().map(drop))
+            let mut rig = host.boot();
+            rig.write([Record::Certificate(certify(&wrong))]).and(host.try_boot().map(drop))
         },
     ];
     for cause in causes {
         let mut host = Host::settled(0, 5);
-        assert!(matches!(cause(&host), Err(Fatal::Diverged(_) | Fatal::Quarantined(_))));
-        host.lose_power(0);
-        host.files("log-").iter().for_each(|name| host.disk.remove(name).unwrap());
-        let message = host.try_boot().err().unwrap().to_string();
-        assert!(message.contains("height 5") && message.contains("it is rebuilt"), "{message}");
+        host.options.build = "0.1.0+abc".into();
+        assert!(matches!(cause(&host), Err(Fatal::Diverged(_))));
+        let report = host.disk.read("diverged").unwrap().unwrap();
+        let author = format!("Build 0.1.0+abc, cluster {}", CLUSTER.0);
+        assert!(report.starts_with(author.as_bytes()));
+        for seed in 0..3 {
+            host.lose_power(seed);
+            let message = host.try_boot().err().unwrap().to_string();
+            assert!(message.contains("height 5") && message.contains("it is rebuilt"), "{message}");
+            assert_eq!(host.disk.read("diverged").unwrap().unwrap(), report);
+        }
+        host.disk.remove("diverged").unwrap();
+        assert!(matches!(host.try_boot(), Err(Fatal::Diverged(_))));
+    }
+}
+
+#[test]
+fn a_build_that_reproduces_the_certificate_starts_where_another_diverged() {
+    let (host, wrong) = (Host::settled(0, 5), Header { state: Digest([9; 32]), ..header(5) });
+    let mut rig = host.boot();
+    rig.write([Record::Header(wrong)]).unwrap();
+    let divergence = Box::new(Divergence { ours: wrong, theirs: certify(&header(5)) });
+    assert!(rig.command(Command::Halt(Halt::Diverged(divergence))).is_err());
+    let status = host.boot().status();
+    assert_eq!((status.provenance, status.final_header), (Witnessed, header(5)));
+}
+
+/// Writes a snapshot whose checksums pass, and whose state is not that of its header.
+fn falsify(host: &Host, height: u64) {
+    let name = snapshot::name(Height(height));
+    let sound = snapshot::SnapshotFile::open(&host.disk, &name).unwrap().unwrap();
+    let finality = sound.summary().anchor.finality().cloned();
+    kestrel_node::save_snapshot(&host.disk, &name, &genesis().checkpoint(), finality).unwrap();
+}
+
+#[test]
+fn a_snapshot_with_another_digest_is_set_aside_only_after_a_replay_past_it() {
+    let host = Host::settled(0, 47);
+    falsify(&host, 40);
+    let both = host.fork();
+    let status = host.boot().status();
+    assert_eq!((status.provenance, status.final_header), (Witnessed, header(45)));
+    assert_eq!(host.files("snapshot-damaged").len(), 1);
+
+    falsify(&both, 30);
+    let log = both.log();
+    for _ in 0..3 {
+        assert!(matches!(both.try_boot(), Err(Fatal::Diverged(_))));
+    }
+    assert_eq!(
+        (snapshots(&both), both.log(), both.files("went-back")),
+        (vec![30, 40], log, vec![])
+    );
+}
+
+#[test]
+fn a_snapshot_that_was_missing_can_be_put_back_until_the_log_is_written_to() {
+    let host = Host::settled(0, 47);
+    let names = host.files("snapshot-");
+    let away = |name: &String| format!("away-{name}");
+    names.iter().for_each(|name| host.disk.rename(name, &away(name)).unwrap());
+    for _ in 0..3 {
+        assert_eq!(host.boot().status().provenance, WentBack);
+    }
+    let written = host.fork();
+    written.boot().write([Record::Generations(Generations::default())]).unwrap();
+    for (host, provenance) in [(&host, Witnessed), (&written, WentBack)] {
+        names.iter().for_each(|name| host.disk.rename(&away(name), name).unwrap());
+        assert_eq!(host.boot().status().provenance, provenance);
+    }
+    assert_eq!(host.boot().status().ordered, Height(47));
+}
+
+#[test]
+fn any_one_kind_of_file_shows_that_a_disk_is_another_clusters() {
+    for kept in ["log-", "snapshot-", "history-"] {
+        let mut host = Host::settled(0, 17);
+        let others = host.files("").into_iter().filter(|name| !name.starts_with(kept));
+        others.for_each(|name| host.disk.remove(&name).unwrap());
+        host.options.cluster = ClusterId::default();
+        let message =
+            host.try_boot_on(|| genesis().refound(ClusterId::default())).err().unwrap().to_string();
+        assert!(message.contains("rename that whole directory"), "{kept}: {message}");
     }
 }
 
@@ -201,8 +279,17 @@ fn a_wrong_state_anywhere_in_a_certified_run_is_caught() {
         }
         let certified = if is_certified { parent } else { header(6) };
         rig.write([Record::Certificate(certify(&certified))]).unwrap();
-        let error = host.try_boot().err();
-        assert!(matches!(error, Some(Fatal::Diverged(_) | Fatal::Quarantined(_))), "{first_wrong}");
+        // A certificate for the wrong chain stops the boot, and one for the right chain overrules it.
+        match host.try_boot() {
+            Err(error) => assert!(is_certified && matches!(error, Fatal::Diverged(_)), "{error}"),
+            Ok(rig) => {
+                assert!(!is_certified, "{first_wrong}");
+                for height in 1..=6 {
+                    let archived = rig.node.history.block(Height(height)).unwrap();
+                    assert_eq!(archived.executed, chain(height).executed);
+                }
+            }
+        }
     }
 }
 

@@ -144,6 +144,10 @@ impl Host {
     }
 
     pub(crate) fn try_boot(&self) -> Result<Rig, Fatal> {
+        self.try_boot_on(genesis)
+    }
+
+    pub(crate) fn try_boot_on(&self, genesis: impl Fn() -> Ledger) -> Result<Rig, Fatal> {
         let config = Config {
             id: self.id,
             incarnation: Incarnation(self.disk.operations()),

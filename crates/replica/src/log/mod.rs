@@ -2,7 +2,9 @@
 //!
 //! Every change goes through [`Log`], which keeps its two halves in step: `speculate` holds the
 //! blocks that are not final and has them executed, and `persist` has them written to disk.
+//! `earlier` keeps it from contradicting a header that an earlier life may have signed.
 
+mod earlier;
 mod persist;
 mod speculate;
 
@@ -12,7 +14,7 @@ use kestrel_types::{
     Block, Certificate, Executed, FinalBlock, Header, Height, Promise, Record, ReplicaId, Term,
 };
 
-pub(crate) use self::{persist::Writer, speculate::Chain};
+pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
 use crate::{
     config::Tuning,
     context::Context,
@@ -21,11 +23,14 @@ use crate::{
 
 /// How long a block's sync waits for its execution.
 const HEADER_WAIT_MAX: Duration = Duration::from_millis(2);
+/// Stands for the write of a disputed block's header, which is never synced and so never signed.
+const WITHHELD: WriteId = WriteId(u64::MAX);
 
 pub(crate) struct Log {
     /// Its term is at least that of every block, and never falls.
     hard_state: Promise,
     chain: Chain,
+    earlier: EarlierHeaders,
     pub(crate) writer: Writer,
     /// The final blocks that the archive has yet to take, with their sizes.
     unarchived: VecDeque<(Height, usize)>,
@@ -33,10 +38,10 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(hard_state: Promise, chain: Chain) -> Self {
+    pub(crate) fn new(hard_state: Promise, chain: Chain, earlier: EarlierHeaders) -> Self {
         assert!(chain.end().term <= hard_state.term, "a term is recorded before its blocks");
         let (writer, unarchived) = Default::default();
-        Self { hard_state, chain, writer, unarchived, unarchived_bytes: 0 }
+        Self { hard_state, chain, earlier, writer, unarchived, unarchived_bytes: 0 }
     }
 
     pub(crate) fn hard_state(&self) -> Promise {
@@ -66,6 +71,7 @@ impl Log {
             return;
         }
         let parent = block.id.height.previous();
+        self.earlier.truncate(parent);
         let undone = self.chain.truncate(parent);
         if undone > 0 {
             cx.command(Command::Execute(ExecutionJob::Rollback(parent)));
@@ -86,7 +92,9 @@ impl Log {
     /// Starts afresh from a snapshot's header, which a certificate of `term` proves.
     pub(crate) fn skip_to(&mut self, header: Header, term: Term, cx: &mut Context<'_>) {
         self.enter_decided_term(term, cx.id());
+        self.earlier.on_final(&header);
         if !self.chain.skip_to(header, cx.now) {
+            self.earlier.truncate(header.height);
             self.writer.write(Record::Restart(header.id()));
         }
         cx.command(Command::Archive(ArchiveJob::SkipTo(header)));
@@ -99,10 +107,17 @@ impl Log {
         }
     }
 
-    pub(crate) fn on_executed(&mut self, executed: Arc<Executed>, now: Duration) {
+    pub(crate) fn on_executed(&mut self, executed: Arc<Executed>, cx: &mut Context<'_>) {
         if self.chain.awaits(executed.block.id) {
-            let write = self.writer.write(Record::Header(executed.header));
-            self.chain.on_executed(executed, write, now);
+            self.earlier.compare(&executed.header);
+            let write = match self.earlier.disputed() {
+                None => self.writer.write(Record::Header(executed.header)),
+                Some(_) => WITHHELD,
+            };
+            if self.earlier.disputed() == Some(executed.header.height) {
+                cx.notice(Notice::Disputed { height: executed.header.height });
+            }
+            self.chain.on_executed(executed, write, cx.now);
         }
     }
 
@@ -136,6 +151,10 @@ impl Log {
     ) -> Arc<[FinalBlock]> {
         let (certified, mut blocks) = (certificate.claim.block, Vec::new());
         assert!(self.chain.contains(certified), "only a block of this log becomes final");
+        let header = self.chain.header(certified.height).expect("it has been executed");
+        if let Some(disputed) = self.earlier.on_final(header) {
+            self.chain.write_headers(disputed, |header| self.writer.write(Record::Header(header)));
+        }
         while self.chain.final_height() < certified.height {
             let executed = self.chain.pop_final(cx.now);
             self.unarchived.push_back((executed.header.height, executed.block.bytes.len()));

@@ -257,6 +257,14 @@ impl Chain {
         }
     }
 
+    /// Has the headers written that were withheld, from this height on.
+    pub(super) fn write_headers(&mut self, from: Height, mut write: impl FnMut(Header) -> WriteId) {
+        let slots = self.slots.iter_mut().filter(|slot| slot.block.id.height >= from);
+        for (executed, id) in slots.filter_map(|slot| slot.result.as_mut()) {
+            *id = write(executed.header);
+        }
+    }
+
     pub(super) fn on_synced(&mut self, synced: WriteId, now: Duration) {
         while let Some(Slot { result: Some((_, write)), arrived_at, .. }) =
             self.slot(self.durable.next())

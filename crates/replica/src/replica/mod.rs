@@ -19,7 +19,7 @@ use crate::{
         SnapshotJob, Tick,
     },
     ledger_time::LedgerClock,
-    log::{Chain, Log},
+    log::{Chain, EarlierHeaders, Log},
     message::{Endpoint, Envelope, Forward, Message, RollCall, Standing},
     mode::Mode,
     peers::{Peers, Screened},
@@ -80,12 +80,20 @@ impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
         let Config { id, incarnation, entropy, signer, verifier, supported_rules, tuning } = config;
-        let Recovered { provenance, promise, generations, final_header, certificate, blocks } =
-            recovered;
+        let Recovered {
+            provenance,
+            promise,
+            generations,
+            final_header,
+            certificate,
+            blocks,
+            headers,
+        } = recovered;
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
+        let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
         Self {
-            log: Log::new(promise, Chain::new(final_header, blocks, supported_rules, now)),
+            log: Log::new(promise, Chain::new(final_header, blocks, supported_rules, now), earlier),
             mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
@@ -133,7 +141,7 @@ impl Replica {
                 report_resent(self.gateway.forwarder.on_reconnected(peer, now), cx);
                 self.heartbeat_soon();
             }
-            Event::Executed(executed) => self.log.on_executed(executed, now),
+            Event::Executed(executed) => self.log.on_executed(executed, cx),
             Event::Synced(write) => {
                 self.log.on_synced(write, cx);
                 self.disks.generations.on_synced(write);

@@ -23,6 +23,8 @@ use crate::{
 pub(crate) struct Word {
     /// Every claim that it has signed.
     pub(super) votes: Vec<Claim>,
+    /// Blocks for which it signed a wrong header, with the height of the first wrong ancestor.
+    wrong_votes: BTreeMap<BlockId, Height>,
     /// Signed blocks that it rolled back, each with the term that it was in then.
     pub(super) dropped: Vec<(BlockId, Term)>,
     /// Whom it backed in each election since its disk last went back.
@@ -55,16 +57,27 @@ impl World {
                 Durable,
                 "replica {replica} signed {block:?} in term {term}"
             );
-            let miscomputes = process.miscomputes;
+            let wrong = process.wrong_headers.values().find(|(hash, _)| *hash == claim.header);
+            let wrong_from = wrong.map(|(_, from)| *from);
+            let machine = &mut self.machines[replica.index()];
             let Some(executed) = self.chain.executed(&claim) else {
                 ensure!(
-                    miscomputes,
+                    wrong_from.is_some(),
                     OneOrder,
                     "replica {replica} signed {claim:?}, which nobody computed"
                 );
+                machine.word.wrong_votes.extend(wrong_from.map(|from| (block, from)));
                 continue;
             };
-            let machine = &mut self.machines[replica.index()];
+            ensure!(
+                machine
+                    .word
+                    .wrong_votes
+                    .get(&block)
+                    .is_none_or(|from| *from <= self.chain.height()),
+                OneOrder,
+                "replica {replica} signed two headers for {block:?}, and either could be certified"
+            );
             let records = [Record::Block(executed.block.clone()), Record::Header(executed.header)];
             let synced = records.iter().all(|it| machine.has_synced(&codec::encode(it)));
             ensure!(
@@ -220,6 +233,7 @@ impl World {
             }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,
             Notice::RolledBack { .. } => Mark::Rollback,
+            Notice::Disputed { .. } => Mark::Disputed,
             Notice::HandingOver { .. } => Mark::Handover,
             Notice::SteppedDown => Mark::SteppedDown,
             Notice::InheritedFinal { .. } => Mark::InheritedFinal,

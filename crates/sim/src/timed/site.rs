@@ -80,6 +80,7 @@ impl Site {
             final_header: Header::default(),
             certificate: None,
             blocks: Vec::new(),
+            headers: Vec::new(),
         };
         Self {
             cut_off: false,

@@ -82,16 +82,34 @@ pub(super) fn read_block(file: &impl File, offset: u32, height: Height) -> io::R
     block.filter(|block| block.header.height == height).ok_or_else(damaged)
 }
 
-/// For each frame of a file of blocks, its block if it is sound. An unsound frame is stepped over,
-/// in the hope that its length was spared.
-pub(super) fn scan(mut bytes: &[u8]) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
+/// For each frame of a file of blocks, its block if it is sound.
+pub(super) fn scan(bytes: &[u8]) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
+    frames(bytes).map(|whole| {
+        let (block, _) = frame::decode(whole, BLOCK_SALT)?;
+        let placement = Placement::of(&block, whole.len());
+        Some((block, placement))
+    })
+}
+
+/// Whether a frame passes its checksum, and yet this build cannot decode it.
+pub(super) fn has_unreadable_block(bytes: &[u8]) -> bool {
+    let mut sound = frames(bytes).filter_map(|whole| frame::split(whole, BLOCK_SALT));
+    sound.any(|(it, _)| codec::decode::<StoredBlock>(it).ok().and_then(|it| it.decode()).is_none())
+}
+
+/// Whether the file is made of whole frames, several, of which none passes its checksum. Damage
+/// hardly ever looks like that, and a build that computes checksums differently always does.
+pub(super) fn fails_every_checksum(bytes: &[u8]) -> bool {
+    let fails = |whole: &[u8]| {
+        whole.len() > frame::HEADER_BYTES && frame::split(whole, BLOCK_SALT).is_none()
+    };
+    frames(bytes).all(fails) && frames(bytes).nth(1).is_some()
+}
+
+/// An unsound frame is stepped over, in the hope that its length was spared.
+fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let length = u32::from_le_bytes(*bytes.first_chunk()?);
-        let (whole, rest) = bytes.split_at_checked(frame::HEADER_BYTES + length as usize)?;
-        bytes = rest;
-        Some(frame::decode(whole, BLOCK_SALT).map(|(block, _)| {
-            let placement = Placement::of(&block, whole.len());
-            (block, placement)
-        }))
+        bytes.split_off(..frame::HEADER_BYTES + length as usize)
     })
 }

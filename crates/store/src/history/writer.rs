@@ -19,7 +19,10 @@ use super::{
     shared::Shared,
     skip::{CHILDREN_MAX, SkipIndex},
 };
-use crate::{Disk, File, version::Format};
+use crate::{
+    Disk, File,
+    version::{Format, unreadable},
+};
 
 const MANIFEST: &str = "history-manifest";
 /// The manifest's version is that of all the history's files.
@@ -292,7 +295,8 @@ impl<D: Disk> History<D> {
             return Err(damaged());
         }
         if !self.shared.catalog.read().lacks(summary.first, summary.last) {
-            return self.remove_files(serial);
+            // Salvaging it keeps any block that no other segment holds.
+            return Err(damaged());
         }
         let stage = Stage::Sealed { tables, index_bytes };
         self.shared.catalog.write().insert(Segment { summary, stage });
@@ -304,6 +308,10 @@ impl<D: Disk> History<D> {
     fn salvage(&mut self, old: Serial) -> io::Result<()> {
         let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
+        if segment::fails_every_checksum(&bytes) {
+            // Without its index it is examined again at each start.
+            return disk.remove(&old.index_file());
+        }
         // Blocks under newer rules would not decode, and be dropped as if they were damaged.
         let mut headers = segment::scan(&bytes).flatten().map(|(block, _)| block.header);
         headers.try_for_each(|it| it.require_rules(RulesSet::KNOWN)).map_err(io::Error::other)?;
@@ -324,6 +332,9 @@ impl<D: Disk> History<D> {
                 _ => break,
             }
             blocks.next();
+        }
+        if blocks.peek().is_some() && segment::has_unreadable_block(&bytes) {
+            return Err(unreadable(&old.blocks_file()));
         }
         if let Some(segment) = kept {
             let summary = segment.summary;

@@ -9,7 +9,10 @@ use super::{
     LogContents, Owner,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
-use crate::{Disk, File, frame, version::unsupported};
+use crate::{
+    Disk, File, frame,
+    version::{FOREIGN_DATA, unreadable, unsupported},
+};
 
 /// No log comes near this many writes, so counting them cannot overflow.
 const WRITES_MAX: u64 = u64::MAX / 2;
@@ -58,11 +61,10 @@ impl Scan {
     /// Returns whether the segment continues the log.
     fn read_segment(&mut self, name: &str, bytes: &[u8], owner: Owner) -> io::Result<bool> {
         let Some((payload, rest)) = frame::split(bytes, 0) else { return Ok(false) };
-        let Some(head) = FORMAT.decode::<Head>(name, payload)? else { return Ok(false) };
+        let head: Head = FORMAT.decode(name, payload)?;
         if head.owner != owner {
             return Err(unsupported(format!(
-                "{name} belongs to replica {} of cluster {}: give this replica a data directory \
-                 of its own",
+                "{name} belongs to replica {} of cluster {}. {FOREIGN_DATA}",
                 head.owner.replica, head.owner.cluster.0
             )));
         }
@@ -78,7 +80,7 @@ impl Scan {
             segment.read(bytes, offset, |number| number == self.carried.writes + 1)
         {
             self.carried.writes += 1;
-            for entry in entries {
+            for entry in Entry::decode_all(entries).map_err(|_| unreadable(name))? {
                 segment.note(&entry);
                 self.carried.note(&entry);
                 if let Entry::Record(record) = entry {
@@ -101,14 +103,14 @@ impl Scan {
     /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.
     pub(super) fn repair<D: Disk>(&self, disk: &D) -> io::Result<Option<D::File>> {
         for name in &self.orphans {
-            disk.rename(name, &format!("cut-{name}"))?;
+            disk.rename(name, &unused_name(disk, format!("cut-{name}"))?)?;
         }
         disk.sync()?;
         let Some(Segment { name, bytes: end, .. }) = self.segments.back() else { return Ok(None) };
         let file = disk.open(name)?;
         let excess = file.read_vec(*end, (file.size()? - end) as usize)?;
         if excess.iter().any(|byte| *byte != 0) {
-            disk.replace(&format!("cut-{name}-at-{end}"), &excess)?;
+            disk.replace(&unused_name(disk, format!("cut-{name}-at-{end}"))?, &excess)?;
             file.resize(*end)?;
         }
         // If the last life died of a failed sync, the kernel still shows its last write but counts
@@ -119,4 +121,11 @@ impl Scan {
         file.sync()?;
         Ok(Some(file))
     }
+}
+
+/// A log that starts afresh uses the same names again, and a second cut must not replace the first.
+fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
+    let (taken, numbered) = (disk.list()?, (2u64..).map(|count| format!("{name}.{count}")));
+    let unused = [name.clone()].into_iter().chain(numbered).find(|it| !taken.contains(it));
+    Ok(unused.expect("a directory has only so many files"))
 }

@@ -62,6 +62,18 @@ pub(super) struct Segment {
     pub(super) reach: Height,
 }
 
+impl Entry {
+    pub(super) fn decode_all(mut bytes: &[u8]) -> Result<Vec<Self>, codec::Malformed> {
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            let (entry, rest) = codec::decode_prefix(bytes)?;
+            entries.push(entry);
+            bytes = rest;
+        }
+        Ok(entries)
+    }
+}
+
 impl Carried {
     pub(super) fn note(&mut self, entry: &Entry) {
         match entry {
@@ -133,25 +145,19 @@ impl Segment {
         Ok(())
     }
 
-    /// The entries of the write at this offset of the file and where it ends, if it is sound and
+    /// The encoded entries of the write at this offset of the file and where it ends, if it is sound and
     /// its number is `wanted`.
-    pub(super) fn read(
+    pub(super) fn read<'a>(
         &self,
-        file: &[u8],
+        file: &'a [u8],
         offset: usize,
         wanted: impl Fn(u64) -> bool,
-    ) -> Option<(Vec<Entry>, usize)> {
+    ) -> Option<(&'a [u8], usize)> {
         let number = file.get(offset + frame::HEADER_BYTES..)?.first_chunk()?;
         if !wanted(u64::from_le_bytes(*number)) {
             return None;
         }
         let (payload, rest) = frame::split(&file[offset..], self.salt.wrapping_add(offset as u64))?;
-        let (mut bytes, mut entries) = (payload.get(number.len()..)?, Vec::new());
-        while !bytes.is_empty() {
-            let (entry, rest) = codec::decode_prefix(bytes).ok()?;
-            entries.push(entry);
-            bytes = rest;
-        }
-        Some((entries, file.len() - rest.len()))
+        Some((payload.get(number.len()..)?, file.len() - rest.len()))
     }
 }

@@ -44,7 +44,7 @@ impl<D: Disk> Draft<D> {
     pub fn resume(disk: &D, name: &str, summary: &Summary) -> io::Result<Self> {
         // Peers prove one header with different signatures.
         let is_same = |head: &Vec<u8>| {
-            FORMAT.decode::<Summary>(name, head).ok().flatten().is_some_and(|left| {
+            FORMAT.decode::<Summary>(name, head).is_ok_and(|left| {
                 (left.anchor.header(), &left.manifest, left.chunks)
                     == (summary.anchor.header(), &summary.manifest, summary.chunks)
             })

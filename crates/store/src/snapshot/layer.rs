@@ -118,7 +118,7 @@ impl<F: File> Layer<F> {
     ) -> io::Result<Option<(Self, Summary)>> {
         let file = disk.open(name)?;
         let Some(head) = frame::read(&file, 0, 0)? else { return Ok(None) };
-        let Some(summary) = FORMAT.decode::<Summary>(name, &head)? else { return Ok(None) };
+        let summary: Summary = FORMAT.decode(name, &head)?;
         let height = summary.anchor.header().height;
         let table = Table::read(&file, summary.chunks)?;
         let table = table.filter(|table| table.parent.is_none_or(|parent| parent < height));
