@@ -2,11 +2,16 @@
 //!
 //! A replica reads its certificates when it starts, so each step for the replicas ends in a rolling restart.
 
-use std::{fs, path::PathBuf, process::ExitCode};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
-use kestrel_server::Authority;
+use kestrel_server::{Authority, is_certified_by};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 
@@ -18,7 +23,8 @@ use crate::{
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The directory that `kestrel init` made. Only its cluster.toml and authority/ are needed.
+    /// The directory that `kestrel init` made. Only its cluster.toml and authority/ are needed,
+    /// with what this command has written there.
     #[arg(long, global = true, default_value = ".")]
     dir: PathBuf,
     #[command(subcommand)]
@@ -68,7 +74,10 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
                 .iter()
                 .try_for_each(|it| init::certify_member(&authority, *it, *days, &layout))?;
             let written = members.iter().map(|member| layout.certificate(*member)).collect();
-            (written, "Each holds a secret. Give it to its member, and keep no copy.")
+            (
+                written,
+                "Each holds a secret. Give it to its member and delete it, but keep the operator's.",
+            )
         }
         Command::AddAuthority => {
             let authority = Authority::generate(profile.cluster)?;
@@ -80,6 +89,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         }
         Command::RetireAuthorities => {
             profile.ca_certificate = fs::read_to_string(layout.authority().join("ca.pem"))?;
+            ensure_renewed(&layout, &profile)?;
             let next = "Give every member the new cluster.toml and every replica its ca.pem, and \
                         restart the replicas in turn.";
             (publish(&layout, &profile)?, next)
@@ -93,7 +103,28 @@ fn newest_authority(layout: &Layout, profile: &Profile) -> Result<Authority> {
     let path = layout.authority().join("ca.key");
     let key =
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(Authority::from_key(profile.cluster, &key)?)
+    let authority = Authority::from_key(profile.cluster, &key)?;
+    let sample = authority.issue(ReplicaId(0), Vec::new(), 1)?.certificate;
+    ensure!(
+        is_certified_by(&profile.ca_certificate, &sample),
+        "cluster.toml does not trust {}, as after an interrupted `kestrel certificate \
+         add-authority`: run that again",
+        path.display()
+    );
+    Ok(authority)
+}
+
+/// A replica does not start with a certificate from an authority that it has stopped trusting.
+fn ensure_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
+    for id in (0..profile.replicas.len() as u8).map(ReplicaId) {
+        let certificate = fs::read_to_string(layout.replica(id).join("tls.pem"));
+        ensure!(
+            certificate.is_ok_and(|it| is_certified_by(&profile.ca_certificate, &it)),
+            "the newest authority has not certified replica {id}: run `kestrel certificate renew \
+             --replica {id}` first, and restart the replica with what that writes"
+        );
+    }
+    Ok(())
 }
 
 fn renew(
@@ -115,12 +146,23 @@ fn renew(
 
 /// Writes the profile, and its authorities for each replica.
 fn publish(layout: &Layout, profile: &Profile) -> Result<Vec<PathBuf>> {
-    let mut written = vec![layout.profile()];
-    fs::write(layout.profile(), profile.to_toml())?;
+    let mut written = Vec::new();
     for home in (0..profile.replicas.len() as u8).map(|id| layout.replica(ReplicaId(id))) {
         create_private_dir(&home)?;
-        fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
+        replace(&home.join("ca.pem"), &profile.ca_certificate)?;
         written.push(home.join("ca.pem"));
     }
+    // Last, so that a profile which trusts an authority shows that the command ran to its end.
+    replace(&layout.profile(), &profile.to_toml())?;
+    written.push(layout.profile());
     Ok(written)
+}
+
+/// An interruption leaves the old contents or the new.
+fn replace(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = fs::File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    Ok(fs::rename(draft, path)?)
 }

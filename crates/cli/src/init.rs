@@ -101,10 +101,11 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let text = format!(
         "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
          {account_count} accounts.\n\n  \
-         {dir}/replica-N/     copy each to its machine, and there run\n      \
+         {dir}/replica-N/     keep a copy, take each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member\n  \
-         {dir}/keys/          give each member its own files, and keep no copy\n  \
+         {dir}/keys/member-*  give each member its own files, and then delete them\n  \
+         {dir}/keys/operator* keep it safe: it is the only key that administers the ledger\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Once every replica has started, run `kestrel bootstrap --dir {dir}`.",
         sites.len(),

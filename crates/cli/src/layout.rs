@@ -3,7 +3,7 @@
 //! ```text
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
-//! keys/                operator.key and member-<m>.key: hand each to its owner, with its .pem if it has one
+//! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine
 //! ```

@@ -6,6 +6,7 @@
 use std::fmt::{Debug, Display};
 
 use kestrel_store::Disk;
+use kestrel_types::ClusterId;
 
 use crate::{Fatal, Options};
 
@@ -13,18 +14,19 @@ const NAME: &str = "diverged";
 
 pub(crate) struct Reporter<D> {
     disk: D,
-    /// Which build of which cluster found it.
-    author: String,
+    build: Option<fn() -> String>,
+    cluster: ClusterId,
 }
 
 impl<D: Disk> Reporter<D> {
     pub(crate) fn new(disk: D, options: &Options) -> Self {
-        Self { disk, author: format!("Build {}, cluster {}", options.build, options.cluster.0) }
+        Self { disk, build: options.build, cluster: options.cluster }
     }
 
     /// Adds to the report, unless it has this entry already, as it would in a crash loop.
     pub(crate) fn report(&self, finding: &dyn Display, evidence: &dyn Debug) -> Fatal {
-        let entry = format!("{}: {finding}\n\n{evidence:#?}\n\n", self.author);
+        let (build, cluster) = (self.build.map_or("unknown".into(), |name| name()), self.cluster.0);
+        let entry = format!("Build {build}, cluster {cluster}: {finding}\n\n{evidence:#?}\n\n");
         let added = self.disk.read(NAME).and_then(|earlier| {
             let earlier = String::from_utf8_lossy(&earlier.unwrap_or_default()).into_owned();
             match earlier.contains(&entry) {

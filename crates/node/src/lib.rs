@@ -135,8 +135,8 @@ pub struct Node<D: Disk> {
 pub struct Options {
     /// A disk that belongs to another cluster is refused.
     pub cluster: ClusterId,
-    /// Names this build of the program, for the report of a divergence.
-    pub build: String,
+    /// Names this build of the program. That may be slow, and only a divergence calls for it.
+    pub build: Option<fn() -> String>,
     /// Names this boot of the machine. A witness from another counts for nothing.
     pub boot_id: String,
     /// The ledger's threads.

@@ -30,6 +30,7 @@ use crate::{
     listener::{Limits, Listener},
     peers::Peers,
     port::{self, ClientPort, Runtimes},
+    restored,
     service::{Service, SnapshotFiles},
     switchboard::{Epoch, Switchboard},
     threads,
@@ -190,6 +191,7 @@ fn boot(
 ) -> Result<(Node<RealDisk>, SnapshotFiles), Failure> {
     let (home, name) = config.genesis_file()?;
     let cluster = config.cluster;
+    restored::adopt(&restored::restored_history_dir(&config.home, cluster), data)?;
     let replica = kestrel_replica::Config {
         id: config.id,
         incarnation: Incarnation(rand::random()),
@@ -200,7 +202,6 @@ fn boot(
         tuning: config.tuning(),
     };
     let options = node_options(config);
-    tracing::info!(build = options.build, "booting");
     let ledger_options = options.ledger_at_boot;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, ledger_options)?.0);
     let node = kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())?;
@@ -221,7 +222,7 @@ fn node_options(config: &Config) -> Options {
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
-        build: host::build(),
+        build: Some(host::build),
         boot_id: host::boot_id(),
         ledger: kestrel_ledger::Options { threads },
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },

@@ -16,6 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
+use kestrel_server::restored_history_dir;
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
 use kestrel_types::{Certificate, ClusterId, Digest, FinalBlock, ReplicaId, SigningKey, quorum};
 use rayon::prelude::*;
@@ -47,14 +48,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
     let backup = Backup::open(&args.backups, args.cluster.load()?.keys())?;
-    let data_dir = |id: usize| layout.replica(ReplicaId(id as u8)).join("data");
-    let first = RealDisk::new(data_dir(0))?;
     let (cluster, keys) = (ClusterId(Digest(rand::random())), signing_keys(&sites));
+    let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
+    let first = RealDisk::new(history_dir(0))?;
     let mut ledger = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
         // Nothing unproven is left where it could be mistaken for a replica's disk.
         let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
     })?;
-    (1..sites.len()).try_for_each(|id| copy_files(&first, &data_dir(id)))?;
+    (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
     let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
     let (height, dir) = (backup.manifest.end.header.height, layout.0.display());

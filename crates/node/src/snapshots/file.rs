@@ -121,8 +121,8 @@ pub fn load_snapshot(
         Fatal::Unusable(match flaw {
             Flaw::Checksum => format!("{name} is damaged: replace it with a sound copy"),
             Flaw::Digest => format!(
-                "{name} passes its checksums, but this build computes another digest of it: run \
-                 the release that last read it"
+                "{name} passes its checksums, but this build computes another digest of it. If the \
+                 program has changed, put back what last ran. If not, replace it with a sound copy"
             ),
         })
     };

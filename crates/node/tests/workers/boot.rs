@@ -142,7 +142,7 @@ fn a_replica_that_diverged_stays_down_for_as_long_as_it_cannot_reproduce_the_cer
     ];
     for cause in causes {
         let mut host = Host::settled(0, 5);
-        host.options.build = "0.1.0+abc".into();
+        host.options.build = Some(|| "0.1.0+abc".into());
         assert!(matches!(cause(&host), Err(Fatal::Diverged(_))));
         let report = host.disk.read("diverged").unwrap().unwrap();
         let author = format!("Build 0.1.0+abc, cluster {}", CLUSTER.0);

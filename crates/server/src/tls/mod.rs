@@ -27,7 +27,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::ConfigError;
 
-const REISSUE: &str = "issue new ones with `kestrel certificate renew`";
+const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and bring tls.pem, tls.key \
+                       and ca.pem from that directory";
 
 /// A replica's three uses of TLS.
 pub(crate) struct Tls {
@@ -79,8 +80,7 @@ impl Tls {
         own: &Credentials,
         require_member_certificates: bool,
     ) -> Result<Self, ConfigError> {
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-        let mut provider = ring::default_provider();
+        let mut provider = provider();
         // Of the three suites this is the cheapest wherever the CPU has AES.
         provider
             .cipher_suites
@@ -137,6 +137,25 @@ impl Tls {
             )
         })
     }
+}
+
+/// Whether a replica's certificate is valid now, and from one of these authorities. Both are PEM.
+pub fn is_certified_by(authorities: &str, certificate: &str) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(
+        CertificateDer::pem_slice_iter(authorities.as_bytes()).flatten(),
+    );
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots.into(), provider().into()).build();
+    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes());
+    verifier.ok().zip(certificate.ok()).is_some_and(|(verifier, certificate)| {
+        verifier.verify_client_cert(&certificate, &[], UnixTime::now()).is_ok()
+    })
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+fn provider() -> rustls::crypto::CryptoProvider {
+    ring::default_provider()
 }
 
 /// At least one.
