@@ -28,6 +28,10 @@ fn init_keeps_secrets_private_and_never_overwrites_a_cluster() -> Result<()> {
     assert_eq!(config.peers, ["a.example:7400", "10.0.0.2:7403", "[::1]:7406"]);
     assert!(config.listen.admin.ip().is_loopback());
 
+    let advice = text(&kestrel(home.path(), "init --dir e")?);
+    let about = |files| advice.lines().find(|line| line.contains(files)).unwrap_or_default();
+    assert!(about("keys/operator").contains("keep it") && about("keys/ ").is_empty(), "{advice}");
+
     let profile = fs::read(dir.join("cluster.toml"))?;
     assert!(text(&kestrel(home.path(), init)?).contains("is not empty"));
     assert_eq!(fs::read(dir.join("cluster.toml"))?, profile);

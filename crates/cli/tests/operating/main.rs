@@ -1,6 +1,7 @@
 //! Each procedure of `docs/operating.md`, followed on real processes.
 
 mod abuse;
+mod bad_release;
 mod bootstrap;
 mod certificates;
 mod deploy;
@@ -8,11 +9,14 @@ mod dev;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;
+mod restore;
 mod rotate;
+mod runbooks;
 mod upgrade;
 mod watch;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -24,7 +28,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_client::{Client, Freshness, Options, Profile};
+use kestrel_client::{Client, Freshness, Options, Period, Profile};
 use kestrel_lab::cluster::{Cluster, PATIENCE, Spec, eventually};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
 use serde_json::Value;
@@ -137,4 +141,53 @@ fn text(output: &Output) -> String {
 /// A file of the repository.
 fn document(path: &str) -> Result<String> {
     Ok(fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path))?)
+}
+
+/// Runs a shell command in `dir`, which must succeed.
+fn sh(dir: &Path, script: &str) -> Result<()> {
+    let output = Command::new("sh").current_dir(dir).args(["-ec", script]).output()?;
+    ensure!(output.status.success(), "{script}: {}", text(&output));
+    Ok(())
+}
+
+/// Starts a replica, and returns its last words if it then exits with one of these codes.
+async fn refuses(cluster: &Cluster, id: ReplicaId, codes: &[i32]) -> Result<String> {
+    cluster.start(id)?;
+    let code = cluster.exited(id).await?.code();
+    let last_words = cluster.log(id).lines().last().unwrap_or_default().to_owned();
+    ensure!(code.is_some_and(|code| codes.contains(&code)), "exit code {code:?}: {last_words}");
+    Ok(last_words)
+}
+
+/// The hash of each file of a directory whose name has one of these beginnings.
+fn fingerprints(dir: &Path, prefixes: &[&str]) -> Result<BTreeMap<String, blake3::Hash>> {
+    let mut hashes = BTreeMap::new();
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            hashes.insert(name.clone(), blake3::hash(&fs::read(dir.join(name))?));
+        }
+    }
+    Ok(hashes)
+}
+
+/// Every replica shows just these payments, and has its whole history, which passes an audit.
+async fn assert_nothing_lost(cluster: &Cluster, paid: i64) -> Result<()> {
+    cluster.whole().await?;
+    for id in cluster.ids() {
+        let (replica, mut entries) = (client(cluster)?.pinned(id), 0);
+        let mut period = Some(Period { limit: Some(1000), ..Period::default() });
+        while let Some(page) = period.take() {
+            let next = |cursor| Period { cursor: Some(cursor), ..page };
+            let statement = replica.statement(PAYEE, page, Freshness::Linearizable).await?.value;
+            entries += statement.entries.len() as i64;
+            period = statement.next.map(next);
+        }
+        assert_eq!((entries, received(cluster, id).await?), (paid, paid));
+    }
+    sh(&cluster.dir(), "rm -rf audited")?;
+    kestrel_json(&cluster.dir(), "backup --out audited --profile cluster.toml")?;
+    let audit = kestrel_json(&cluster.dir(), "audit audited --profile cluster.toml")?;
+    assert_eq!(audit["first_height"], 1);
+    Ok(())
 }

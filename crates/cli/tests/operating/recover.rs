@@ -164,7 +164,7 @@ fn write_wrong_genesis(cluster: &Cluster, id: ReplicaId) -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_replica_that_diverges_stays_down_until_it_is_rebuilt() -> Result<()> {
+async fn a_replica_that_diverges_stays_down_until_the_cause_is_gone() -> Result<()> {
     let (cluster, id) = (launch(3).await?, ReplicaId(2));
     let load = Load::start(&cluster).await?;
     cluster.wipe(id)?;
@@ -173,12 +173,16 @@ async fn a_replica_that_diverges_stays_down_until_it_is_rebuilt() -> Result<()> 
     cluster.start(id)?;
     assert_eq!(cluster.exited(id).await?.code(), Some(65));
     assert!(cluster.log(id).contains("diverged at height"));
-    cluster.set(id, "genesis=genesis.snapshot");
     cluster.start(id)?;
     assert_eq!(cluster.exited(id).await?.code(), Some(65));
 
+    // With the right genesis it can be rebuilt, or go on with the disk that it has.
+    cluster.set(id, "genesis=genesis.snapshot");
     let aside = cluster.replica_dir(id).join("data.diverged");
-    fs::rename(cluster.data_dir(id), &aside)?;
+    sh(&cluster.replica_dir(id), "cp -a data data.diverged")?;
+    cluster.start(id)?;
+    cluster.whole().await?;
+    cluster.wipe(id)?;
     cluster.start(id)?;
     let paid = load.finish().await?;
     assert_eq!(received(&cluster, id).await?, paid);

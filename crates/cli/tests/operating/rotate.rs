@@ -50,3 +50,40 @@ async fn a_member_key_is_replaced_with_no_moment_at_which_neither_works() -> Res
     assert!(!pays("keys/member-1.key")? && pays("new.key")?);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_change_of_authority_that_is_interrupted_repeated_or_out_of_order_strands_nobody()
+-> Result<()> {
+    let cluster = launch(7).await?;
+    let dir = cluster.dir();
+    let is_refused = |command: &str, advice: &str| {
+        let output = kestrel(&dir, &format!("certificate {command}"))?;
+        ensure!(!output.status.success() && text(&output).contains(advice), "{}", text(&output));
+        Ok(())
+    };
+    // It stopped after it had written the new key.
+    sh(&dir, "cp cluster.toml before.toml")?;
+    kestrel_json(&dir, "certificate add-authority")?;
+    sh(&dir, "mv before.toml cluster.toml")?;
+    is_refused("renew --replica 0", "add-authority`: run that again")?;
+
+    let mut paid = 0;
+    for _ in 0..2 {
+        kestrel_json(&dir, "certificate add-authority")?;
+        let load = Load::start(&cluster).await?;
+        restart_in_turn(&cluster, cluster.ids()).await?;
+        for id in cluster.ids() {
+            let renew = format!("certificate renew --replica {id}");
+            is_refused("retire-authorities", &renew)?;
+            kestrel_json(&dir, &renew)?;
+            restart_in_turn(&cluster, [id]).await?;
+        }
+        paid += load.finish().await?;
+    }
+    for _ in 0..2 {
+        kestrel_json(&dir, "certificate retire-authorities")?;
+    }
+    cluster.ids().for_each(|id| cluster.kill(id));
+    cluster.start_all()?;
+    assert_nothing_lost(&cluster, paid).await
+}

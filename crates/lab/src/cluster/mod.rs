@@ -67,6 +67,8 @@ struct Replica {
     /// From its start until the harness ends it or sees it end.
     process: Option<Process>,
     settings: Vec<String>,
+    /// The program that it runs, if not the one that was built.
+    program: Option<PathBuf>,
 }
 
 impl Cluster {
@@ -97,7 +99,7 @@ impl Cluster {
                 format!("witness_dir={}", serde_json::json!(witness)),
             ];
             settings.extend_from_slice(&spec.settings);
-            Mutex::new(Replica { process: None, settings })
+            Mutex::new(Replica { process: None, settings, program: None })
         };
         Ok(Self {
             replicas: ids(spec.replicas).map(replica).collect(),
@@ -177,9 +179,15 @@ impl Cluster {
         self.replicas[id.index()].lock().settings.push(setting.into());
     }
 
+    /// Has one replica run another program from its next start, or the built one again.
+    pub fn install(&self, id: ReplicaId, program: Option<&Path>) {
+        self.replicas[id.index()].lock().program = program.map(PathBuf::from);
+    }
+
     /// `kestrel <subcommand> --config <the replica's> --set ...`, ready to run.
     pub fn command(&self, subcommand: &str, id: ReplicaId) -> Result<Command> {
-        let mut command = Command::new(kestrel_binary()?);
+        let program = self.replicas[id.index()].lock().program.clone();
+        let mut command = Command::new(program.map_or_else(kestrel_binary, Ok)?);
         command.args([subcommand, "--config"]).arg(self.replica_dir(id).join("replica.toml"));
         for setting in &self.replicas[id.index()].lock().settings {
             command.args(["--set", setting]);

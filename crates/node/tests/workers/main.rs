@@ -2,6 +2,7 @@
 
 mod archive;
 mod boot;
+mod builds;
 mod execution;
 mod fetch;
 mod layers;
