@@ -86,6 +86,7 @@ prototypes that came before the first commit.
 | [A long history](long-history.md) | A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended. |
 | [Answering a repeat](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Versions of the rules](versions.md) | named in each header, attested by the leader, activated through the log, and pinned by golden files |
+| [When digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates |
 | [The attacks](attacks.md) | 28 attackers in processes of their own, and what each did before and after the defences |
 | [What the operator sees](seeing-abuse.md) | latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest |

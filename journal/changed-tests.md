@@ -171,3 +171,8 @@ bounded, a refusal of any other member fails the test too.
 | Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | A second engineer: obsolete by the stream, but **not as strict.** Nothing demanded that the sound call beside a malformed one be answered, or that calls in one pause keep their client numbers and their own answers. `test_rules.py` now demands both, and passes. The large batch is still over its limit, with the same assertions. |
 | The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | A second engineer, by the test as it stands: both drafts were wrong, since neither reached the credit. A timeout or a member's own limit fails it, and both balances must be exact. It cannot tell the credit from the member's share of memory, which is refused in the same words. |
 | When a swamped run of the simulator ends, a replica may lack the block after its newest, if a peer proves that newest block by later ones | Seeds 542330 and 577547, of 100,000, ended while a replica had filled in its history up to a block whose certificate is a later block's. Its answer, *try again*, was true. Swamped runs do not wait for archiving | Other runs are unchanged, and a swamped one was already excused its gaps | A second engineer: the cause is confirmed in both traces, and no promise breaks. The first form would have excused lost certificates too, so a peer must now prove that height, as the review proposed |
+| `a_replica_that_diverged_stays_down` became `…_for_as_long_as_it_cannot_reproduce_the_certificate`, and `a_replica_that_diverges_stays_down_until_it_is_rebuilt` became `…_until_the_cause_is_gone` | They demanded a mark that outlives its cause, which [is the defect](verdicts.md) | A build that cannot reproduce a certificate must still stay down, over power cuts and with the report deleted. It no longer must with its log deleted, with the right genesis, or for a wrong header that no certificate backs. The rebuild is still followed | not yet reviewed |
+| `a_wrong_state_anywhere_in_a_certified_run_is_caught` expects a start when the certificate is for the right chain | Those wrong headers are what a faulty release leaves | A certificate for the wrong chain must still stop it. Otherwise the history must hold exactly the right blocks | not yet reviewed |
+| The simulator's replica that miscomputed keeps its disk at seven starts in ten, and its wrong headers now form a chain. Those seeds' schedules move | It was always rebuilt, because it refused to start | Only a process that miscomputes may now stop as diverged, and never a start. New: no replica signs a second header for a block while the first could be certified | not yet reviewed |
+| The simulator lets an old release execute the block that activates newer rules | That block runs under the old rules, and may be replaced | It must still execute no block under them, and boot or fetch no state past them. New: each stop must be at an activation that became final | not yet reviewed |
+| `seven_are_upgraded_in_turn…` reads `supported_rules` from `rules show`, and the ledger's tests of versions pass sets | Support became a set | They demand the same | not yet reviewed |

@@ -34,6 +34,7 @@ the throttle [counted framing as work](bugs.md#round-two). The list is now writt
 It would be more exact to stop only once the activation is final. But a block can become final through a descendant, which an old replica
 cannot execute, so it would wait for ever without saying why. Stopping at once costs one thing: an old replica that holds an activation
 which was never committed must be upgraded all the same. The guide therefore ends rolling back at the moment that the command is sent.
+That was wrong, and a replica now [stops only at a final activation](verdicts.md#activations).
 
 ## A batch that cannot be read
 
