@@ -100,3 +100,10 @@ prototypes that came before the first commit.
 | [A client protocol for banks](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. |
 | [One flow controller](flow-control.md) | reported capacity times a gain that follows delay; a fair queue; credit |
 | [Failing over in half a round trip](succession.md) | votes that are sent unasked and can be taken back. Built and model-checked, not merged |
+
+## Round three
+
+| | Chosen |
+|---|---|
+| [How far to trust the boot marker](boot-marker.md) | It stays, but is believed only in memory, and convicts a disk only with proof. |
+| [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |

@@ -207,3 +207,7 @@ that failed first.
 | A real overload raised no alarm. | `KestrelOverloaded` counted refusals, which clients that keep to their credit do not cause. | It also fires when `queue_delay_seconds` averages over 50 ms. In the timed simulation that is 4 ms at 87% of capacity, 280 ms with one member flooding, and 1.1 s at 130%. |
 | Under loss on a busy machine, the load fell back to TCP and the p99 reached 1.2 s. | The datagrams' window shrank twice over in every late round. | It shrinks from its own size, and then waits a round. Found by `bench --loss 1 --congestion-control cubic`; see [packet loss](packet-loss.md). |
 | On paths with round trips over 115 ms, copies hardly helped. | The window took quinn's first guess of 100 ms for the path's base delay. | The base comes from samples alone. Found by `bench --loss 1` on a network with long delays. |
+| **A volume that was rolled back with its boot marker lost an acknowledged transfer.** | The marker was believed wherever it was kept. | [Only on a tmpfs apart from the data](boot-marker.md). |
+| A rehearsal on the same machines, or moving the disks away and back, stopped seven intact replicas for good. | Any marker that a disk did not match counted as proof of loss. | It names its cluster, and convicts only with proof. |
+| A copy of a disk could come to match the original's boot marker. Found by reading. | A life stamped the log only once it was trusted. | It stamps it first. |
+| After a blackout, one slow disk or one slow clock stalled all seven. | A recovery round had a deadline, and certificates had a recent start. | Neither has. |

@@ -176,3 +176,6 @@ bounded, a refusal of any other member fails the test too.
 | The simulator's replica that miscomputed keeps its disk at seven starts in ten, and its wrong headers now form a chain. Those seeds' schedules move | It was always rebuilt, because it refused to start | Only a process that miscomputes may now stop as diverged, and never a start. New: no replica signs a second header for a block while the first could be certified | not yet reviewed |
 | The simulator lets an old release execute the block that activates newer rules | That block runs under the old rules, and may be replaced | It must still execute no block under them, and boot or fetch no state past them. New: each stop must be at an activation that became final | not yet reviewed |
 | `seven_are_upgraded_in_turn…` reads `supported_rules` from `rules show`, and the ledger's tests of versions pass sets | Support became a set | They demand the same | not yet reviewed |
+| `a_copy_cannot_pass_by_holding_writes_that_the_original_lost` expects `Unknown`, and not `WentBack` | The same evidence arises when a disk has moved away and back, and convicting on it [was a defect](boot-marker.md) | The copy is still not believed. It can now be vouched for, and does not count towards a lost majority. A new test demands `WentBack` for an older generation | not yet reviewed |
+| The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | not yet reviewed |
+| The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | not yet reviewed |

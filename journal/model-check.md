@@ -63,3 +63,17 @@ touch*. Drop the comparison of generations from `faults::steps` to see that trac
 
 **Extending it.** Any trusted replica may stand at any time, so a successor that skips the pre-vote is covered already. Votes that are
 sent unasked need a step in `election.rs`, and a place to keep them until the successor stands.
+
+## Running the real rules
+
+An audit planted the model's own `StaleHeartbeat` in the replica, and no test failed. The model had proved things about a copy.
+
+| Option | |
+|---|---|
+| Check the simulator's traces against the model | It finds a difference only on schedules that the simulator reaches, and those that matter are the ones that it does not. |
+| Keep the copy, and test that both give the same output for every small input | Two implementations to maintain, and a third thing that maps one to the other. |
+| **Make the rules a pure value, and let the model call them** | The replica's `recovery/protocol.rs` has no timers, messages or disk, and can be hashed. |
+
+The model's five bugs of recovery are now patches to that file, and CI demands that the checker finds each (`.ci/model-bugs`). The counts of states above
+are from before this change. Elections and signing are still a copy, since raft-rs cannot be hashed; their one bug, `older-term`, is caught by the simulator when it is planted.
+What the pure rules leave to their caller, such as syncing a generation before it is announced, has direct tests in `recovery/tests`.

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from itertools import permutations
 from pathlib import Path
@@ -42,12 +43,13 @@ class Cluster:
         self.links = PROCESSES.RawArray("b", len(REPLICAS) ** 2)
         self.proxy = PROCESSES.Process(target=proxy.serve, args=(listeners, self.ports[::3], delays, self.links))
         self.proxy.start()
+        self.memory = tempfile.TemporaryDirectory(prefix="kestrel-check-", dir="/dev/shm")
         snapshots, self.settings = random.choice([200, 1_000]), {}
         for a in REPLICAS:
             peers = [listeners[a, b].getsockname()[1] if a != b else self.ports[3 * a] for b in REPLICAS]
             self.settings[a] = [
                 "peers=" + json.dumps([f"127.0.0.1:{port}" for port in peers]),
-                "witness_dir=" + json.dumps(str(self.home(a) / "witness")),
+                "witness_dir=" + json.dumps(str(self.boot_marker(a))),
                 f"execution.threads={1 + a % 3}",
                 f"storage.snapshot_interval_blocks={snapshots}",
             ]
@@ -60,6 +62,10 @@ class Cluster:
     def __exit__(self, *_):
         self.kill(*self.running)
         self.proxy.kill()
+        self.memory.cleanup()
+
+    def boot_marker(self, replica) -> Path:
+        return Path(self.memory.name) / str(replica)
 
     def home(self, replica) -> Path:
         return self.directory / f"replica-{replica}"
@@ -106,7 +112,7 @@ class Cluster:
 
     def reboot(self, replica):
         """What a reboot does to a stopped replica, short of losing unsynced writes."""
-        shutil.rmtree(self.home(replica) / "witness", ignore_errors=True)
+        shutil.rmtree(self.boot_marker(replica), ignore_errors=True)
 
     def wipe(self, replica):
         shutil.rmtree(self.home(replica) / "data", ignore_errors=True)

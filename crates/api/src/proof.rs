@@ -2,7 +2,7 @@
 
 use kestrel_types::{
     Certificate, Claim, ClusterId, Digest, Epoch, Finality, Header, Height, ReplicaId,
-    RulesVersion, Signature, Term, Timestamp,
+    RulesVersion, Signature, Term, Timeline, Timestamp,
 };
 
 use crate::{Invalid, pb};
@@ -80,5 +80,17 @@ impl TryFrom<pb::Finality> for Finality {
             signatures: finality.votes.into_iter().map(vote).collect::<Result<_, _>>()?,
         };
         Ok(Self { header, descendants, certificate })
+    }
+}
+
+impl From<Timeline> for pb::Timeline {
+    fn from(Timeline { first_term, id }: Timeline) -> Self {
+        Self { first_term: first_term.0, id }
+    }
+}
+
+impl From<pb::Timeline> for Timeline {
+    fn from(pb::Timeline { first_term, id }: pb::Timeline) -> Self {
+        Self { first_term: Term(first_term), id }
     }
 }

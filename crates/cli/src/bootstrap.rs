@@ -28,8 +28,8 @@ const DISKS_FILE: &str = "bootstrap.disks";
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-const IF_WIPED: &str = "If its disks were lost, put their data directories back, or restore a \
-                        backup as a new cluster: see docs/backup.md";
+const IF_WIPED: &str = "If its disks were lost, put their data directories back, or see `kestrel \
+                        recover --help`";
 
 #[derive(clap::Args)]
 #[command(after_help = "Run it once, after every replica has been started for the first time. If \

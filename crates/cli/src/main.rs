@@ -11,6 +11,7 @@ mod limits;
 mod logging;
 mod member;
 mod output;
+mod recover;
 mod start;
 mod status;
 mod vouch;
@@ -53,6 +54,8 @@ enum Command {
     Status(status::Args),
     /// Tell a suspect replica on this machine that its disk never went back in time.
     Vouch(vouch::Args),
+    /// Go on from the best disk that is left, when a majority of the disks are lost.
+    Recover(recover::Args),
     /// Issue TLS certificates to replicas and members, or replace the authority that signs them.
     Certificate(certificate::Args),
     /// Copy a certified snapshot and the history out of a live cluster, as the operator.
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         Command::Bootstrap(args) => block_on(bootstrap::run(args, json)),
         Command::Status(args) => status::run(&args, json),
         Command::Vouch(args) => vouch::run(&args, json),
+        Command::Recover(args) => block_on(recover::run(args, json)),
         Command::Certificate(args) => certificate::run(&args, json),
         Command::Backup(args) => block_on(backup::take::run(args, json)),
         Command::Audit(args) => backup::audit::run(&args, json),

@@ -27,12 +27,12 @@
 //! A submission goes from `submit` to the [`protocol`], which batches, routes and retries it. One
 //! `driver` task runs that over a `link` to each replica. Reads share the links, through `call`.
 
-mod bootstrap;
 mod call;
 mod client;
 mod driver;
 mod error;
 mod feed;
+mod keyless;
 mod lease;
 mod link;
 mod locked;
@@ -48,12 +48,12 @@ mod statement;
 mod submit;
 mod tls;
 
-pub use bootstrap::bootstrap_replica;
 pub use call::Freshness;
 pub use client::{Client, Stats};
 pub use error::{Delay, Error, Obstacle, Trouble, Troubles};
 pub use feed::{Credit, Feed, FeedEntry, Sent};
 pub use kestrel_types as types;
+pub use keyless::{bootstrap_replica, recover_replica};
 pub use lease::Lease;
 pub use logbook::{Logbook, LogbookError};
 pub use operator::{BalancePage, LogBlock, LogPage};

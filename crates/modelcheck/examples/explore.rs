@@ -7,14 +7,7 @@ use kestrel_modelcheck::{Bounds, Bug, Fault, PROPERTIES, Protocol};
 
 const FAULTS: [Fault; 5] =
     [Fault::Restart, Fault::Reboot, Fault::Wipe, Fault::Restore, Fault::Move];
-const BUGS: [Bug; 6] = [
-    Bug::MarkerAlone,
-    Bug::AnnounceToFew,
-    Bug::StaleHeartbeat,
-    Bug::LongestLog,
-    Bug::EmptyMajority,
-    Bug::SignOlderTerm,
-];
+const BUGS: [Bug; 1] = [Bug::SignOlderTerm];
 
 /// Visits every state of the protocol within these bounds. A hundred million take about 5 GB.
 #[derive(Parser)]

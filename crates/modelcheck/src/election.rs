@@ -4,6 +4,8 @@
 //! when: timeouts, pre-votes, handovers, and a successor that skips the pre-vote. A new way of
 //! *granting* a vote needs a step of its own here.
 
+use kestrel_types::ReplicaId;
+
 use crate::{
     Protocol, replication,
     state::{Cluster, Stage},
@@ -32,7 +34,7 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         if replica.stage != Stage::Candidate {
             continue;
         }
-        if replica.answered.len() + 1 >= protocol.majority() {
+        if replica.votes.len() + 1 >= protocol.majority().into() {
             let cuts_block = replica.disk.log.height() < protocol.bounds.blocks;
             offer(Step::Win { candidate, cuts_block });
         }
@@ -54,7 +56,7 @@ pub(crate) fn take(cluster: &mut Cluster, step: Step) {
             let disk = &mut cluster[voter].disk;
             if disk.term == request.term && !disk.has_voted && request.log.end() >= disk.log.end() {
                 disk.has_voted = true;
-                cluster[candidate].answered.set(voter, true);
+                cluster[candidate].votes.set(ReplicaId(voter), true);
             }
         }
         Step::Win { candidate, cuts_block } => {

@@ -1,9 +1,13 @@
 //! What can happen to a replica's process, host and disk. Each fault ends in a new start.
 
+use kestrel_replica::recovery_protocol as rules;
+use kestrel_types::{Provenance, ReplicaId};
+
 use crate::{
     Protocol,
     log::BlockSet,
-    state::{Cluster, Disk, Provenance, Stage},
+    recovery,
+    state::{Cluster, Disk, Stage},
 };
 
 /// A kind of fault.
@@ -94,20 +98,9 @@ fn strike(cluster: &mut Cluster, id: u8, fault: Fault) {
 
 fn restart(protocol: &Protocol, cluster: &mut Cluster, id: u8) {
     let replica = &mut cluster[id];
-    let is_marked = replica.disk.provenance == Provenance::Marked;
-    replica.enter(if is_marked { Stage::Confirming } else { Stage::Waiting });
+    replica.enter(Stage::Recovering(rules::Protocol::new(replica.disk.provenance)));
     replica.fresh = Some(BlockSet::default());
-    // A recovery round takes all its answers from the incarnations that it began with.
     for peer in protocol.peers(id) {
-        let peer = &mut cluster[peer];
-        let is_needed = match peer.stage {
-            Stage::Asking { .. } => true,
-            Stage::Raising { owner, .. } => owner == id || !peer.answered.contains(id),
-            Stage::Copying { owner, best, .. } => owner == id && peer.disk.log.end() < best,
-            _ => false,
-        };
-        if is_needed {
-            peer.enter(Stage::Waiting);
-        }
+        recovery::apply(protocol, cluster, peer, |it, local| it.on_restart(ReplicaId(id), local));
     }
 }

@@ -1,8 +1,8 @@
 //! A model of Kestrel's protocol, which [stateright] checks in every state within given [`Bounds`].
 //!
-//! The simulator runs the real code along a few million of its possible schedules. This runs a
-//! small copy of the rules along all of them. Each part of the protocol is a module with a `Step`,
-//! a function that lists the steps that are possible, and one that takes a step:
+//! The simulator runs the real code along a few million of its possible schedules. This runs the
+//! real rules of recovery, with a small copy of Raft's, along all of them. Each part of the protocol is
+//! a module with a `Step`, a function that lists the steps that are possible, and one that takes a step:
 //!
 //! | Module | What it models | In `kestrel-replica` |
 //! |---|---|---|
@@ -64,19 +64,10 @@ pub struct Bounds {
     pub vouching: bool,
 }
 
-/// A mistake to put into the protocol, which shows that the check can fail.
+/// A mistake to put into the model's own rules, which shows that the check can fail. Those of
+/// recovery are planted in the replica's code instead: see `experiments/planted/recovery`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// A boot marker is believed without asking the peers.
-    MarkerAlone,
-    /// A new generation is announced to one trusted peer too few.
-    AnnounceToFew,
-    /// A heartbeat counts although its sender is known to have a later generation.
-    StaleHeartbeat,
-    /// A recovery round copies the longest log, and not the newest.
-    LongestLog,
-    /// A recovery round begins although a majority of the disks are empty.
-    EmptyMajority,
     /// A replica signs blocks of earlier terms: Figure 8 of the Raft paper.
     SignOlderTerm,
 }

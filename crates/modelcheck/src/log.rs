@@ -1,5 +1,7 @@
 //! Logs, and sets of blocks. A block is known by its term and height alone, as in Raft.
 
+use kestrel_types::{BlockId, Height, Term};
+
 pub(crate) const BLOCKS_MAX: u8 = 4;
 pub(crate) const TERMS_MAX: u8 = 8;
 
@@ -8,6 +10,18 @@ pub(crate) const TERMS_MAX: u8 = 8;
 pub(crate) struct Position {
     pub(crate) term: u8,
     pub(crate) height: u8,
+}
+
+impl From<Position> for BlockId {
+    fn from(Position { term, height }: Position) -> Self {
+        Self { term: Term(term.into()), height: Height(height.into()) }
+    }
+}
+
+impl From<BlockId> for Position {
+    fn from(BlockId { term, height }: BlockId) -> Self {
+        Self { term: term.0 as u8, height: height.0 as u8 }
+    }
 }
 
 /// The term of each block, and then zeros.

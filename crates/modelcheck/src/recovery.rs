@@ -1,9 +1,13 @@
-//! How a replica that has started comes to be trusted.
+//! How a replica that has started comes to be trusted. The rules are the replica's own
+//! [`rules::Protocol`]. This module only carries its messages, in every possible order.
+
+use kestrel_replica::recovery_protocol::{self as rules, Heartbeat, Local};
+use kestrel_types::{Promise, Provenance, ReplicaId, Term};
 
 use crate::{
-    Bug, Protocol,
+    Protocol,
     log::Position,
-    state::{Cluster, Disk, Provenance, Replica, Stage},
+    state::{Cluster, Disk, Replica, Stage},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,189 +33,154 @@ pub(crate) enum Step {
         replica: u8,
         height: u8,
     },
-    /// The replica has all that its stage needs, and goes on to the next.
+    /// The replica goes on to the next stage, if the rules let it.
     Advance(u8),
     Vouch(u8),
 }
 
 pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnMut(Step)) {
-    let is_lost = |id: &u8| cluster[*id].disk.provenance == Provenance::WentBack;
-    let may_begin = protocol.ids().filter(is_lost).count() < protocol.majority().into()
-        || protocol.has(Bug::EmptyMajority);
     for id in protocol.ids() {
         let replica = &cluster[id];
-        let tells = |from: &u8| {
-            replica.counts_heartbeats()
-                || cluster[*from].disk.generations != replica.disk.generations
-        };
+        let stage = replica.recovery().map(|it| it.stage);
+        let counts =
+            matches!(stage, Some(rules::Stage::Confirming | rules::Stage::Announcing { .. }));
+        let tells =
+            |from: &u8| counts || cluster[*from].disk.generations != replica.disk.generations;
         protocol.peers(id).filter(tells).for_each(|from| offer(Step::Heartbeat { from, to: id }));
-        if let Some(fresh) = replica.fresh.filter(|_| replica.stage != Stage::Confirming) {
+        if let Some(fresh) = replica.fresh.filter(|_| stage != Some(rules::Stage::Confirming)) {
             let passes = |it: &Position| fresh.contains(*it) && cluster.certified.contains(*it);
             let blocks = cluster.settled.blocks().filter(passes);
             blocks.for_each(|block| offer(Step::Barrier { replica: id, block }));
         }
+        let Some(recovery) = replica.recovery() else { continue };
         // A round that would need a term beyond the bounds can only wait for ever.
         let has_room = |id: u8| cluster[id].disk.term < protocol.bounds.terms;
-        match replica.stage {
-            Stage::Waiting if may_begin && has_room(id) => offer(Step::BeginRound(id)),
-            Stage::Asking { .. } | Stage::Raising { .. } => {
-                let silent = protocol.peers(id).filter(|peer| !replica.answered.contains(*peer));
-                let is_raising = matches!(replica.stage, Stage::Raising { .. });
-                let useful = silent.filter(|peer| is_raising || has_room(*peer));
-                useful.for_each(|peer| offer(Step::Answer { replica: id, peer }));
-            }
-            Stage::Copying { best, owner, .. } if replica.disk.log.end() < best => {
-                let source = Some(cluster[owner].disk.log).filter(|log| log.end() >= best);
-                let heights = 1..=source.unwrap_or_default().height();
+        let silent =
+            protocol.peers(id).filter(|peer| !recovery.answered.contains(ReplicaId(*peer)));
+        let answer = |peer| offer(Step::Answer { replica: id, peer });
+        match recovery.stage {
+            rules::Stage::Waiting if has_room(id) => offer(Step::BeginRound(id)),
+            rules::Stage::Asking { .. } => silent.filter(|peer| has_room(*peer)).for_each(answer),
+            rules::Stage::Raising { .. } => silent.for_each(answer),
+            rules::Stage::Copying { survey, .. } if replica.disk.log.end() < survey.best.into() => {
+                let source = cluster[survey.owner.0].disk.log;
+                let heights = (1..=source.height()).filter(|_| source.end() >= survey.best.into());
                 heights.for_each(|height| offer(Step::Copy { replica: id, height }));
             }
             _ => {}
         }
-        if may_advance(protocol, replica) {
-            offer(Step::Advance(id));
-        }
-        if protocol.bounds.vouching && !replica.is_trusted() && !replica.has_forgotten {
+        offer(Step::Advance(id));
+        if protocol.bounds.vouching && !replica.has_forgotten {
             offer(Step::Vouch(id));
         }
     }
 }
 
-fn may_advance(protocol: &Protocol, replica: &Replica) -> bool {
-    let (answers, majority) = (replica.answered.len(), protocol.majority());
-    let by_all = answers + 1 == protocol.bounds.replicas;
-    match replica.stage {
-        Stage::Confirming => answers + 1 >= majority || protocol.has(Bug::MarkerAlone),
-        Stage::Asking { .. } | Stage::Raising { .. } => by_all,
-        Stage::Copying { best, .. } => replica.disk.log.end() >= best,
-        Stage::Announcing { .. } => {
-            let needed = majority - u8::from(protocol.has(Bug::AnnounceToFew));
-            replica.answered_trusted.len() >= needed || by_all
-        }
-        _ => false,
-    }
-}
-
 pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
+    let before = *cluster;
     match step {
         Step::Heartbeat { from, to } => {
-            let sender = cluster[from];
-            hear(protocol, (to, &mut cluster[to]), (from, &sender));
+            let heartbeat = heartbeat(&before[from]);
+            apply(protocol, cluster, to, |it, local| {
+                it.on_heartbeat(ReplicaId(from), &heartbeat, local)
+            });
         }
-        Step::Barrier { replica: id, block } => {
-            let blocks = cluster.settled.through(block.height);
-            let replica = &mut cluster[id];
-            replica.pull(blocks);
-            renew(id, replica, block);
-            if !replica.is_trusted() {
-                replica.enter(Stage::Announcing { term: replica.disk.term });
-            }
+        Step::Barrier { replica, block } => {
+            cluster[replica].pull(before.settled.through(block.height));
+            apply(protocol, cluster, replica, |it, local| match it.stage {
+                rules::Stage::Trusted => local.take_generation(block.into()),
+                _ => it.on_barrier_final(block.into(), local),
+            });
         }
         Step::BeginRound(id) => {
-            let above = cluster[id].disk.term;
-            cluster[id].enter(Stage::Asking { above });
+            let peers = protocol.peers(id).filter_map(|peer| heartbeat(&before[peer]).recovering);
+            apply(protocol, cluster, id, |it, local| _ = it.begin_round(peers, local));
         }
         Step::Answer { replica, peer } => answer(protocol, cluster, replica, peer),
         Step::Copy { replica, height } => {
-            let Stage::Copying { owner, .. } = cluster[replica].stage else { unreachable!() };
-            let blocks = cluster[owner].disk.log.through(height);
-            cluster[replica].pull(blocks);
+            let stage = before[replica].recovery().map(|it| it.stage);
+            let Some(rules::Stage::Copying { survey, .. }) = stage else { unreachable!() };
+            cluster[replica].pull(before[survey.owner.0].disk.log.through(height));
         }
-        Step::Advance(id) => advance(id, &mut cluster[id]),
+        Step::Advance(id) => {
+            apply(protocol, cluster, id, |it, local| _ = it.advance(local));
+            // Whatever it forgot is void only if it came by way of a new generation.
+            if cluster[id].is_trusted() && cluster[id].fresh.is_none() {
+                (cluster[id].has_forgotten, cluster[id].disk.is_superseded) = (false, false);
+            }
+        }
         Step::Vouch(id) => {
-            let replica = &mut cluster[id];
             // The operator has made sure that any host which the replica has left is off.
-            replica.spare = replica.spare.map(Disk::rebooted);
-            trust(replica);
+            cluster[id].spare = before[id].spare.map(Disk::rebooted);
+            apply(protocol, cluster, id, |it, local| _ = it.on_vouch(local));
         }
     }
 }
 
-fn hear(protocol: &Protocol, (me, replica): (u8, &mut Replica), (from, sender): (u8, &Replica)) {
-    let (theirs, own) = (sender.disk.generations, usize::from(me));
-    let is_superseded = theirs[own] > replica.disk.generations[own] && !replica.is_trusted();
-    if is_superseded && replica.disk.provenance != Provenance::WentBack {
-        replica.disk.provenance = Provenance::WentBack;
-        replica.enter(Stage::Waiting);
-    }
-    let counts_heartbeats = replica.counts_heartbeats();
-    let checks_currency = !protocol.has(Bug::StaleHeartbeat);
-    for id in protocol.ids() {
-        let (known, theirs) =
-            (&mut replica.disk.generations[usize::from(id)], theirs[usize::from(id)]);
-        if theirs > *known && counts_heartbeats && checks_currency {
-            replica.answered.set(id, false);
-            replica.answered_trusted.set(id, false);
-        }
-        *known = theirs.max(*known);
-    }
-    let known = replica.disk.generations;
-    let is_current = theirs[usize::from(from)] == known[usize::from(from)] || !checks_currency;
-    match replica.stage {
-        Stage::Confirming => {
-            let remembers = sender.is_trusted() || sender.stage == Stage::Confirming;
-            replica.answered.set(from, is_current && remembers);
-        }
-        Stage::Announcing { .. } => {
-            let has_it = is_current && theirs[own] == known[own];
-            replica.answered.set(from, has_it);
-            replica.answered_trusted.set(from, has_it && sender.is_trusted());
-        }
-        _ => {}
-    }
+fn heartbeat(sender: &Replica) -> Heartbeat {
+    let recovering = (!sender.is_trusted()).then_some(sender.disk.provenance);
+    Heartbeat { recovering, generations: sender.disk.generations() }
 }
 
 fn answer(protocol: &Protocol, cluster: &mut Cluster, id: u8, peer: u8) {
-    cluster[id].answered.set(peer, true);
-    cluster[id].stage = match cluster[id].stage {
-        Stage::Asking { above } => Stage::Asking { above: above.max(cluster[peer].disk.term) },
-        Stage::Raising { above, term, best, owner } => {
-            cluster[peer].raise_term(above + 1);
-            let disk = cluster[peer].disk;
-            let is_better = match protocol.has(Bug::LongestLog) {
-                true => disk.log.height() > best.height,
-                false => disk.log.end() > best,
-            };
-            let (best, owner) = if is_better { (disk.log.end(), peer) } else { (best, owner) };
-            Stage::Raising { above, term: term.max(disk.term), best, owner }
-        }
-        _ => unreachable!("only a recovery round asks"),
-    };
+    if let Some(rules::Stage::Raising { above, .. }) = cluster[id].recovery().map(|it| it.stage) {
+        let raised = rules::raised_above(above, hard_state(peer, &cluster[peer].disk));
+        cluster[peer].raise_term(raised.term.0 as u8);
+    }
+    let (from, disk) = (ReplicaId(peer), cluster[peer].disk);
+    let (term, end) = (Term(disk.term.into()), disk.log.end().into());
+    apply(protocol, cluster, id, |it, _| match it.stage {
+        rules::Stage::Asking { .. } => it.on_term(from, term),
+        _ => it.on_raised(from, term, end),
+    });
 }
 
-fn advance(id: u8, replica: &mut Replica) {
-    match replica.stage {
-        Stage::Confirming => trust(replica),
-        Stage::Asking { above } => {
-            replica.raise_term(above + 1);
-            let (term, best) = (replica.disk.term, replica.disk.log.end());
-            replica.enter(Stage::Raising { above, term, best, owner: id });
-        }
-        Stage::Raising { above, term, best, owner } => {
-            replica.enter(Stage::Copying { above, term, best, owner });
-        }
-        Stage::Copying { above, term, .. } => {
-            renew(id, replica, Position { term: above + 1, height: 0 });
-            replica.enter(Stage::Announcing { term });
-        }
-        Stage::Announcing { term } => {
-            replica.raise_term(term);
-            replica.disk.has_voted = true;
-            (replica.has_forgotten, replica.disk.is_superseded) = (false, false);
-            trust(replica);
-        }
-        _ => unreachable!("no other stage waits for answers"),
+/// Runs one of the real rules on a replica of the model.
+pub(crate) fn apply(
+    protocol: &Protocol,
+    cluster: &mut Cluster,
+    id: u8,
+    rule: impl FnOnce(&mut rules::Protocol, &mut Local),
+) {
+    let replica = &mut cluster[id];
+    let trusted = rules::Protocol {
+        stage: rules::Stage::Trusted,
+        ..rules::Protocol::new(Provenance::Unknown)
+    };
+    let mut recovery = replica.recovery().unwrap_or(trusted);
+    let mut local = Local {
+        id: ReplicaId(id),
+        replicas: protocol.bounds.replicas.into(),
+        provenance: replica.disk.provenance,
+        generations: replica.disk.generations(),
+        has_generation: replica.fresh.is_none(),
+        hard_state: hard_state(id, &replica.disk),
+        log_end: replica.disk.log.end().into(),
+    };
+    rule(&mut recovery, &mut local);
+
+    let disk = &mut replica.disk;
+    disk.generations = std::array::from_fn(|id| local.generations[ReplicaId(id as u8)].into());
+    (disk.term, disk.has_voted) =
+        (local.hard_state.term.0 as u8, local.hard_state.voted_for.is_some());
+    disk.provenance = local.provenance;
+    replica.fresh = replica.fresh.filter(|_| !local.has_generation);
+    match recovery.stage {
+        _ if replica.is_trusted() => {}
+        rules::Stage::Trusted => trust(replica),
+        _ => replica.enter(Stage::Recovering(recovery)),
     }
 }
 
-fn renew(id: u8, replica: &mut Replica, generation: Position) {
-    let own = &mut replica.disk.generations[usize::from(id)];
-    (*own, replica.fresh) = (generation.max(*own), None);
+/// Whom it voted for does not matter here.
+fn hard_state(id: u8, disk: &Disk) -> Promise {
+    Promise { term: Term(disk.term.into()), voted_for: disk.has_voted.then_some(ReplicaId(id)) }
 }
 
 fn trust(replica: &mut Replica) {
-    if let Some(left) = replica.spare.as_mut().filter(|it| it.provenance == Provenance::Marked) {
+    if let Some(left) = replica.spare.as_mut().filter(|it| it.provenance == Provenance::Witnessed) {
         left.is_superseded = true;
     }
-    replica.disk.provenance = Provenance::Marked;
+    replica.disk.provenance = Provenance::Witnessed;
     replica.enter(Stage::Follower);
 }

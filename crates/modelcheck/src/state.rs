@@ -2,6 +2,9 @@
 
 use std::ops::{Index, IndexMut};
 
+use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
+use kestrel_types::{Generations, Provenance, ReplicaId};
+
 use crate::{
     Bounds,
     log::{BLOCKS_MAX, BlockSet, Log, Position, TERMS_MAX},
@@ -29,10 +32,8 @@ pub(crate) struct Cluster {
 pub(crate) struct Replica {
     pub(crate) disk: Disk,
     pub(crate) stage: Stage,
-    /// The peers whose answers count in the present stage.
-    pub(crate) answered: ReplicaSet,
-    /// Those of them that were trusted when they answered. Kept only while announcing.
-    pub(crate) answered_trusted: ReplicaSet,
+    /// The peers that have voted for it, while it is a candidate.
+    pub(crate) votes: ReplicaSet,
     /// The blocks cut since this incarnation began, any of which may hold its barrier. `None` once
     /// it has taken its generation.
     pub(crate) fresh: Option<BlockSet>,
@@ -60,16 +61,6 @@ pub(crate) struct Disk {
     pub(crate) is_superseded: bool,
 }
 
-/// What a replica that starts on a disk can tell about it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Provenance {
-    /// Its host has a boot marker that matches it.
-    #[default]
-    Marked,
-    Unknown,
-    WentBack,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Stage {
     #[default]
@@ -77,35 +68,8 @@ pub(crate) enum Stage {
     Follower,
     Candidate,
     Leader,
-    /// It has a boot marker, which its peers have yet to confirm.
-    Confirming,
-    /// It has none, and waits for its barrier.
-    Waiting,
-    /// The first phase of a recovery round, with the highest term so far.
-    Asking {
-        above: u8,
-    },
-    /// The second phase, with the highest term and the best log so far.
-    Raising {
-        above: u8,
-        term: u8,
-        best: Position,
-        owner: u8,
-    },
-    Copying {
-        above: u8,
-        term: u8,
-        best: Position,
-        owner: u8,
-    },
-    /// Its earlier promises are void up to `term`, and its peers have yet to store its generation.
-    Announcing {
-        term: u8,
-    },
+    Recovering(rules::Protocol),
 }
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct ReplicaSet(u8);
 
 impl Cluster {
     /// A cluster that has just been bootstrapped. If there is to be one term only, its election is
@@ -116,6 +80,7 @@ impl Cluster {
         let mut cluster = Self { faults_left: bounds.faults_max, ..Self::default() };
         for id in 0..bounds.replicas {
             (cluster[id].stage, cluster[id].is_victim) = (Stage::Follower, id < bounds.victims);
+            cluster[id].disk.provenance = Provenance::Witnessed;
         }
         if bounds.terms == 1 {
             (0..bounds.replicas).for_each(|id| cluster[id].raise_term(1));
@@ -145,12 +110,12 @@ impl Replica {
         matches!(self.stage, Stage::Follower | Stage::Candidate | Stage::Leader)
     }
 
-    pub(crate) fn counts_heartbeats(&self) -> bool {
-        matches!(self.stage, Stage::Confirming | Stage::Announcing { .. })
+    pub(crate) fn recovery(&self) -> Option<rules::Protocol> {
+        if let Stage::Recovering(recovery) = self.stage { Some(recovery) } else { None }
     }
 
     pub(crate) fn enter(&mut self, stage: Stage) {
-        (self.stage, self.answered, self.answered_trusted) = (stage, ReplicaSet(0), ReplicaSet(0));
+        (self.stage, self.votes) = (stage, ReplicaSet::default());
     }
 
     /// Moves to a later term, in which it has not voted. An earlier one changes nothing.
@@ -176,20 +141,13 @@ impl Replica {
 impl Disk {
     /// The same disk, without its boot marker.
     pub(crate) fn rebooted(self) -> Self {
-        Self { provenance: self.provenance.max(Provenance::Unknown), ..self }
-    }
-}
-
-impl ReplicaSet {
-    pub(crate) fn contains(self, id: u8) -> bool {
-        self.0 & 1 << id != 0
+        let is_lost = self.provenance == Provenance::WentBack;
+        Self { provenance: if is_lost { self.provenance } else { Provenance::Unknown }, ..self }
     }
 
-    pub(crate) fn set(&mut self, id: u8, member: bool) {
-        self.0 = self.0 & !(1 << id) | u8::from(member) << id;
-    }
-
-    pub(crate) fn len(self) -> u8 {
-        self.0.count_ones() as u8
+    pub(crate) fn generations(&self) -> Generations {
+        let mut all = Generations::default();
+        (0..).zip(self.generations).for_each(|(id, it)| all[ReplicaId(id)] = it.into());
+        all
     }
 }

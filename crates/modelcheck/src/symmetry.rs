@@ -2,7 +2,10 @@
 
 use std::hash::{Hash, Hasher};
 
-use crate::state::{Cluster, Disk, REPLICAS_MAX, Replica, ReplicaSet, Stage};
+use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
+use kestrel_types::ReplicaId;
+
+use crate::state::{Cluster, Disk, REPLICAS_MAX, Replica, Stage};
 
 /// A state that hashes as it would with its replicas sorted. The checker knows a state by its hash
 /// alone, so it goes on from the first of each kind, and a trace keeps the same names throughout.
@@ -19,7 +22,9 @@ impl Hash for UpToNames {
         // A tie that this key does not break costs only a second visit.
         order.sort_by_key(|&id| {
             let Replica { disk, stage, signed, is_victim, .. } = cluster[id];
-            let counted = cluster.replicas.iter().filter(|it| it.answered.contains(id)).count();
+            let answered = |it: &Replica| it.recovery().map_or(it.votes, |it| it.answered);
+            let counted = cluster.replicas.iter().filter(|it| answered(it).contains(ReplicaId(id)));
+            let counted = counted.count();
             let knows = disk.generations.iter().filter(|it| it.term > 0).count();
             let rest = (disk.has_voted, signed, counted, knows);
             (stage == Stage::Absent, !is_victim, disk.term, disk.log, stage, rest)
@@ -32,14 +37,20 @@ impl Hash for UpToNames {
 
 impl Renaming {
     fn replica(&self, mut replica: Replica) -> Replica {
-        if let Stage::Raising { owner, .. } | Stage::Copying { owner, .. } = &mut replica.stage {
-            *owner = self.0.iter().position(|old| old == owner).expect("all ids are kept") as u8;
+        if let Stage::Recovering(recovery) = &mut replica.stage {
+            recovery.answered = self.set(recovery.answered);
+            recovery.answered_trusted = self.set(recovery.answered_trusted);
+            if let rules::Stage::Raising { survey, .. } | rules::Stage::Copying { survey, .. } =
+                &mut recovery.stage
+            {
+                let owner = self.0.iter().position(|old| *old == survey.owner.0);
+                survey.owner.0 = owner.expect("all ids are kept") as u8;
+            }
         }
         Replica {
             disk: self.disk(replica.disk),
             spare: replica.spare.map(|disk| self.disk(disk)),
-            answered: self.set(replica.answered),
-            answered_trusted: self.set(replica.answered_trusted),
+            votes: self.set(replica.votes),
             ..replica
         }
     }
@@ -50,7 +61,9 @@ impl Renaming {
 
     fn set(&self, set: ReplicaSet) -> ReplicaSet {
         let mut renamed = ReplicaSet::default();
-        (0..).zip(self.0).for_each(|(new, old)| renamed.set(new, set.contains(old)));
+        for (new, old) in (0..).zip(self.0) {
+            renamed.set(ReplicaId(new), set.contains(ReplicaId(old)));
+        }
         renamed
     }
 }

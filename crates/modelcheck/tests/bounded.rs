@@ -1,5 +1,6 @@
 //! The model checker's share of the test suite. Each bug is found within the very bounds in which
-//! the protocol itself holds, so those bounds are wide enough to show something.
+//! the protocol itself holds, so those bounds are wide enough to show something. The bugs of recovery
+//! are patches to the replica, in `experiments/planted/model`, and each names its test here.
 //! `examples/explore.rs` goes further.
 
 use kestrel_modelcheck::{Fault::*, *};
@@ -30,25 +31,21 @@ fn figure_eight_forks_the_log_only_if_blocks_of_earlier_terms_are_signed() {
 }
 
 #[test]
-fn a_move_and_a_return_lose_a_block_only_if_the_peers_cannot_tell() {
+fn a_move_and_a_return_lose_no_block() {
     let bounds = bounds(3, 2, 2, &[Move], 2);
     assert_holds(&bounds);
-    assert_breaks(&bounds, Bug::MarkerAlone, AGREEMENT);
-    assert_breaks(&bounds, Bug::AnnounceToFew, AGREEMENT);
 }
 
 #[test]
-fn a_recovery_round_loses_a_block_only_if_it_copies_the_longest_log() {
+fn a_recovery_round_loses_no_block() {
     let bounds = bounds(3, 4, 2, &[Wipe], 1);
     assert_holds(&bounds);
-    assert_breaks(&bounds, Bug::LongestLog, COMPLETENESS);
 }
 
 #[test]
-fn a_majority_of_empty_disks_starts_again_only_if_it_is_let() {
+fn a_majority_of_empty_disks_does_not_start_again() {
     let bounds = Bounds { victims: 3, lost_max: 3, ..bounds(3, 3, 1, &[Wipe], 2) };
     assert_holds(&bounds);
-    assert_breaks(&bounds, Bug::EmptyMajority, AGREEMENT);
 }
 
 #[test]
@@ -61,12 +58,10 @@ fn any_two_faults_leave_three_replicas_safe() {
 fn two_of_five_that_move_and_return_cannot_confirm_each_other() {
     let bounds = bounds(5, 1, 1, &[Move], 4);
     assert_holds(&bounds);
-    assert_breaks(&bounds, Bug::StaleHeartbeat, CURRENT_MARKER);
 }
 
 #[test]
 fn a_move_is_not_forgotten_with_the_disk_of_a_peer_that_acknowledged_it() {
     let bounds = bounds(5, 1, 2, &[Move, Wipe], 3);
     assert_holds(&bounds);
-    assert_breaks(&bounds, Bug::StaleHeartbeat, CURRENT_MARKER);
 }

@@ -114,9 +114,17 @@ pub fn boot<D: Disk>(
 
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
-    let generations = contents.generations;
-    let recovered =
-        Recovered { provenance, promise, generations, final_header, certificate, blocks, headers };
+    let LogContents { generations, timeline, .. } = contents;
+    let recovered = Recovered {
+        provenance,
+        promise,
+        generations,
+        timeline,
+        final_header,
+        certificate,
+        blocks,
+        headers,
+    };
     Ok(Node {
         replica: Replica::new(config, recovered, clock),
         log: LogWorker::new(reporter, log, start.height, is_cut_off.then_some(start.id())),

@@ -78,7 +78,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                 LogWork::Job(LogJob::Superseded) => {
                     self.log.went_back("the replica has run on another disk since")?;
                 }
-                LogWork::Job(LogJob::Bootstrap) => self.log.bootstrap()?,
+                LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {
                     let older = mem::replace(&mut self.snapshot, height).min(height);
                     out(Work::Snapshot(SnapshotWork::Discard(self.log.compact(older))));

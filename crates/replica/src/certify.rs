@@ -5,11 +5,15 @@
 //! majority of disks and still be replaced (Figure 8 of the Raft paper). So a replica votes on a
 //! block only while its own term is the block's. A majority of such votes is Raft's commit rule and
 //! agreement on the result at once, one hop sooner than the leader could tell anybody.
+//!
+//! Certificates rank as logs do, by term and then by height. Within a timeline that is the order of
+//! their heights. A new timeline may have lost certified blocks, and its own then rank above those.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use kestrel_types::{
-    BlockId, Certificate, Claim, Executed, FinalBlock, Height, ReplicaId, Verifier, Vote, quorum,
+    BlockId, Certificate, Claim, Executed, FinalBlock, Height, ReplicaId, Term, Verifier, Vote,
+    quorum,
 };
 
 use crate::{
@@ -49,7 +53,8 @@ impl Certifier {
     /// send, so the gateway that has no time to spare gets it `first`.
     pub(crate) fn vote(&mut self, log: &mut Log, first: Option<ReplicaId>, cx: &mut Context<'_>) {
         while let Some(header) = log.next_durable() {
-            if header.term == log.term() && header.height > self.certified().height {
+            if header.term == log.term() && header.id() > self.certified() {
+                assert!(log.chain().contains(header.id()), "it signs only what its log holds");
                 let vote = self.sign(cx.id(), Claim::of(&header));
                 let (first, rest) = (first.filter(|id| *id != cx.id()), cx.peers.others());
                 for peer in first.into_iter().chain(rest.filter(|id| Some(*id) != first)) {
@@ -66,12 +71,14 @@ impl Certifier {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> Option<Result<Arc<[FinalBlock]>, Box<Divergence>>> {
-        let certificate = self.take_lowest(log.chain())?;
+        let certificate = self.take_lowest(log.chain(), cx.peers.timeline().first_term)?;
         let BlockId { term, height } = certificate.claim.block;
         let ours = *log.chain().header(height).expect("it was taken because it is executed");
         if Claim::of(&ours) != certificate.claim {
             return Some(Err(Box::new(Divergence { ours, theirs: certificate })));
         }
+        let signers = certificate.signatures.len();
+        assert!(signers >= quorum(self.verifier.replicas()), "only a majority makes a block final");
         let blocks = log.finalize(certificate, cx);
         let inherited = blocks.iter().filter(|block| block.executed.header.term < term).count();
         if inherited > 0 {
@@ -100,7 +107,7 @@ impl Certifier {
 
     /// This replica's newest vote, while it may still be needed.
     pub(crate) fn open_vote(&self) -> Option<Vote> {
-        self.own_vote.filter(|vote| vote.claim.block.height > self.certified().height)
+        self.own_vote.filter(|vote| vote.claim.block > self.certified())
     }
 
     /// Counts a peer's vote. Those that come too late to matter are not even verified.
@@ -108,11 +115,19 @@ impl Certifier {
         let block = vote.claim.block;
         let mut earlier = self.votes.get(&block.height).into_iter().flatten();
         let stale = earlier.any(|(id, old)| *id == voter && old.claim.block.term >= block.term);
-        if block.height > self.certified().height
+        if block > self.certified()
             && !stale
             && self.verifier.is_signed(&vote.claim, voter, &vote.signature)
         {
             self.tally(voter, vote);
+        }
+    }
+
+    /// Takes a certificate from a peer, if it is newer than any that is known.
+    pub(crate) fn learn_if_newest(&mut self, certificate: Certificate) {
+        if certificate.claim.block > self.certified() && certificate.verify(&*self.verifier).is_ok()
+        {
+            self.keep(certificate);
         }
     }
 
@@ -128,6 +143,8 @@ impl Certifier {
     }
 
     fn sign(&mut self, me: ReplicaId, claim: Claim) -> Vote {
+        let is_news = |last: Vote| last.claim.block != claim.block || last.claim == claim;
+        assert!(self.own_vote.is_none_or(is_news), "it signs one header for a block");
         let vote = Vote { claim, signature: (self.signer)(&claim) };
         self.own_vote = Some(vote);
         self.tally(me, vote);
@@ -149,7 +166,7 @@ impl Certifier {
 
     fn keep(&mut self, certificate: Certificate) {
         let height = certificate.claim.block.height;
-        if height > self.certified().height {
+        if certificate.claim.block > self.certified() {
             self.votes = self.votes.split_off(&height);
             self.votes.remove(&height);
             self.newest = Some(certificate.clone());
@@ -164,11 +181,14 @@ impl Certifier {
     }
 
     /// The lowest certificate above the final header, once its block is executed here. If another
-    /// block stands at its height, that one is stale, and the certificate waits for its own.
-    fn take_lowest(&mut self, chain: &Chain) -> Option<Certificate> {
+    /// block stands at its height, that one is stale, and the certificate waits for its own,
+    /// unless the timeline that begins with `first_term` has gone on without that.
+    fn take_lowest(&mut self, chain: &Chain, first_term: Term) -> Option<Certificate> {
         while let Some(lowest) = self.waiting.first_entry() {
             let block = lowest.get().claim.block;
-            if block.height > chain.final_height() {
+            let is_lost =
+                block.term < first_term && first_term <= chain.end().term && !chain.contains(block);
+            if block.height > chain.final_height() && !is_lost {
                 let ready = block.height <= chain.executed() && chain.contains(block);
                 return ready.then(|| lowest.remove());
             }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
     Block, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance, ReplicaId,
-    RulesSet, Signature, Verifier,
+    RulesSet, Signature, Timeline, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub struct Recovered {
     pub promise: Promise,
     /// The newest generation that it knew of each replica.
     pub generations: Generations,
+    /// The branch of the cluster's history that it is on.
+    pub timeline: Timeline,
     /// The ledger and the history stand at this final header, with nothing speculative on top.
     pub final_header: Header,
     /// The newest certificate. `None` at genesis.

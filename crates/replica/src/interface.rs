@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_types::{
     Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
-    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timestamp, UpgradeNeeded,
-    codec,
+    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timeline, Timestamp,
+    UpgradeNeeded, codec,
 };
 
 use crate::message::{Envelope, Message, Route};
@@ -107,6 +107,9 @@ pub enum Event {
     Vouch,
     /// The operator says that the cluster is new, so that this empty disk has lost nothing.
     Bootstrap,
+    /// The operator says to go on in this timeline, without whatever this disk has lost. A replica
+    /// that is in touch with a trusted majority does not.
+    Recover(Timeline),
     /// The process is about to stop: hand over leadership, take no new work, finish what is held.
     Drain,
 }
@@ -205,8 +208,8 @@ pub enum LogJob {
     Trust(WriteId),
     /// Mark the disk as gone back, and delete its boot marker: the replica has run on another.
     Superseded,
-    /// Mark the empty disk as the first of a new cluster.
-    Bootstrap,
+    /// Sync, and then forget that the disk was empty or had gone back.
+    Accept,
 }
 
 /// Work on the ledger.
@@ -305,6 +308,8 @@ pub enum Notice {
     Superseded,
     /// A majority of the disks are empty or have gone back, so no recovery round may begin.
     MajorityLost,
+    /// The replica is now in this timeline.
+    EnteredTimeline(Timeline),
     /// The replica is no longer suspect.
     Trusted(TrustedBy),
     /// The operator vouched for a disk that is known to have gone back.

@@ -62,5 +62,6 @@ pub use flow::{Admission, Bottleneck, Capacity};
 pub use interface::*;
 pub use ledger_time::{TimeBounds, TimeReport};
 pub use message::*;
+pub use recovery::protocol as recovery_protocol;
 pub use replica::Replica;
 pub use status::{PeerStatus, Status};

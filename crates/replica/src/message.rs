@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_types::{
     Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Provenance, ReplicaId,
-    RulesSet, Term, Ticket, Vote,
+    RulesSet, Term, Ticket, Timeline, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,20 +26,22 @@ pub struct Endpoint {
     pub incarnation: Incarnation,
 }
 
-/// Both ends of a message. One that names a replaced incarnation is dropped.
+/// Both ends of a message. One that names a replaced incarnation, or another timeline, is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     /// The sender.
     pub from: Endpoint,
     /// The receiver.
     pub to: Endpoint,
+    /// The timeline that the message belongs to.
+    pub timeline: Timeline,
 }
 
 impl Route {
     /// The way back.
     #[must_use]
     pub fn reversed(self) -> Self {
-        Self { from: self.to, to: self.from }
+        Self { from: self.to, to: self.from, ..self }
     }
 
     /// Addresses a message.

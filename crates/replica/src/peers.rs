@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, RulesSet, Support, Term};
+use kestrel_types::{Incarnation, ReplicaId, RulesSet, Support, Term, Timeline};
 
 use crate::{
     config::Tuning,
@@ -24,6 +24,7 @@ const UNMEASURED: Duration = Duration::from_millis(150);
 
 pub(crate) struct Peers {
     me: Endpoint,
+    timeline: Timeline,
     /// The newest rules that this replica can run.
     supported_rules: RulesSet,
     /// By id. This replica's own entry stays blank.
@@ -47,6 +48,8 @@ struct Peer {
 pub(crate) enum Screened {
     /// Both of its ends are current.
     Current(Envelope),
+    /// They are, but it belongs to this other timeline.
+    Foreign(Timeline),
     /// It proves that this peer has started again.
     NewIncarnation(ReplicaId),
     Dropped,
@@ -61,30 +64,32 @@ pub(crate) struct News {
 
 impl Peers {
     pub(crate) fn new(
-        me: Endpoint,
+        (me, timeline): (Endpoint, Timeline),
         replicas: usize,
         supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
-        Self {
-            me,
-            supported_rules,
-            peers,
-            silence: tuning.election_timeout + 2 * tuning.pulse_interval,
-        }
+        let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
+        Self { me, timeline, supported_rules, peers, silence }
+    }
+
+    /// From now on only the peers in this timeline are heard.
+    pub(crate) fn enter(&mut self, timeline: Timeline) {
+        self.timeline = timeline;
+        self.peers.iter_mut().for_each(|peer| peer.heard = None);
     }
 
     /// Lets a message through only if both its ends are current.
     pub(crate) fn screen(&mut self, envelope: Envelope, commands: &mut Vec<Command>) -> Screened {
-        let (Route { from, to }, me) = (envelope.route, self.me);
+        let (Route { from, to, timeline }, me) = (envelope.route, self.me);
         let peer = self.peers.get_mut(from.replica.index());
         let Some(peer) = peer.filter(|_| from.replica != me.replica && to.replica == me.replica)
         else {
             return Screened::Dropped;
         };
         let is_known = peer.incarnation == Some(from.incarnation);
-        let back = Route { from: me, to: from };
+        let back = Route { from: me, to: from, timeline: self.timeline };
         match envelope.message {
             Message::Welcome(challenge) if !is_known && to == me && challenge == peer.challenge => {
                 (peer.incarnation, peer.heard) = (Some(from.incarnation), None);
@@ -99,7 +104,11 @@ impl Peers {
         if !is_known && !std::mem::replace(&mut peer.doubted, true) {
             commands.push(Command::Send(back.carry(Message::Hello(peer.challenge))));
         }
-        if is_known && to == me { Screened::Current(envelope) } else { Screened::Dropped }
+        match is_known && to == me {
+            true if timeline == self.timeline => Screened::Current(envelope),
+            true => Screened::Foreign(timeline),
+            false => Screened::Dropped,
+        }
     }
 
     /// Sends every peer its `heartbeat`, or a challenge if it is not known yet.
@@ -119,7 +128,8 @@ impl Peers {
                 Some(_) => Message::Pulse(Box::new(Pulse { echo, ..heartbeat(to) })),
                 None => Message::Hello(peer.challenge),
             };
-            commands.push(Command::Send(Route { from: self.me, to }.carry(message)));
+            let route = Route { from: self.me, to, timeline: self.timeline };
+            commands.push(Command::Send(route.carry(message)));
         }
     }
 
@@ -150,6 +160,10 @@ impl Peers {
         self.me
     }
 
+    pub(crate) fn timeline(&self) -> Timeline {
+        self.timeline
+    }
+
     pub(crate) fn supported_rules(&self) -> RulesSet {
         self.supported_rules
     }
@@ -169,7 +183,8 @@ impl Peers {
 
     pub(crate) fn route(&self, to: ReplicaId) -> Option<Route> {
         let incarnation = self.peers[to.index()].incarnation?;
-        Some(Route { from: self.me, to: Endpoint { replica: to, incarnation } })
+        let to = Endpoint { replica: to, incarnation };
+        Some(Route { from: self.me, to, timeline: self.timeline })
     }
 
     /// The peer's last heartbeat, however old.

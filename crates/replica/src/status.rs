@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Header, Height, Provenance, ReplicaId, Support, Term};
+use kestrel_types::{Header, Height, Incarnation, Provenance, ReplicaId, Support, Term, Timeline};
 use serde::Serialize;
 
 use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing};
@@ -17,14 +17,21 @@ pub struct Status {
     pub at: Duration,
     /// What it is able to do.
     pub standing: Standing,
+    /// This life of its process.
+    #[serde(skip)]
+    pub incarnation: Incarnation,
     /// What it made of its disk before it was trusted.
     pub provenance: Provenance,
+    /// The branch of the cluster's history that it is on.
+    pub timeline: Timeline,
     /// Whether a client should use it: it is active and in touch with a majority.
     pub serving: bool,
     /// Whether it is draining and has nothing left to finish.
     pub drained: bool,
     /// Its Raft term.
     pub term: Term,
+    /// The highest term that it has heard of, which it need not have entered.
+    pub term_max: Term,
     /// The leader of that term, if it knows one.
     pub leader: Option<ReplicaId>,
     /// Whether it leads, has measured every live peer, and sees no better place for the leader.
@@ -53,6 +60,8 @@ pub struct Status {
     pub durable_wait: Duration,
     /// Recent time from a block's arrival until it is final.
     pub final_wait: Duration,
+    /// How long its oldest write that is not synced has been waiting.
+    pub sync_wait: Duration,
     /// The leader's flow control, if it is in touch with one.
     pub admission: Option<Admission>,
     /// How many transfers a member of weight one may have unanswered at its gateway just now.

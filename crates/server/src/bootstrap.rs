@@ -43,29 +43,29 @@ impl Bootstrap {
         };
         Ok(Some(Self { hash_path, key_hash, disk_id }))
     }
+}
 
-    /// Deletes the hash once the replica knows that the cluster exists.
-    pub(crate) async fn retire(self: Arc<Self>, board: Arc<Switchboard>) {
-        let exists = board.status.subscribe().wait_for(|status| status.bootstrapped).await.is_ok();
-        if exists
-            && let Err(error) = fs::remove_file(&self.hash_path)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            let path = self.hash_path.display();
-            tracing::warn!(%error, "the cluster is bootstrapped, so delete {path} by hand");
-        }
+/// Deletes the hash once the replica knows that the cluster exists.
+pub(crate) async fn retire(board: Arc<Switchboard>) {
+    let Some(Bootstrap { hash_path, .. }) = &board.bootstrap else { return };
+    let exists = board.status.subscribe().wait_for(|status| status.bootstrapped).await.is_ok();
+    if exists
+        && let Err(error) = fs::remove_file(hash_path)
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        let path = hash_path.display();
+        tracing::warn!(%error, "the cluster is bootstrapped, so delete {path} by hand");
     }
 }
 
 /// Says how far the replica is, and bootstraps it if the request names its disk.
 pub(crate) fn answer(
-    bootstrap: Option<&Bootstrap>,
     board: &Switchboard,
     request: &pb::BootstrapRequest,
 ) -> Result<pb::BootstrapResponse, Problem> {
     let status = board.status.borrow().clone();
     let mut response = pb::BootstrapResponse { serving: status.serving, ..Default::default() };
-    if let Some(bootstrap) = bootstrap.filter(|_| !status.bootstrapped) {
+    if let Some(bootstrap) = board.bootstrap.as_ref().filter(|_| !status.bootstrapped) {
         if blake3::hash(request.key.as_bytes()) != bootstrap.key_hash {
             let detail = "that is not this cluster's bootstrap key";
             return Err(Problem::new(ProblemCode::Unauthenticated, detail));

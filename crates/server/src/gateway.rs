@@ -21,7 +21,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     arrival::{self, Lag},
-    bootstrap::{self, Bootstrap},
+    bootstrap,
     mailbox::Budget,
     members::Held,
     metrics::Metrics,
@@ -45,7 +45,6 @@ pub struct Gateway {
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
     keys: Arc<ClusterKeys>,
-    bootstrap: Option<Arc<Bootstrap>>,
 }
 
 impl Gateway {
@@ -54,9 +53,8 @@ impl Gateway {
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
         keys: Arc<ClusterKeys>,
-        bootstrap: Option<Arc<Bootstrap>>,
     ) -> Self {
-        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys, bootstrap }
+        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys }
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
@@ -127,7 +125,11 @@ impl Gateway {
         &self,
         request: &pb::BootstrapRequest,
     ) -> Result<pb::BootstrapResponse, Problem> {
-        bootstrap::answer(self.bootstrap.as_deref(), &self.board, request)
+        bootstrap::answer(&self.board, request)
+    }
+
+    pub(crate) fn recover(&self, timeline: kestrel_types::Timeline) {
+        self.board.tell_replica(Event::Recover(timeline));
     }
 
     pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {

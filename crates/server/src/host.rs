@@ -11,7 +11,7 @@ use std::{
 use kestrel_store::RealDisk;
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 
-use crate::{ConfigError, Failure};
+use crate::{Config, ConfigError, Failure};
 
 /// Keeps every other replica out of a directory until it is dropped or its process dies.
 pub struct DirectoryLock {
@@ -57,11 +57,15 @@ pub(crate) fn open_witness_dir(path: &Path) -> Result<RealDisk, Failure> {
     Ok(disk)
 }
 
-/// Where the system does not name its boots, no two starts share one, and no witness is believed.
-pub(crate) fn boot_id() -> String {
+/// Names this boot of the machine, for the boot marker. Where a marker could come back from the past
+/// together with the disk, no two starts share a name, and so each counts as a reboot.
+pub(crate) fn boot_id(config: &Config) -> String {
     match fs::read_to_string("/proc/sys/kernel/random/boot_id") {
-        Ok(id) => id.trim().into(),
-        Err(_) => hex::encode(rand::random::<[u8; 16]>()),
+        Ok(id) if keeps_boot_marker(config) => id.trim().into(),
+        _ => {
+            tracing::warn!("this replica {NO_BOOT_MARKER}");
+            hex::encode(rand::random::<[u8; 16]>())
+        }
     }
 }
 
@@ -73,6 +77,21 @@ pub(crate) fn build() -> String {
         Ok(hash) => format!("{}+{:.12}", env!("CARGO_PKG_VERSION"), hash.to_hex().as_str()),
         Err(_) => env!("CARGO_PKG_VERSION").into(),
     }
+}
+
+/// Follows the name of a replica for which [`keeps_boot_marker`] is false.
+pub(crate) const NO_BOOT_MARKER: &str = "keeps no boot marker, because its `witness_dir` is not on \
+    a tmpfs apart from its data. That is safe, but each of its restarts counts as a reboot. Name a \
+    directory under /run or /dev/shm.";
+
+/// Whether the boot marker is in memory and off the data's file system, where no snapshot of a
+/// volume holds it.
+pub(crate) fn keeps_boot_marker(config: &Config) -> bool {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    let (marker, device) =
+        (config.witness_dir(), |path| fs::metadata(path).ok().map(|it| it.dev()));
+    rustix::fs::statfs(&marker).is_ok_and(|it| i128::from(it.f_type) == TMPFS_MAGIC)
+        && device(&marker) != device(&config.data_dir)
 }
 
 /// Listens with a backlog long enough for every member to reconnect at once.

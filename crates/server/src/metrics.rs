@@ -162,10 +162,6 @@ impl Metrics {
             }
             _ => {}
         }
-        // A roll call is made again and again for as long as a replica is missing.
-        if happenings.back().is_some_and(|last| notice == Notice::RollCall && last.text == text) {
-            return;
-        }
         tracing::info!(event = kind, "{text}");
         if happenings.len() == HAPPENINGS_MAX {
             happenings.pop_front();
@@ -231,9 +227,13 @@ fn describe(notice: Notice) -> (&'static str, String) {
         }
         Notice::MajorityLost => (
             "majority_lost",
-            "refusing to serve: a majority of the disks are empty or have lost records. A new \
-             cluster needs `kestrel bootstrap`, once. For any other, see `kestrel status`"
+            "refusing to serve: a majority of the disks are empty or have lost records. Delete \
+             nothing, and see `kestrel status`"
                 .into(),
+        ),
+        Notice::EnteredTimeline(timeline) => (
+            "timeline",
+            format!("entered the timeline that begins at term {}", timeline.first_term),
         ),
         Notice::Trusted(by) => {
             let why = match by {

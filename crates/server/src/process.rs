@@ -23,7 +23,7 @@ use crate::{
     Config, DirectoryLock, Failure, Gateway,
     admin::Admin,
     api,
-    bootstrap::Bootstrap,
+    bootstrap::{self, Bootstrap},
     budget::{Budgets, CpuBudget},
     failure, host,
     inbox::Inbox,
@@ -63,7 +63,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
     let (node, snapshot_files) = boot(config, signing_key, &disk, witness, epoch)?;
-    let bootstrap = Bootstrap::open(config, &disk)?.map(Arc::new);
+    let bootstrap = Bootstrap::open(config, &disk)?;
 
     // Only now, so that members are refused at once while it boots, and go elsewhere.
     let for_peers = host::listen("listen.peers", config.listen.peers)?;
@@ -80,8 +80,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         admin = %config.listen.admin,
         "started"
     );
-    let (board, gateway) =
-        connect(config, &node, snapshot_files, bootstrap.clone(), tls.clone(), epoch);
+    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, tls.clone(), epoch);
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
 
     threads::start(node, &board);
@@ -98,9 +97,7 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         .map(|it| listener(it, Limits::public(files_max), PUBLIC_PORT_SHARE));
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_SHARE);
 
-    if let Some(bootstrap) = bootstrap {
-        chores.spawn(bootstrap.retire(board.clone()));
-    }
+    chores.spawn(bootstrap::retire(board.clone()));
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     let stopped = settling.block_on(async {
@@ -147,7 +144,7 @@ fn connect(
     config: &Config,
     node: &Node<RealDisk>,
     files: SnapshotFiles,
-    bootstrap: Option<Arc<Bootstrap>>,
+    bootstrap: Option<Bootstrap>,
     tls: Arc<Tls>,
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
@@ -160,10 +157,10 @@ fn connect(
         tls,
         inbox.clone(),
     );
-    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status));
+    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status, bootstrap));
     board.members.load(&node.execution.final_state());
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
-    (board.clone(), Gateway::new(board, history, files, keys, bootstrap))
+    (board.clone(), Gateway::new(board, history, files, keys))
 }
 
 fn cores() -> usize {
@@ -223,7 +220,7 @@ fn node_options(config: &Config) -> Options {
     Options {
         cluster: config.cluster,
         build: Some(host::build),
-        boot_id: host::boot_id(),
+        boot_id: host::boot_id(config),
         ledger: kestrel_ledger::Options { threads },
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },
         slowdown: Duration::from_nanos(execution.slowdown_ns),

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 
 use kestrel_replica::{Standing, Status};
-use kestrel_types::{Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp};
+use kestrel_types::{
+    Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timeline, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::usage::{Late, Summary};
@@ -25,6 +27,15 @@ pub struct Report {
     pub standing: Standing,
     /// What it made of its disk when it started.
     pub provenance: Provenance,
+    /// The branch of the cluster's history that it is on.
+    #[serde(default)]
+    pub timeline: Timeline,
+    /// Whether the cluster is new, as far as it can tell.
+    #[serde(default)]
+    pub awaits_bootstrap: bool,
+    /// Whether its `witness_dir` is no place for a boot marker.
+    #[serde(default)]
+    pub lacks_boot_marker: bool,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.
@@ -47,6 +58,9 @@ pub struct Report {
     pub execute_wait_ms: f64,
     /// Recent time from a block's arrival until it and its header are synced.
     pub durable_wait_ms: f64,
+    /// How long its oldest write that is not synced has been waiting.
+    #[serde(default)]
+    pub sync_wait_ms: u64,
     /// How long blocks have waited without any of them becoming final.
     pub stuck_ms: u64,
     /// The median and the 99th percentile of its members' recent waits, if there were any.

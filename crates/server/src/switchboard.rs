@@ -7,14 +7,14 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, ExecutionJob, Status, Unresolved};
+use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    gateway::Calls, inbox::Inbox, mailbox::Mailbox, members::Members, metrics::Metrics,
-    peers::Peers,
+    bootstrap::Bootstrap, gateway::Calls, inbox::Inbox, mailbox::Mailbox, members::Members,
+    metrics::Metrics, peers::Peers,
 };
 
 /// The process's clock, which starts when the process does.
@@ -52,6 +52,8 @@ pub(crate) struct Switchboard {
     pub(crate) metrics: Metrics,
     pub(crate) status: watch::Sender<Arc<Status>>,
     pub(crate) archived: watch::Sender<Height>,
+    /// `None` if the replica has been part of the cluster before this process started.
+    pub(crate) bootstrap: Option<Bootstrap>,
     /// When a block last became final, or there was last nothing to do.
     moved: Mutex<Instant>,
 }
@@ -62,6 +64,7 @@ impl Switchboard {
         replica: Arc<Inbox>,
         peers: Arc<Peers>,
         status: Status,
+        bootstrap: Option<Bootstrap>,
     ) -> Self {
         Self {
             epoch,
@@ -77,8 +80,14 @@ impl Switchboard {
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
             status: watch::Sender::new(Arc::new(status)),
+            bootstrap,
             moved: Mutex::new(Instant::now()),
         }
+    }
+
+    /// Whether the cluster is new, as far as this replica can tell. Its empty disks are then no loss.
+    pub(crate) fn awaits_bootstrap(&self) -> bool {
+        self.bootstrap.is_some() && !self.status.borrow().bootstrapped
     }
 
     pub(crate) fn tell_replica(&self, event: Event) {
@@ -116,6 +125,9 @@ impl Switchboard {
                     execution.extend(iter::once(job).chain(refresh));
                 }
                 Work::Reply(reply) => replies.push(reply),
+                Work::Notice(Notice::MajorityLost) if self.awaits_bootstrap() => {
+                    tracing::info!("the cluster is new, and awaits `kestrel bootstrap`");
+                }
                 Work::Notice(notice) => self.metrics.notice(notice, self.epoch.clock().wall),
                 Work::Replica(event) => self.report(event),
             }

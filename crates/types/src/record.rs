@@ -5,7 +5,9 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockId, Certificate, Header, REPLICAS_MAX, ReplicaId, Term};
+use crate::{
+    Block, BlockId, Certificate, ClusterId, Header, Incarnation, REPLICAS_MAX, ReplicaId, Term,
+};
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,11 @@ impl Generations {
     pub fn merged(&self, other: &Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index].max(other.0[index])))
     }
+
+    /// The latest of them all.
+    pub fn latest(&self) -> BlockId {
+        self.0.into_iter().max().unwrap_or_default()
+    }
 }
 
 impl Index<ReplicaId> for Generations {
@@ -40,6 +47,25 @@ impl Index<ReplicaId> for Generations {
 impl IndexMut<ReplicaId> for Generations {
     fn index_mut(&mut self, replica: ReplicaId) -> &mut BlockId {
         &mut self.0[replica.index()]
+    }
+}
+
+/// One branch of a cluster's history, as in PostgreSQL. A cluster leaves its first, the default,
+/// only when the operator makes it go on without a majority of its disks. Those may hold other
+/// final blocks at the same heights, so replicas of different timelines ignore each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Blocks of earlier terms are inherited. No disk that began the timeline knew of this term.
+    pub first_term: Term,
+    /// Random, because two sets of disks may each branch off at the same term.
+    pub id: u64,
+}
+
+impl Timeline {
+    /// What the holder of a replica's key signs in order to move that life of it to this timeline.
+    pub fn order(&self, cluster: ClusterId, incarnation: Incarnation) -> Vec<u8> {
+        let numbers = [incarnation.0, self.first_term.0, self.id].map(u64::to_le_bytes);
+        [&b"kestrel recover v1"[..], &cluster.0.0, numbers.as_flattened()].concat()
     }
 }
 
@@ -58,14 +84,17 @@ pub enum Record {
     Restart(BlockId),
     /// Replaces the last generations.
     Generations(Generations),
+    /// Replaces the last timeline.
+    Timeline(Timeline),
 }
 
 /// What a starting replica can tell about the disk that it finds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Provenance {
     /// The boot marker shows that it holds everything that was synced on this host.
     Witnessed,
     /// There is no boot marker, as after a reboot. The disk may be current or old.
+    #[default]
     Unknown,
     /// It is empty, has lost records that were synced, or was left behind when the replica ran on
     /// another. Nobody can vouch for it.

@@ -28,7 +28,7 @@ pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
 }
 
 /// RFC 3339, or the bare microseconds of a time that it cannot express.
-pub(super) fn time(time: Timestamp) -> String {
+pub(crate) fn time(time: Timestamp) -> String {
     let known =
         i64::try_from(time.0).ok().and_then(|us| jiff::Timestamp::from_microsecond(us).ok());
     known.map_or_else(|| time.to_string(), |known| format!("{known:.3}"))

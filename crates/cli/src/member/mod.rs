@@ -20,6 +20,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
+pub(crate) use self::history::time;
+
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Move money, and wait for the final answer.

@@ -5,7 +5,9 @@ use kestrel_client::bootstrap_replica;
 
 use super::*;
 
-const REFUSES: &str = "a majority of the disks are empty";
+/// What `kestrel status` says, and what each replica does.
+const IS_LOST: [&str; 2] = ["It refuses to serve", "a majority of the disks are empty"];
+const IS_NEW: [&str; 2] = ["It is new", "the cluster is new, and awaits `kestrel bootstrap`"];
 
 /// A cluster of three that runs, and has not been bootstrapped.
 fn start_new() -> Result<Cluster> {
@@ -22,12 +24,13 @@ fn assert_refused(cluster: &Cluster, options: &str, words: &str) -> Result<()> {
 }
 
 /// Asserts that these replicas refuse to serve, and say why wherever an operator would look.
-async fn assert_stalled(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
-    assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
+async fn assert_stalled(cluster: &Cluster, ids: &[ReplicaId], words: [&str; 2]) -> Result<()> {
+    let [summary, reason] = words;
+    assert_eq!(status_says(cluster, summary).await, Some(1));
     for &id in ids {
-        assert!(cluster.log(id).contains(REFUSES), "{}", cluster.log(id));
+        assert!(cluster.log(id).contains(reason), "{}", cluster.log(id));
         let (code, why) = cluster.admin_get(id, "/readyz").await?;
-        assert!(code == 503 && why.contains(REFUSES), "{code} {why}");
+        assert!(code == 503 && why.contains(reason), "{code} {why}");
     }
     Ok(())
 }
@@ -59,7 +62,8 @@ async fn a_new_cluster_waits_for_its_bootstrap_and_only_the_key_gives_it() -> Re
         let refused = bootstrap_replica(cluster.profile(), None, id, request).await.unwrap_err();
         assert_eq!(refused.code(), tonic::Code::Unauthenticated);
     }
-    assert_stalled(&cluster, &all).await?;
+    assert_stalled(&cluster, &all, IS_NEW).await?;
+    assert!(!cluster.logs().contains("lost"), "{}", cluster.logs());
 
     assert_eq!(kestrel_json(&cluster.dir(), "bootstrap --dir .")?["bootstrapped"], true);
     pay_a_while(&cluster).await?;
@@ -75,7 +79,7 @@ async fn a_majority_of_empty_disks_refuses_to_serve_until_the_real_ones_are_back
         set_disks_aside(&cluster, &emptied)?;
         cluster.start_all()?;
         assert_refused(&cluster, "", "bootstrapped already")?;
-        assert_stalled(&cluster, &emptied).await?;
+        assert_stalled(&cluster, &emptied, IS_LOST).await?;
 
         for &id in &emptied {
             cluster.wipe(id)?;
@@ -111,7 +115,7 @@ async fn replicas_that_have_served_refuse_a_copy_of_the_key() -> Result<()> {
     fresh_copy()?;
     let again = kestrel(&copy, "bootstrap --dir .")?;
     assert!(!again.status.success() && text(&again).contains("part of the cluster already"));
-    assert_stalled(&cluster, &all).await
+    assert_stalled(&cluster, &all, IS_LOST).await
 }
 
 #[tokio::test]
@@ -149,5 +153,5 @@ async fn an_interrupted_bootstrap_does_not_go_on_with_other_disks() -> Result<()
     put_back()?;
     cluster.start_all()?;
     assert_refused(&cluster, "", "no longer have the disks")?;
-    assert_stalled(&cluster, &all).await
+    assert_stalled(&cluster, &all, IS_NEW).await
 }

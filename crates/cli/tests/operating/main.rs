@@ -2,10 +2,13 @@
 
 mod abuse;
 mod bad_release;
+#[cfg(target_os = "linux")]
+mod blackout;
 mod bootstrap;
 mod certificates;
 mod deploy;
 mod dev;
+mod lost_majority;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

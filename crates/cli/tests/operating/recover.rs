@@ -42,7 +42,9 @@ async fn a_crashed_a_rebooted_a_wiped_and_a_restored_replica_each_come_back_alon
 async fn a_boot_marker_names_the_boot_of_the_kernel_that_it_was_written_under() -> Result<()> {
     let cluster = launch(1).await?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let marker = fs::read(cluster.marker_dir(ReplicaId(0)).join("witness"))?;
+    let marker = fs::read(
+        cluster.marker_dir(ReplicaId(0)).join(format!("witness-{}-0", cluster.profile().cluster.0)),
+    )?;
     let name = blake3::hash(boot_id.trim().as_bytes());
     assert!(marker.windows(blake3::OUT_LEN).any(|bytes| bytes == name.as_bytes()));
     Ok(())
@@ -69,6 +71,43 @@ async fn a_disk_that_was_left_behind_is_named_and_nobody_can_vouch_for_it() -> R
 
     cluster.start_all()?;
     assert_eq!(received(&cluster, moved).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rehearsal_with_another_cluster_on_the_same_machines_does_no_harm() -> Result<()> {
+    let production = launch(3).await?;
+    let paid = pay_a_while(&production).await?;
+    production.ids().for_each(|id| production.kill(id));
+    let rehearsal = Cluster::init(spec(3))?;
+    for id in rehearsal.ids() {
+        rehearsal.set(id, &format!("witness_dir={:?}", production.marker_dir(id)));
+    }
+    rehearsal.start_all()?;
+    rehearsal.ready().await?;
+    pay_a_while(&rehearsal).await?;
+    drop(rehearsal);
+
+    // Even the boot markers are still there, so a bare majority will do.
+    production.ids().skip(1).try_for_each(|id| production.start(id))?;
+    assert_eq!(received(&production, ReplicaId(1)).await?, paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn disks_that_all_move_to_other_hosts_and_back_have_lost_nothing() -> Result<()> {
+    let cluster = launch(3).await?;
+    let mut paid = pay_a_while(&cluster).await?;
+    for suffix in ["elsewhere", ""] {
+        for id in cluster.ids() {
+            cluster.kill(id);
+            let host = cluster.marker_dir(id).with_extension(suffix);
+            cluster.set(id, &format!("witness_dir={host:?}"));
+        }
+        cluster.start_all()?;
+        paid += pay_a_while(&cluster).await?;
+    }
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);
     Ok(())
 }
 

@@ -397,7 +397,8 @@ fn remove_dir(dir: &Path) -> Result<()> {
     }
 }
 
-fn copy_dir(from: &Path, to: &Path) -> Result<()> {
+/// Makes `to` a copy of `from`, and nothing more.
+pub fn copy_dir(from: &Path, to: &Path) -> Result<()> {
     remove_dir(to)?;
     if from.exists() {
         let status = Command::new("cp").arg("-Rp").args([from, to]).status()?;

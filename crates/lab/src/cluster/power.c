@@ -3,6 +3,7 @@
  * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
  * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
  * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
+ * While it holds `slow`, a symbolic link, each sync takes as many milliseconds longer as its text says.
  *
  * For each directory that has been synced, names/INODE holds a link to each file that it had then,
  * and an empty directory for each of its own.
@@ -134,6 +135,10 @@ static void note_names(int directory, ino_t inode) {
 static int sync_with(int (*real_sync)(int), int descriptor) {
     while (faccessat(notes, "stuck", F_OK, 0) == 0) {
         usleep(1000);
+    }
+    char delay_ms[16] = {0};
+    if (readlinkat(notes, "slow", delay_ms, sizeof delay_ms - 1) > 0) {
+        usleep(1000 * atoi(delay_ms));
     }
     int result = real_sync(descriptor);
     struct stat status;

@@ -11,9 +11,10 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     fs, io,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, symlink},
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -154,6 +155,12 @@ impl Cluster {
         }
         self.reboot(id)?;
         self.machine(id).cut_power(kept)
+    }
+
+    /// Makes each of a replica's syncs take this much longer, until its power is cut.
+    pub fn slow_syncs(&self, id: ReplicaId, delay: Duration) -> Result<()> {
+        let note = self.machine(id).notes().join("slow");
+        Ok(symlink(delay.as_millis().to_string(), note)?)
     }
 
     /// Sets a replica's wall clock this far ahead of the true time.

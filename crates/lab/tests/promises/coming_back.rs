@@ -1,5 +1,7 @@
 //! Promise 6: a replica that may have forgotten something catches up before it votes or answers.
 
+use kestrel_lab::cluster::copy_dir;
+
 use super::*;
 
 /// Four replicas acknowledge a transfer, and one of them forgets it. That one and the three who
@@ -66,6 +68,30 @@ async fn an_old_disk_on_a_rebooted_machine_makes_no_majority() {
     forgetting_makes_no_majority(|cluster, id| {
         cluster.restore_disk(id).unwrap();
         cluster.reboot(id).unwrap();
+    })
+    .await;
+}
+
+/// As in a container with one volume. The copy is of a process that runs, and so is exactly what a
+/// crash of that process would have left.
+#[tokio::test]
+async fn an_old_volume_that_holds_the_boot_marker_too_makes_no_majority() {
+    let (cluster, alice) = launch(spec()).await;
+    let ids = leader_first(&cluster).await;
+    let [volume, copy] = ["volume", "volume.old"].map(|it| cluster.replica_dir(ids[3]).join(it));
+    cluster.kill(ids[3]);
+    std::fs::create_dir(&volume).unwrap();
+    std::fs::rename(cluster.data_dir(ids[3]), volume.join("data")).unwrap();
+    cluster.set(ids[3], "data_dir=volume/data");
+    cluster.set(ids[3], "witness_dir=volume/witness");
+    cluster.start(ids[3]).unwrap();
+    cluster.serving(ids[3]).await.unwrap();
+    cluster.pause(ids[3]);
+    copy_dir(&volume, &copy).unwrap();
+    cluster.resume(ids[3]);
+    settle_and_forget(&cluster, &alice, &ids, |cluster, id| {
+        cluster.kill(id);
+        copy_dir(&copy, &volume).unwrap();
     })
     .await;
 }

@@ -43,7 +43,7 @@ fn what_passes_its_checksum_and_does_not_decode_is_left_as_it_is() {
         let (host, name) = (sound.fork(), sound.files(prefix).remove(0));
         rewrite(&host, &name, |nth, payload| {
             // What comes before is a file's kind and version, or a write's number.
-            payload[12..].iter_mut().filter(|_| nth == victim).for_each(|byte| *byte = 0xff);
+            payload.iter_mut().skip(12).filter(|_| nth == victim).for_each(|byte| *byte = 0xff);
             true
         });
         let before = (host.files(""), host.disk.read(&name).unwrap());

@@ -38,8 +38,9 @@ impl Network {
         mut meddle: impl FnMut(&mut Self, &mut Vec<Envelope>),
     ) -> Result<Option<Header>, Fatal> {
         let end = |id| Endpoint { replica: ReplicaId(id as u8), incarnation: Incarnation(0) };
-        let peers: Vec<_> =
-            (1..self.rigs.len()).map(|id| Route { from: end(0), to: end(id) }).collect();
+        let peers: Vec<_> = (1..self.rigs.len())
+            .map(|id| Route { from: end(0), to: end(id), timeline: Default::default() })
+            .collect();
         self.rigs[0].command(Command::Snapshot(SnapshotJob::Fetch(Height(above))))?;
         loop {
             let mut flying = Vec::new();

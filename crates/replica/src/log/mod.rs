@@ -12,6 +12,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
     Block, Certificate, Executed, FinalBlock, Header, Height, Promise, Record, ReplicaId, Term,
+    Timeline,
 };
 
 pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
@@ -98,6 +99,12 @@ impl Log {
             self.writer.write(Record::Restart(header.id()));
         }
         cx.command(Command::Archive(ArchiveJob::SkipTo(header)));
+    }
+
+    /// Records that the log goes on in this timeline.
+    pub(crate) fn enter(&mut self, timeline: Timeline, me: ReplicaId) {
+        self.writer.write(Record::Timeline(timeline));
+        self.enter_decided_term(timeline.first_term, me);
     }
 
     /// Hands the blocks up to `height` to the execution worker.

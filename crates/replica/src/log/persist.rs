@@ -39,7 +39,9 @@ impl Writer {
     pub(crate) fn write(&mut self, record: Record) -> WriteId {
         let write = self.next();
         match &record {
-            Record::Promise(_) => (self.hard_state, self.order) = (write, write),
+            Record::Promise(_) | Record::Timeline(_) => {
+                (self.hard_state, self.order) = (write, write)
+            }
             Record::Block(block) => {
                 self.order = write;
                 self.pending_bytes += block.bytes.len();

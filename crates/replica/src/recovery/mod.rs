@@ -1,145 +1,145 @@
 //! Recovery: how a replica that has just started comes to be trusted.
 //!
 //! An old disk looks just like a current one, and a replica that has forgotten a vote or a block
-//! can break Raft. So every replica starts out recovering. If its boot marker shows that only the
-//! process restarted, it waits for its peers to confirm that (see `generations`). Otherwise it tries
-//! two ways at once to get past whatever it may have promised and forgotten:
-//!
-//! - **A barrier.** It sends an empty parcel and pulls blocks until that parcel is final. Its log
-//!   now holds all that it ever acknowledged. And a majority of others hold the barrier, so no
-//!   candidate that it voted for in an earlier life, whose log lacks it, can still win.
-//! - **A recovery round** (see `round`), when the others cannot certify without it.
-//!
-//! After either it announces a new generation, so that no disk that it left behind is believed
-//! again. The last way is an operator's word that the disk is intact.
-//!
-//! No recovery round begins while a majority of the disks are known to have lost something. That
-//! holds for a new cluster too, whose disks look like wiped ones until the operator bootstraps it.
+//! can break Raft. So every replica starts out recovering. [`protocol`] has the rules that decide
+//! when that is over. This module sends and receives their messages, and chooses when to begin a
+//! recovery round. A round has no deadline, since it must wait for the slowest disk in any case.
 
-mod generations;
-mod round;
+mod disk;
+pub mod protocol;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum};
+use kestrel_types::{Block, BlockId, Height, Provenance, ReplicaId};
 
-use self::round::{Fenced, Round};
-pub(crate) use self::{generations::GenerationTracker, round::answer};
+pub(crate) use self::disk::Disks;
+use self::protocol::{Heartbeat, Protocol, Stage, raised_above};
 use crate::{
     context::Context,
-    interface::{Command, LogJob, Notice, TrustedBy, WriteId},
+    interface::{Notice, TrustedBy, WriteId},
     log::Log,
-    message::{RollCall, Standing},
+    message::{Message, Pulse, RollCall, Standing},
     peers::Peers,
 };
 
 /// How long a barrier gets, while nothing becomes final, before a recovery round disturbs everybody.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
-/// A recovery round that gets no further in this time starts afresh.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// What a replica knows of its own disk, and of which disks are its peers' current ones.
-pub(crate) struct Disks {
-    pub(crate) provenance: Provenance,
-    pub(crate) generations: GenerationTracker,
-}
+/// The time between repeats of a question that has not been answered.
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Recovery {
-    stage: Stage,
+    protocol: Protocol,
+    /// The way that it tried last.
+    way: TrustedBy,
+    /// The write that marks the disk as current. The replica is trusted once that is synced.
+    seal: Option<WriteId>,
     /// Counts recovery rounds, so that late answers to an abandoned one are ignored.
-    rounds: u64,
-    /// When the stage, or the final height, last moved.
-    moved_at: Duration,
-    final_height: Height,
+    round: u64,
+    ask_due: Duration,
+    /// The log matches the best one of the present round up to here.
+    copied: Height,
+    /// The final height, and when that last moved.
+    progress: (Height, Duration),
     /// Whether [`Notice::MajorityLost`] has been given.
     has_warned: bool,
 }
 
-enum Stage {
-    /// The boot marker is valid, and the peers have yet to confirm it. No other way is tried: a new
-    /// generation under that marker would be believed after a crash, before it was announced.
-    Confirming,
-    /// The barrier is being tried, and perhaps a recovery round.
-    Fencing(Option<Round>),
-    /// Its earlier promises are void, up to `term`. The peers have yet to store its new generation.
-    Announcing { by: TrustedBy, term: Term },
-    /// Trusted as soon as this write is synced.
-    Sealing(WriteId, TrustedBy),
-}
-
 impl Recovery {
     pub(crate) fn new(provenance: Provenance, now: Duration) -> Self {
-        let has_marker = provenance == Provenance::Witnessed;
-        let stage = if has_marker { Stage::Confirming } else { Stage::Fencing(None) };
-        Self { stage, rounds: 0, moved_at: now, final_height: Height(0), has_warned: false }
+        Self {
+            protocol: Protocol::new(provenance),
+            way: TrustedBy::Witness,
+            seal: None,
+            round: 0,
+            ask_due: now,
+            copied: Height(0),
+            progress: (Height(0), now),
+            has_warned: false,
+        }
     }
 
     /// Whether it has yet to make its earlier promises void, and so wants a barrier.
     pub(crate) fn is_fencing(&self) -> bool {
-        matches!(self.stage, Stage::Fencing(_))
+        self.protocol.is_fencing()
     }
 
-    /// Takes the next step. Returns whether the replica is now trusted.
+    /// Takes the next steps. Returns whether the replica is now trusted.
     pub(crate) fn advance(
         &mut self,
         disks: &mut Disks,
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> bool {
-        match self.stage {
-            Stage::Confirming if disks.generations.is_confirmed(cx.peers) => {
-                self.seal(TrustedBy::Witness, log, cx);
-            }
-            Stage::Fencing(_) => self.fence(disks, log, cx),
-            Stage::Announcing { by, term } if disks.generations.is_announced(cx.peers) => {
-                // It may have forgotten a vote, so it takes the term as one that it has voted in.
-                let term = term.max(log.term());
-                log.set_hard_state(Promise { term, voted_for: Some(cx.id()) });
-                self.seal(by, log, cx);
-            }
-            Stage::Sealing(write, by) if write <= log.writer.synced() => {
-                cx.notice(Notice::Trusted(by));
-                return true;
-            }
-            _ => {}
+        if self.progress.0 < log.chain().final_height() {
+            self.progress = (log.chain().final_height(), cx.now);
         }
-        false
+        if self.protocol.stage == Stage::Waiting {
+            self.begin_round_if_needed(disks, log, cx);
+        }
+        while disks.apply(log, cx, |local| self.protocol.advance(local)) {
+            self.ask_due = cx.now;
+        }
+        if self.protocol.stage != Stage::Trusted {
+            self.ask(log, cx);
+            return false;
+        }
+        let is_trusted =
+            *self.seal.get_or_insert_with(|| log.writer.trust(cx)) <= log.writer.synced();
+        if is_trusted {
+            cx.notice(Notice::Trusted(self.way));
+        }
+        is_trusted
     }
 
-    /// A parcel of this incarnation is final. The certified block above it is in the log already.
-    pub(crate) fn on_barrier_final(&mut self, disks: &mut Disks, log: &mut Log) {
-        if self.is_fencing() {
-            // A stale leader may have cut the parcel's own block, but not the certified one.
-            let fenced = Fenced { term: log.term(), generation: log.chain().final_header().id() };
-            self.announce(TrustedBy::Barrier, fenced, disks, log);
-        }
-    }
-
-    /// Looks in the generations that a peer knows for a sign that this disk was left behind. This
-    /// comes before they are recorded, which destroys the evidence.
-    pub(crate) fn on_generations(
+    pub(crate) fn on_heartbeat(
         &mut self,
-        theirs: &Generations,
+        (from, heartbeat): (ReplicaId, &Pulse),
         disks: &mut Disks,
+        log: &mut Log,
         cx: &mut Context<'_>,
     ) {
-        if !self.is_sealing()
-            && disks.provenance != Provenance::WentBack
-            && disks.generations.is_superseded_by(theirs)
-        {
-            (self.stage, self.moved_at) = (Stage::Fencing(None), cx.now);
-            disks.provenance = Provenance::WentBack;
-            cx.command(Command::Log(LogJob::Superseded));
-            cx.notice(Notice::Superseded);
+        let heartbeat =
+            Heartbeat { recovering: recovering(heartbeat), generations: heartbeat.generations };
+        disks.apply(log, cx, |local| self.protocol.on_heartbeat(from, &heartbeat, local));
+    }
+
+    /// A parcel of this incarnation is final, and the final header is the certified one above it.
+    pub(crate) fn on_barrier_final(
+        &mut self,
+        disks: &mut Disks,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+    ) {
+        if self.is_fencing() {
+            self.way = TrustedBy::Barrier;
+            let certified = log.chain().final_header().id();
+            disks.apply(log, cx, |local| self.protocol.on_barrier_final(certified, local));
         }
     }
 
-    pub(crate) fn on_vouch(&mut self, disks: &Disks, log: &mut Log, cx: &mut Context<'_>) {
-        if disks.provenance == Provenance::WentBack {
+    pub(crate) fn on_vouch(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
+        if !disks.apply(log, cx, |local| self.protocol.on_vouch(local)) {
             cx.notice(Notice::VouchRefused);
-        } else if !self.is_sealing() {
-            self.seal(TrustedBy::Operator, log, cx);
+        } else if self.seal.is_none() {
+            self.way = TrustedBy::Operator;
         }
+    }
+
+    pub(crate) fn on_restart(
+        &mut self,
+        peer: ReplicaId,
+        disks: &mut Disks,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+    ) {
+        disks.apply(log, cx, |local| self.protocol.on_restart(peer, local));
+    }
+
+    /// Forgets every answer so far.
+    pub(crate) fn start_afresh(&mut self) {
+        self.protocol.start_afresh();
     }
 
     /// Takes a peer's answer in a recovery round. Returns whether that replaced blocks of the log.
@@ -150,93 +150,133 @@ impl Recovery {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> bool {
-        let Stage::Fencing(Some(round)) = &mut self.stage else { return false };
-        let has_copied = round.on_answer(from, answer, log, cx);
-        if has_copied {
-            self.moved_at = cx.now;
-        }
-        has_copied
-    }
-
-    /// Forgets the answers so far. Those of a replaced incarnation must not count.
-    pub(crate) fn abandon_round(&mut self, now: Duration) {
-        if self.is_fencing() {
-            (self.stage, self.moved_at) = (Stage::Fencing(None), now);
-        }
-    }
-
-    fn fence(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
-        if self.final_height < log.chain().final_height() {
-            (self.final_height, self.moved_at) = (log.chain().final_height(), cx.now);
-        }
-        match self.stage {
-            Stage::Fencing(None) => self.begin_round_if_needed(disks, log, cx),
-            _ if cx.now - self.moved_at >= ROUND_TIMEOUT => self.abandon_round(cx.now),
+        match answer {
+            RollCall::Term { call, term } if call == self.round => {
+                self.protocol.on_term(from, term)
+            }
+            RollCall::Raised { call, term, end } if call == self.round => {
+                self.protocol.on_raised(from, term, end);
+            }
+            RollCall::Tail { call, parent, blocks, end } if call == self.round => {
+                return self.on_tail(parent, blocks, end, log, cx);
+            }
             _ => {}
         }
-        let Stage::Fencing(Some(round)) = &mut self.stage else { return };
-        if round.advance(log, cx) {
-            self.moved_at = cx.now;
-        }
-        match round.outcome(log) {
-            Some(fenced) => self.announce(TrustedBy::RollCall, fenced, disks, log),
-            None => round.ask(log, cx),
-        }
+        false
     }
 
-    fn begin_round_if_needed(&mut self, disks: &Disks, log: &Log, cx: &mut Context<'_>) {
-        let now = cx.now;
-        if is_majority_lost(Some(disks.provenance), cx.peers, now) {
-            if !std::mem::replace(&mut self.has_warned, true) {
-                cx.notice(Notice::MajorityLost);
-            }
-            return;
+    /// Takes blocks of the best log, which now ends at `end`. Returns whether there were any.
+    fn on_tail(
+        &mut self,
+        parent: BlockId,
+        blocks: Vec<Block>,
+        end: BlockId,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let Stage::Copying { survey, .. } = self.protocol.stage else { return false };
+        if log.chain().end() >= survey.best {
+            return false;
         }
-        let is_hopeless = cx.peers.trusted(now) < cx.quorum();
+        // Only a log that ranks with the best is sure to hold every committed block, and so only
+        // such a log may replace blocks of this one. If its owner has cut it back, nobody may have one.
+        if end < survey.best {
+            self.start_afresh();
+            return false;
+        }
+        let follows = log.chain().contains(parent) && Block::form_chain(parent, &blocks, end.term);
+        let last = blocks.last().filter(|_| follows).map(|last| last.id.height);
+        self.copied = last.unwrap_or_default();
+        if last.is_some() {
+            log.adopt(blocks, cx);
+            self.ask_due = cx.now;
+        }
+        last.is_some()
+    }
+
+    fn begin_round_if_needed(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
+        let (now, peers, (final_height, moved_at)) = (cx.now, cx.peers, self.progress);
+        if is_majority_lost(Some(disks.provenance()), peers, now)
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            cx.notice(Notice::MajorityLost);
+        }
+        let is_hopeless = peers.trusted(now) < cx.quorum();
         // While a peer is ahead, the barrier may be final already, and only not pulled yet.
-        let is_behind = cx.peers.live(now).any(|(_, it)| it.final_height > self.final_height);
-        let is_overdue = now - self.moved_at >= BARRIER_TIMEOUT && !is_behind;
-        if (is_hopeless || is_overdue) && cx.peers.absent(now).next().is_none() {
-            self.rounds += 1;
-            let round = Round::new(self.rounds, cx.id(), log.term());
-            (self.stage, self.moved_at) = (Stage::Fencing(Some(round)), now);
+        let is_behind = peers.live(now).any(|(_, it)| it.final_height > final_height);
+        let is_overdue = now - moved_at >= BARRIER_TIMEOUT && !is_behind;
+        let peers_disks = peers.live(now).filter_map(|(_, heartbeat)| recovering(heartbeat));
+        if (is_hopeless || is_overdue)
+            && peers.absent(now).next().is_none()
+            && disks.apply(log, cx, |local| self.protocol.begin_round(peers_disks, local))
+        {
+            self.round += 1;
+            (self.way, self.ask_due, self.copied) = (TrustedBy::RollCall, now, Height(0));
+            self.progress.1 = now;
             cx.notice(Notice::RollCall);
         }
     }
 
-    fn announce(&mut self, by: TrustedBy, fenced: Fenced, disks: &mut Disks, log: &mut Log) {
-        disks.renew(fenced.generation, log);
-        self.stage = Stage::Announcing { by, term: fenced.term };
-    }
-
-    fn seal(&mut self, by: TrustedBy, log: &mut Log, cx: &mut Context<'_>) {
-        self.stage = Stage::Sealing(log.writer.trust(cx), by);
-    }
-
-    fn is_sealing(&self) -> bool {
-        matches!(self.stage, Stage::Sealing(..))
-    }
-}
-
-impl Disks {
-    /// Takes this incarnation's generation, unless it has one.
-    pub(crate) fn renew(&mut self, generation: BlockId, log: &mut Log) {
-        self.generations.renew(generation, &mut log.writer);
-    }
-
-    /// The operator says that the cluster is new, so that an empty disk has lost nothing.
-    pub(crate) fn bootstrap(&mut self, cx: &mut Context<'_>) {
-        if self.provenance == Provenance::WentBack && !self.generations.is_bootstrapped() {
-            self.provenance = Provenance::Unknown;
-            cx.command(Command::Log(LogJob::Bootstrap));
+    /// Puts the question of the round's present phase to those who have not answered it.
+    fn ask(&mut self, log: &Log, cx: &mut Context<'_>) {
+        if cx.now < self.ask_due {
+            return;
+        }
+        self.ask_due = cx.now + ASK_INTERVAL;
+        let call = self.round;
+        for id in cx.peers.others().filter(|id| !self.protocol.answered.contains(*id)) {
+            let question = match self.protocol.stage {
+                Stage::Asking { .. } => RollCall::AskTerm { call },
+                Stage::Raising { above, .. } => RollCall::Raise { call, above },
+                Stage::Copying { survey, .. } if survey.owner == id => {
+                    RollCall::AskTail { call, after: log.chain().final_height().max(self.copied) }
+                }
+                _ => continue,
+            };
+            cx.send(id, Message::RollCall(question));
         }
     }
 }
 
-/// Whether so many disks are known to have lost something that the best log may lack a block. `own`
-/// is this replica's, if it is recovering.
+/// Answers a question of another replica's round. If that raises the term, Raft must be stopped.
+pub(crate) fn answer(from: ReplicaId, question: &RollCall, log: &mut Log, cx: &mut Context<'_>) {
+    match *question {
+        RollCall::AskTerm { call } => {
+            cx.send(from, Message::RollCall(RollCall::Term { call, term: log.term() }));
+        }
+        RollCall::Raise { call, above } => {
+            log.set_hard_state(raised_above(above, log.hard_state()));
+            let report = RollCall::Raised { call, term: log.term(), end: log.chain().end() };
+            log.writer.send_after(log.writer.all_written(), from, Message::RollCall(report), cx);
+        }
+        RollCall::AskTail { call, after } => send_tail(from, call, after, log, cx),
+        RollCall::Term { .. } | RollCall::Raised { .. } | RollCall::Tail { .. } => {}
+    }
+}
+
+/// Sends the blocks that are not final here. The caller pulls those that are.
+fn send_tail(to: ReplicaId, call: u64, after: Height, log: &Log, cx: &mut Context<'_>) {
+    let chain = log.chain();
+    let parent = chain.id_at(after.max(chain.final_height())).unwrap_or(chain.end());
+    // The tail is about a window at most, and the cluster stands still until it is copied.
+    let (mut bytes, bytes_max) = (0, cx.tuning.window_bytes_max / 4);
+    let fits = |block: &&Block| {
+        let fits = bytes <= bytes_max;
+        bytes += block.bytes.len();
+        fits
+    };
+    let blocks = chain.blocks_after(parent.height).take_while(fits).cloned().collect();
+    cx.send(to, Message::RollCall(RollCall::Tail { call, parent, blocks, end: chain.end() }));
+}
+
+/// Whether no recovery round may begin, going by the live peers. `own` is this replica's disk, if
+/// it is recovering.
 pub(crate) fn is_majority_lost(own: Option<Provenance>, peers: &Peers, now: Duration) -> bool {
-    let recovering = peers.live(now).filter(|(_, it)| it.standing == Standing::Suspect);
-    let disks = recovering.map(|(_, heartbeat)| heartbeat.provenance).chain(own);
-    disks.filter(|disk| *disk == Provenance::WentBack).count() >= quorum(peers.replicas())
+    let disks = peers.live(now).filter_map(|(_, heartbeat)| recovering(heartbeat));
+    protocol::is_majority_lost(disks.chain(own), peers.replicas())
+}
+
+/// What a peer knows of its disk, unless it is trusted.
+fn recovering(heartbeat: &Pulse) -> Option<Provenance> {
+    (heartbeat.standing == Standing::Suspect).then_some(heartbeat.provenance)
 }

@@ -71,19 +71,18 @@ impl Replica {
     pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Pulse) {
         let now = self.shell.clock.monotonic;
         if let Some(certificate) = heartbeat.certificate.take() {
-            self.certifier.learn(certificate, self.certifier.certified().height);
+            self.certifier.learn_if_newest(certificate);
         }
         if let Some(vote) = heartbeat.vote {
             self.certifier.count(from, vote);
         }
-        if let Some(recovery) = self.mode.recovery_mut() {
-            recovery.on_generations(
-                &heartbeat.generations,
-                &mut self.disks,
-                &mut self.shell.context(),
-            );
+        match self.mode.recovery_mut() {
+            Some(recovery) => {
+                let cx = &mut self.shell.context();
+                recovery.on_heartbeat((from, &heartbeat), &mut self.disks, &mut self.log, cx);
+            }
+            None => self.disks.learn(&heartbeat.generations, &mut self.log),
         }
-        self.disks.generations.learn(&heartbeat.generations, &mut self.log.writer);
         if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
             self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
         }
@@ -138,8 +137,8 @@ impl Replica {
             echo: None,
             standing: self.standing(),
             is_serving: self.is_serving(now),
-            provenance: self.disks.provenance,
-            generations: self.disks.generations.durable(),
+            provenance: self.disks.provenance(),
+            generations: self.disks.durable_generations(),
             supported_rules: self.shell.peers.supported_rules(),
             leads: None,
             follows: self.leader_in_touch().map(|_| self.log.term()),

@@ -2,6 +2,7 @@
 //! the parts that it needs. Nothing is decided here.
 
 mod heartbeat;
+mod recovery;
 mod status;
 
 use std::{mem, time::Duration};
@@ -20,11 +21,11 @@ use crate::{
     },
     ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
-    message::{Endpoint, Envelope, Forward, Message, RollCall, Standing},
+    message::{Endpoint, Envelope, Forward, Message, Standing},
     mode::Mode,
     peers::{Peers, Screened},
     recency::Recency,
-    recovery::{self, Disks, GenerationTracker, Recovery},
+    recovery::{Disks, Recovery},
     timer::Timer,
     voter::Voter,
 };
@@ -80,15 +81,8 @@ impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
         let Config { id, incarnation, entropy, signer, verifier, supported_rules, tuning } = config;
-        let Recovered {
-            provenance,
-            promise,
-            generations,
-            final_header,
-            certificate,
-            blocks,
-            headers,
-        } = recovered;
+        let Recovered { provenance, promise, generations, timeline, .. } = recovered;
+        let Recovered { final_header, certificate, blocks, headers, .. } = recovered;
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
@@ -97,7 +91,7 @@ impl Replica {
             mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
-            disks: Disks { provenance, generations: GenerationTracker::new(id, generations) },
+            disks: Disks::new(provenance, generations),
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
@@ -112,7 +106,7 @@ impl Replica {
             is_halted: false,
             shell: Shell {
                 clock,
-                peers: Peers::new(me, replicas, supported_rules, &tuning),
+                peers: Peers::new((me, timeline), replicas, supported_rules, &tuning),
                 tuning,
                 commands: Vec::new(),
             },
@@ -144,7 +138,7 @@ impl Replica {
             Event::Executed(executed) => self.log.on_executed(executed, cx),
             Event::Synced(write) => {
                 self.log.on_synced(write, cx);
-                self.disks.generations.on_synced(write);
+                self.disks.on_synced(write);
                 if let Some(voter) = self.mode.voter_mut() {
                     voter.on_synced(&mut self.log, cx);
                 }
@@ -158,10 +152,12 @@ impl Replica {
             Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
             Event::Vouch => {
                 if let Some(recovery) = self.mode.recovery_mut() {
-                    recovery.on_vouch(&self.disks, &mut self.log, cx);
+                    recovery.on_vouch(&mut self.disks, &mut self.log, cx);
                 }
             }
-            Event::Bootstrap => self.disks.bootstrap(cx),
+            Event::Bootstrap if self.disks.is_bootstrapped() => {}
+            Event::Bootstrap => self.disks.accept(&mut self.log, cx),
+            Event::Recover(timeline) => self.on_recover(timeline),
             Event::Drain => self.health.drain(),
         }
     }
@@ -178,9 +174,7 @@ impl Replica {
             return mem::take(&mut self.shell.commands);
         }
         self.mode.advance(&mut self.disks, &mut self.log, &mut self.shell.context());
-        if self.mode.recovery_mut().is_some_and(|it| it.is_fencing())
-            && self.gateway.forwarder.is_idle()
-        {
+        if self.wants_barrier() && self.gateway.forwarder.is_idle() {
             self.gateway.forwarder.barrier();
         }
         self.fire_if_due(Timer::Election);
@@ -258,6 +252,7 @@ impl Replica {
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
                 Screened::Current(envelope) => envelope,
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
+                Screened::Foreign(timeline) => return self.on_foreign_timeline(timeline),
                 Screened::Dropped => return,
             };
         let (from, back, cx) = (route.from.replica, route.reversed(), &mut self.shell.context());
@@ -294,7 +289,14 @@ impl Replica {
 
     fn on_new_incarnation(&mut self, peer: ReplicaId) {
         match &mut self.mode {
-            Mode::Recovering(recovery, _) => recovery.abandon_round(self.shell.clock.monotonic),
+            Mode::Recovering(recovery, _) => {
+                recovery.on_restart(
+                    peer,
+                    &mut self.disks,
+                    &mut self.log,
+                    &mut self.shell.context(),
+                );
+            }
             Mode::Voting(voter) => voter.forget(peer),
             Mode::CatchingUp(_) | Mode::Syncing => {}
         }
@@ -304,18 +306,6 @@ impl Replica {
     fn on_forward(&mut self, batches: Forward) {
         if let Some(voter) = self.mode.voter_mut() {
             voter.on_forward(batches);
-        }
-    }
-
-    fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
-        let (cx, term) = (&mut self.shell.context(), self.log.term());
-        recovery::answer(from, &step, &mut self.log, cx);
-        if self.mode.voter().is_some() && self.log.term() > term {
-            self.mode = Mode::Syncing;
-        } else if let Mode::Recovering(recovery, catch_up) = &mut self.mode
-            && recovery.on_answer(from, step, &mut self.log, cx)
-        {
-            catch_up.rewind(self.log.chain().final_height());
         }
     }
 
@@ -375,8 +365,8 @@ impl Replica {
 
     /// Votes for what has become durable, and answers for what has become final.
     fn certify(&mut self) {
-        let cx = &mut self.shell.context();
-        if !self.mode.is_recovering() {
+        let (cx, is_recovering) = (&mut self.shell.context(), self.mode.is_recovering());
+        if !is_recovering {
             self.certifier.vote(&mut self.log, self.farthest, cx);
         }
         while let Some(finalized) = self.certifier.finalize_next(&mut self.log, cx) {
@@ -385,15 +375,11 @@ impl Replica {
                 Err(divergence) => return self.halt(Halt::Diverged(divergence)),
             };
             let own = blocks.iter().filter(|block| self.gateway.answer(block, cx)).count();
-            match &mut self.mode {
-                Mode::Recovering(recovery, _) if own > 0 => {
-                    recovery.on_barrier_final(&mut self.disks, &mut self.log);
-                }
-                // A vouch may have come with a move, of which the peers have not heard.
-                _ if own > 0 => {
-                    self.disks.renew(self.log.chain().final_header().id(), &mut self.log)
-                }
-                _ => {}
+            let certified = self.log.chain().final_header().id();
+            match self.mode.recovery_mut() {
+                _ if own == 0 || self.disks.has_generation() && !is_recovering => {}
+                Some(recovery) => recovery.on_barrier_final(&mut self.disks, &mut self.log, cx),
+                None => self.disks.apply(&mut self.log, cx, |it| it.take_generation(certified)),
             }
             if let Some(voter) = self.mode.voter_mut() {
                 voter.on_final(self.log.chain().final_height(), cx);

@@ -32,17 +32,22 @@ impl Replica {
         let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies());
         let is_irreplaceable = peers.trusted(now) < quorum(peers.replicas());
         let is_succeeded = leader.is_some_and(|leader| leader != id);
-        let disk = Some(self.disks.provenance).filter(|_| self.mode.is_recovering());
+        let disk = Some(self.disks.provenance()).filter(|_| self.mode.is_recovering());
+        let (certified, latest_generation) =
+            (self.certifier.certified(), self.disks.generations().latest());
         Status {
             id,
             at: now,
             standing: self.standing(),
-            provenance: self.disks.provenance,
+            incarnation: peers.me().incarnation,
+            provenance: self.disks.provenance(),
+            timeline: peers.timeline(),
             serving,
             drained: self.health.is_draining()
                 && self.gateway.is_idle()
                 && (is_succeeded || is_irreplaceable || voter.is_none()),
             term: self.log.term(),
+            term_max: self.log.term().max(certified.term).max(latest_generation.term),
             leader,
             leader_placed: voter
                 .and_then(Voter::as_leader)
@@ -51,13 +56,14 @@ impl Replica {
             ordered_term: chain.end().term,
             executed: chain.executed(),
             durable: chain.durable(),
-            certified: self.certifier.certified().height,
+            certified: certified.height,
             final_header: *chain.final_header(),
             current_at: self.recency.current_at(),
             archived: self.gateway.archived(),
             execute_wait: latencies.executed.get(),
             durable_wait: latencies.durable.get(),
             final_wait: latencies.finalized.get(),
+            sync_wait: self.log.writer.lag(now),
             admission: self.admission(),
             credit: self.gateway.credit(),
             gateways: floors.map(|(gateway, floor)| serves(gateway).then_some(*floor)).collect(),
@@ -65,7 +71,7 @@ impl Replica {
             window_bytes: chain.bytes(),
             waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
             support: peers.support(now),
-            bootstrapped: self.disks.generations.is_bootstrapped(),
+            bootstrapped: self.disks.is_bootstrapped(),
             majority_lost: is_majority_lost(disk, peers, now),
             peers: peers.others().map(peer).collect(),
         }

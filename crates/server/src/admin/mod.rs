@@ -40,7 +40,7 @@ use tokio::time::{sleep, timeout};
 
 use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, budget::Slots, listener::Listener, port,
+    Config, Gateway, LinkDown, Report, budget::Slots, host, listener::Listener, port,
     switchboard::Switchboard, write_secret,
 };
 
@@ -64,6 +64,7 @@ pub(crate) struct Admin {
     /// A hash, because hashes are compared in constant time.
     token: blake3::Hash,
     hosts: Hosts,
+    keeps_boot_marker: bool,
 }
 
 impl Admin {
@@ -89,6 +90,7 @@ impl Admin {
             registry,
             token: blake3::hash(token.as_bytes()),
             hosts: Hosts::new(config),
+            keeps_boot_marker: host::keeps_boot_marker(config),
         })
     }
 
@@ -148,6 +150,9 @@ impl Admin {
             versions: crate::Versions::of(&status),
             standing: status.standing,
             provenance: status.provenance,
+            timeline: status.timeline,
+            awaits_bootstrap: board.awaits_bootstrap(),
+            lacks_boot_marker: !self.keeps_boot_marker,
             serving: status.serving,
             term: status.term,
             leader: status.leader,
@@ -159,6 +164,7 @@ impl Admin {
             requests_total: status.final_header.requests_total,
             execute_wait_ms: status.execute_wait.as_secs_f64() * 1e3,
             durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
+            sync_wait_ms: status.sync_wait.as_millis() as u64,
             stuck_ms: board.stuck_for().as_millis() as u64,
             wait_ms,
             late: board.metrics.latencies.lock().late(),
@@ -194,8 +200,11 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
             return (StatusCode::OK, "serving\n");
         }
         _ if status.serving => "the protocol's thread is stuck\n",
+        _ if admin.board.awaits_bootstrap() => {
+            "the cluster is new, and awaits `kestrel bootstrap`\n"
+        }
         Standing::Suspect if status.majority_lost => {
-            "a majority of the disks are empty or have lost records: not bootstrapped, or wiped\n"
+            "a majority of the disks are empty or have lost records\n"
         }
         Standing::Suspect => "not yet trusted\n",
         Standing::CatchingUp => "catching up\n",

@@ -256,7 +256,7 @@ impl Config {
         Ok(())
     }
 
-    /// A directory that is not on the data disk and does not outlive the machine's boot.
+    /// Where the boot marker and the token for `kestrel vouch` are. It should be in memory.
     pub fn witness_dir(&self) -> PathBuf {
         self.witness_dir.clone().unwrap_or_else(|| {
             let memory = Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir());
@@ -310,7 +310,8 @@ impl Config {
         Ok((home, name.to_string_lossy().into()))
     }
 
-    pub(crate) fn read_signing_key(&self) -> Result<SigningKey, ConfigError> {
+    /// The key with which the replica votes.
+    pub fn read_signing_key(&self) -> Result<SigningKey, ConfigError> {
         let text = read_secret("signing_key", &self.signing_key)?;
         let key = hex::FromHex::from_hex(text.trim()).map(|seed| SigningKey::from_bytes(&seed));
         let is_ours = |key: &SigningKey| key.verifying_key() == self.public_keys[self.id.index()];

@@ -139,6 +139,10 @@ serve! {
     ) -> Reply<pb::BootstrapResponse> {
         Ok(Response::new(self.0.bootstrap(request.get_ref())?))
     }
+
+    async fn recover(&self, request: Request<pb::RecoverRequest>) -> Reply<pb::RecoverResponse> {
+        Ok(Response::new(self.0.recover(request.get_ref())?))
+    }
 }
 
 serve! {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_api::{Problem, pb};
-use kestrel_replica::{PeerStatus, Standing};
-use kestrel_types::{MemberKey, Provenance, Support};
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_replica::{PeerStatus, Standing, Status};
+use kestrel_types::{Incarnation, MemberKey, Provenance, Signature, Support, Timeline};
 use tokio::sync::watch;
 
 use super::Service;
@@ -33,45 +33,76 @@ impl Service {
         self.gateway.bootstrap(request)
     }
 
+    /// Says what the disk holds, and passes on an order that names this life of the replica.
+    pub(crate) fn recover(
+        &self,
+        request: &pb::RecoverRequest,
+    ) -> Result<pb::RecoverResponse, Problem> {
+        let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
+        let timeline = Timeline::from(request.timeline.unwrap_or_default());
+        let incarnation = Incarnation(request.incarnation);
+        let order = timeline.order(keys.cluster, incarnation);
+        Signature::from_slice(&request.signature)
+            .and_then(|signature| keys.keys[status.id.index()].verify_strict(&order, &signature))
+            .map_err(|_| {
+                Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
+            })?;
+        if incarnation == status.incarnation {
+            self.gateway.recover(timeline);
+        }
+        Ok(pb::RecoverResponse {
+            incarnation: status.incarnation.0,
+            timeline: Some(status.timeline.into()),
+            status: Some(describe(&status)),
+            bootstrapped: status.bootstrapped,
+            ordered_term: status.ordered_term.0,
+            term_max: status.term_max.0,
+            history_missing_blocks: self.gateway.history().extent().missing_blocks,
+        })
+    }
+
     pub(crate) async fn get_status(
         &self,
         key: &MemberKey,
         _: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
-        let status = self.gateway.status().borrow().clone();
-        let provenance = match status.provenance {
-            Provenance::Witnessed => pb::Provenance::Witnessed,
-            Provenance::Unknown => pb::Provenance::Unknown,
-            Provenance::WentBack => pb::Provenance::WentBack,
-        };
-        let Versions { release, supported_rules, .. } = Versions::of(&status);
-        Ok(pb::ReplicaStatus {
-            replica: status.id.0.into(),
-            standing: standing(status.standing).into(),
-            provenance: provenance.into(),
-            serving: status.serving,
-            term: status.term.0,
-            leader: status.leader.map(|leader| leader.0.into()),
-            leader_placed: status.leader_placed,
-            ordered: status.ordered.0,
-            executed: status.executed.0,
-            durable: status.durable.0,
-            certified: status.certified.0,
-            final_header: Some((&status.final_header).into()),
-            archived: status.archived.0,
-            execute_wait_us: micros(status.execute_wait),
-            durable_wait_us: micros(status.durable_wait),
-            final_wait_us: micros(status.final_wait),
-            gateway_bytes: status.gateway_bytes as u64,
-            window_bytes: status.window_bytes as u64,
-            credit: status.credit,
-            waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
-            peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
-            release,
-            rules_max: supported_rules.newest.0,
-            trial_rules: supported_rules.has_trial,
-        })
+        Ok(describe(&self.gateway.current_status()))
+    }
+}
+
+fn describe(status: &Status) -> pb::ReplicaStatus {
+    let provenance = match status.provenance {
+        Provenance::Witnessed => pb::Provenance::Witnessed,
+        Provenance::Unknown => pb::Provenance::Unknown,
+        Provenance::WentBack => pb::Provenance::WentBack,
+    };
+    let Versions { release, supported_rules, .. } = Versions::of(status);
+    pb::ReplicaStatus {
+        replica: status.id.0.into(),
+        standing: standing(status.standing).into(),
+        provenance: provenance.into(),
+        serving: status.serving,
+        term: status.term.0,
+        leader: status.leader.map(|leader| leader.0.into()),
+        leader_placed: status.leader_placed,
+        ordered: status.ordered.0,
+        executed: status.executed.0,
+        durable: status.durable.0,
+        certified: status.certified.0,
+        final_header: Some((&status.final_header).into()),
+        archived: status.archived.0,
+        execute_wait_us: micros(status.execute_wait),
+        durable_wait_us: micros(status.durable_wait),
+        final_wait_us: micros(status.final_wait),
+        gateway_bytes: status.gateway_bytes as u64,
+        window_bytes: status.window_bytes as u64,
+        credit: status.credit,
+        waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
+        peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+        release,
+        rules_max: supported_rules.newest.0,
+        trial_rules: supported_rules.has_trial,
     }
 }
 

@@ -36,7 +36,9 @@ impl World {
     fn impersonate(&self, to: Endpoint, vote: Vote) -> Vec<Envelope> {
         let senders = self.nemesis.senders.iter();
         let senders = senders.map(|(&replica, &incarnation)| Endpoint { replica, incarnation });
-        senders.map(|from| Route { from, to }.carry(Message::Vote(vote))).collect()
+        senders
+            .map(|from| Route { from, to, timeline: Default::default() }.carry(Message::Vote(vote)))
+            .collect()
     }
 
     /// A certificate with one true signature: alone, repeated, or under every replica's name.

@@ -76,6 +76,7 @@ impl Site {
         let recovered = Recovered {
             provenance: Provenance::Unknown,
             generations: Generations::default(),
+            timeline: Default::default(),
             promise: Promise::default(),
             final_header: Header::default(),
             certificate: None,

@@ -1,6 +1,8 @@
 //! What a log's records add up to.
 
-use kestrel_types::{Block, BlockId, Certificate, Generations, Header, Height, Promise, Record};
+use kestrel_types::{
+    Block, BlockId, Certificate, Generations, Header, Height, Promise, Record, Timeline,
+};
 
 /// The state that a log holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -9,6 +11,8 @@ pub struct LogContents {
     pub promise: Promise,
     /// The last generations.
     pub generations: Generations,
+    /// The last timeline.
+    pub timeline: Timeline,
     /// The block before the first, if a [`Record::Restart`] names it.
     pub base: Option<BlockId>,
     /// Blocks of consecutive heights.
@@ -32,6 +36,7 @@ impl LogContents {
         match record {
             Record::Promise(promise) => self.promise = promise,
             Record::Generations(generations) => self.generations = generations,
+            Record::Timeline(timeline) => self.timeline = timeline,
             Record::Block(block) => {
                 let parent = block.id.height.0.checked_sub(1).map(Height);
                 match parent.and_then(|parent| self.count_through(parent)) {

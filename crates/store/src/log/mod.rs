@@ -69,8 +69,6 @@ pub struct Log<D: Disk> {
     life: Life,
     witness: Witness<D>,
     provenance: Provenance,
-    /// What the witness said on opening, if the disk bore it out.
-    inherited: Option<Mark>,
     /// Oldest first. The last is the one being written.
     segments: VecDeque<Segment>,
     file: D::File,
@@ -89,17 +87,17 @@ impl<D: Disk> Log<D> {
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
-        let mut witness = Witness::new(witness, &life.boot_id);
+        let mut witness = Witness::new(witness, &life);
         let mut scan = recovery::scan(&disk, life.owner)?;
         let mark = witness.read()?;
-        let contradicted = mark.is_some_and(|mark| !scan.carried.bears_out(mark));
-        if let Some(reason) = scan.loss.or(contradicted.then_some("it is behind its witness")) {
+        let verdict = mark.map(|mark| mark.judge(&scan.carried, life.owner.replica));
+        let is_behind = verdict == Some(Provenance::WentBack);
+        if let Some(reason) = scan.loss.or(is_behind.then_some("it is behind its boot marker")) {
             disk.replace(WENT_BACK, reason.as_bytes())?;
         }
-        let provenance = match mark {
-            _ if disk.read(WENT_BACK)?.is_some() => Provenance::WentBack,
-            Some(_) => Provenance::Witnessed,
-            None => Provenance::Unknown,
+        let provenance = match disk.read(WENT_BACK)? {
+            Some(_) => Provenance::WentBack,
+            None => verdict.unwrap_or(Provenance::Unknown),
         };
         let inherited = mark.filter(|_| provenance == Provenance::Witnessed);
         if inherited.is_none() {
@@ -114,19 +112,10 @@ impl<D: Disk> Log<D> {
             }
         };
         let recovery::Scan { segments, carried, contents, .. } = scan;
-        let pending = Vec::new();
-        let log = Self {
-            disk,
-            options,
-            life,
-            witness,
-            provenance,
-            inherited,
-            segments,
-            file,
-            carried,
-            pending,
-        };
+        let (stamp, pending) = (Stamp { nonce: life.nonce, inherited }, Vec::new());
+        let mut log =
+            Self { disk, options, life, witness, provenance, segments, file, carried, pending };
+        log.push(&Entry::Stamp(stamp));
         Ok((log, contents))
     }
 
@@ -138,13 +127,19 @@ impl<D: Disk> Log<D> {
     /// Remembers, until [`Log::trust`], that the disk has lost something for this reason.
     pub fn went_back(&mut self, reason: &str) -> io::Result<()> {
         self.disk.replace(WENT_BACK, reason.as_bytes())?;
-        (self.provenance, self.inherited) = (Provenance::WentBack, None);
+        self.provenance = Provenance::WentBack;
         self.witness.delete()
     }
 
-    /// Takes an empty disk for the first disk of a new cluster, which has lost nothing.
-    pub fn bootstrap(&mut self) -> io::Result<()> {
-        self.clear_went_back()
+    /// Syncs, and forgets that the disk has lost anything.
+    pub fn accept(&mut self) -> io::Result<()> {
+        self.sync()?;
+        if self.provenance == Provenance::WentBack {
+            self.disk.remove(WENT_BACK)?;
+            self.disk.sync()?;
+            self.provenance = Provenance::Unknown;
+        }
+        Ok(())
     }
 
     /// Adds a record to the next write.
@@ -179,14 +174,9 @@ impl<D: Disk> Log<D> {
 
     /// Syncs, declares the disk current, and keeps a witness from now on.
     pub fn trust(&mut self) -> io::Result<()> {
-        if self.witness.is_kept() {
-            return self.sync();
-        }
-        self.push(&Entry::Stamp(Stamp { nonce: self.life.nonce, inherited: self.inherited }));
-        self.sync()?;
-        self.clear_went_back()?;
+        self.accept()?;
         self.provenance = Provenance::Witnessed;
-        self.witness.begin(self.mark())
+        if self.witness.is_kept() { Ok(()) } else { self.witness.begin(self.mark()) }
     }
 
     /// Gives up the segments that hold only blocks below `height`. The block at `height` stays, as
@@ -200,15 +190,6 @@ impl<D: Disk> Log<D> {
         self.segments.drain(..obsolete).map(|segment| segment.name).collect()
     }
 
-    fn clear_went_back(&mut self) -> io::Result<()> {
-        if self.provenance == Provenance::WentBack {
-            self.disk.remove(WENT_BACK)?;
-            self.disk.sync()?;
-            self.provenance = Provenance::Unknown;
-        }
-        Ok(())
-    }
-
     fn push(&mut self, entry: &Entry) {
         let segment = self.segments.back_mut().expect("there is always a segment");
         segment.note(entry);
@@ -217,6 +198,6 @@ impl<D: Disk> Log<D> {
     }
 
     fn mark(&self) -> Mark {
-        Mark { nonce: self.life.nonce, writes: self.carried.writes }
+        Mark::of(&self.carried, self.life.owner.replica)
     }
 }

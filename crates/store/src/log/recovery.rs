@@ -1,7 +1,7 @@
 //! Reading the log back, and cutting it at its first bad write.
 //!
 //! A torn last write and a damaged one look alike, so the scan blames neither: that is left to the
-//! witness. What is cut off is kept in files named `cut-*`, for the operator to study or delete.
+//! boot marker. What is cut off is kept in files named `cut-*`, for the operator to study or delete.
 
 use std::{collections::VecDeque, io};
 
@@ -54,6 +54,7 @@ pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
     }
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
+    scan.contents.timeline = scan.carried.timeline;
     Ok(scan)
 }
 

@@ -14,16 +14,13 @@
 
 use std::io;
 
-use kestrel_types::{Generations, Height, Promise, Record, codec};
+use kestrel_types::{Generations, Height, Promise, Record, Timeline, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Life, Owner,
-    witness::{Mark, Stamp},
-};
+use super::{Life, Owner, witness::Stamp};
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 2 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 3 };
 
 const PREFIX: &str = "log-";
 
@@ -41,8 +38,9 @@ pub(super) struct Carried {
     pub(super) writes: u64,
     pub(super) promise: Promise,
     pub(super) generations: Generations,
-    /// That of the last life that was trusted.
-    stamp: Option<Stamp>,
+    pub(super) timeline: Timeline,
+    /// That of the last life that wrote anything.
+    pub(super) stamp: Stamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,17 +77,10 @@ impl Carried {
         match entry {
             Entry::Record(Record::Promise(promise)) => self.promise = *promise,
             Entry::Record(Record::Generations(generations)) => self.generations = *generations,
-            Entry::Stamp(stamp) => self.stamp = Some(*stamp),
+            Entry::Record(Record::Timeline(timeline)) => self.timeline = *timeline,
+            Entry::Stamp(stamp) => self.stamp = *stamp,
             Entry::Record(_) => {}
         }
-    }
-
-    /// Whether the log holds everything that the witness saw synced.
-    pub(super) fn bears_out(&self, mark: Mark) -> bool {
-        self.stamp.is_some_and(|stamp| {
-            stamp.inherited == Some(mark)
-                || (stamp.nonce == mark.nonce && self.writes >= mark.writes)
-        })
     }
 }
 

@@ -1,5 +1,5 @@
 use kestrel_types::{
-    Block, BlockId, Certificate, Claim, Digest, Header, Promise,
+    Block, BlockId, Certificate, Claim, Digest, Generations, Header, Promise,
     Provenance::{Unknown, WentBack, Witnessed},
     Term,
 };
@@ -154,7 +154,39 @@ fn a_copy_cannot_pass_by_holding_writes_that_the_original_lost() {
     twin.write(3..=9);
     machine.write([3]);
     machine.disk = twin.disk;
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.provenance(), Unknown);
+}
+
+#[test]
+fn nor_by_writing_as_much_on_another_host_where_it_is_never_trusted() {
+    let mut machine = Machine::default();
+    let mut original = machine.write(1..=2);
+    let mut elsewhere = Machine { boots: 1, lives: 100, ..machine.fork() };
+    original.append(Record::Promise(promise(2)));
+    original.sync().unwrap();
+    let (mut copy, _) = elsewhere.open();
+    copy.append(block(1, 3));
+    copy.sync().unwrap();
+    machine.disk = elsewhere.disk;
+    assert_eq!(machine.provenance(), Unknown);
+}
+
+#[test]
+fn a_disk_of_another_life_went_back_only_if_its_generation_is_older() {
+    let take_generation = |machine: &mut Machine, height| {
+        let (mut log, mut generations) = (machine.write([]), Generations::default());
+        generations[ReplicaId(0)] = id(1, height);
+        log.append(Record::Generations(generations));
+        log.sync().unwrap();
+    };
+    let mut machine = Machine::default();
+    take_generation(&mut machine, 1);
+    let older = machine.disk.copy();
+    take_generation(&mut machine, 2);
+    let mut elsewhere = Machine { boots: 1, lives: 100, ..machine.fork() };
+    take_generation(&mut elsewhere, 3);
+    assert_eq!(Machine { disk: older, ..machine.fork() }.provenance(), WentBack);
+    assert_eq!(Machine { disk: elsewhere.disk, ..machine.fork() }.provenance(), Unknown);
 }
 
 #[test]
@@ -327,10 +359,10 @@ fn another_replicas_log_and_an_unknown_version_are_refused_untouched() {
     assert!(error.err().unwrap().to_string().contains("belongs to replica 0"));
 
     let mut head = Vec::new();
-    frame::append(&mut head, 0, b"KSTL-LOG\x03\0\0\0");
+    frame::append(&mut head, 0, b"KSTL-LOG\x63\0\0\0");
     machine.disk.replace(&machine.segments()[0], &head).unwrap();
     let operations = machine.disk.operations();
-    assert!(machine.try_open().err().unwrap().to_string().contains("format version 3"));
+    assert!(machine.try_open().err().unwrap().to_string().contains("format version 99"));
     assert_eq!(machine.disk.operations(), operations);
 }
 
@@ -348,8 +380,10 @@ fn the_format_is_pinned() {
         .into_iter()
         .for_each(|it| log.append(it));
     log.trust().unwrap();
-    let digest = |disk: &RealDisk, name| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
+    let digest =
+        |disk: &RealDisk, name: &str| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
-    let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, "witness")];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["67e02d3fa0b8a268", "2c2dfc48d94be0be"]);
+    let marker = format!("witness-{}-0", Digest::default());
+    let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, &marker)];
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["f85d5d9621edeaa1", "80d7cedf7a36f233"]);
 }

@@ -1,27 +1,27 @@
-//! The witness: how a restart of the process is told from a disk that went back.
+//! The boot marker: how a restart of the process is told from a disk that went back.
 //!
 //! ```text
-//! witness = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE, writes u64 LE)
+//! witness-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
+//!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
 //! ```
 //!
-//! It lives off the data disk and is never synced, since it must not outlive the machine's boot. It
-//! names the last synced write *before* anything that rests on that write is sent, so a log that
-//! bears it out has forgotten no promise that was made on this host. Whether the replica has run on
-//! another since is for its peers to say.
+//! It lives in memory and is never synced, since it must not outlive the machine's boot. It names
+//! the last synced write *before* anything that rests on that write is sent, so a log that bears it
+//! out has forgotten no promise that was made on this host. Whether the replica has run on another
+//! since is for its peers to say.
 //!
-//! Each trusted life stamps the log with a nonce of its own. Otherwise a copy of the disk that
-//! holds a write which the original later lost could pass for the original, once that had reused
-//! the write's number.
+//! Each life stamps the log with a nonce of its own before it writes anything else. Otherwise a copy
+//! of the disk could pass for the original, once it had reused the numbers of the writes that it lacks.
 
 use std::io;
 
-use kestrel_types::Digest;
+use kestrel_types::{BlockId, Digest, Height, Provenance, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
+use super::{Life, segment::Carried};
 use crate::{Disk, File, version::Format};
 
-const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 1 };
-const NAME: &str = "witness";
+const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 2 };
 
 /// Tells one life's writes from any other's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,39 +30,66 @@ pub struct Nonce(pub u128);
 /// A point in the history of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Mark {
-    pub(super) nonce: Nonce,
-    pub(super) writes: u64,
+    nonce: Nonce,
+    writes: u64,
+    /// The replica's own. Unlike the other two, it compares across lives and disks.
+    generation: BlockId,
 }
 
-/// What a life writes to the log when it becomes trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The first thing that a life writes to the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Stamp {
     pub(super) nonce: Nonce,
-    /// The mark by which it became so, which the witness still holds after a crash right here.
+    /// The mark that the disk bore out, which the marker still holds after a crash right here.
     pub(super) inherited: Option<Mark>,
 }
 
+impl Mark {
+    pub(super) fn of(log: &Carried, replica: ReplicaId) -> Self {
+        Self { nonce: log.stamp.nonce, writes: log.writes, generation: log.generations[replica] }
+    }
+
+    /// What this mark proves of a log. One that another life wrote last may be older than the mark,
+    /// or may have gone on elsewhere, so only its generation can tell against it.
+    pub(super) fn judge(self, log: &Carried, replica: ReplicaId) -> Provenance {
+        let found = Self::of(log, replica);
+        if found.nonce == self.nonce {
+            if found.writes >= self.writes { Provenance::Witnessed } else { Provenance::WentBack }
+        } else if log.stamp.inherited == Some(self) {
+            Provenance::Witnessed
+        } else if found.generation < self.generation {
+            Provenance::WentBack
+        } else {
+            Provenance::Unknown
+        }
+    }
+}
+
 /// Of one length whatever it holds, so that a single write replaces it.
-type Testimony = (Digest, [u8; 16], [u8; 8]);
+type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);
 
 pub(super) struct Witness<D: Disk> {
     disk: D,
+    /// It names the owner, so that another cluster on the same machine neither reads nor replaces it.
+    name: String,
     boot: Digest,
     /// Open exactly while the log is trusted.
     file: Option<D::File>,
 }
 
 impl<D: Disk> Witness<D> {
-    pub(super) fn new(disk: D, boot_id: &str) -> Self {
-        Self { disk, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
+    pub(super) fn new(disk: D, Life { owner, boot_id, .. }: &Life) -> Self {
+        let name = format!("witness-{}-{}", owner.cluster.0, owner.replica);
+        Self { disk, name, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
     }
 
     /// What it says, if it is sound and of this boot.
     pub(super) fn read(&self) -> io::Result<Option<Mark>> {
-        let testimony: Option<Testimony> = FORMAT.read(&self.disk, NAME)?;
-        Ok(testimony.filter(|(boot, ..)| *boot == self.boot).map(|(_, nonce, writes)| Mark {
-            nonce: Nonce(u128::from_le_bytes(nonce)),
-            writes: u64::from_le_bytes(writes),
+        let testimony: Option<Testimony> = FORMAT.read(&self.disk, &self.name)?;
+        Ok(testimony.filter(|(boot, ..)| *boot == self.boot).map(|(_, nonce, numbers)| {
+            let [writes, term, height] = numbers.map(u64::from_le_bytes);
+            let generation = BlockId { term: Term(term), height: Height(height) };
+            Mark { nonce: Nonce(u128::from_le_bytes(nonce)), writes, generation }
         }))
     }
 
@@ -71,24 +98,24 @@ impl<D: Disk> Witness<D> {
     }
 
     pub(super) fn begin(&mut self, mark: Mark) -> io::Result<()> {
-        self.disk.replace(NAME, &self.encode(mark))?;
-        self.file = Some(self.disk.open(NAME)?);
+        self.disk.replace(&self.name, &self.encode(mark))?;
+        self.file = Some(self.disk.open(&self.name)?);
         Ok(())
     }
 
-    /// Does nothing unless the witness is being kept.
+    /// Does nothing unless the marker is being kept.
     pub(super) fn update(&self, mark: Mark) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), |file| file.write_at(0, &self.encode(mark)))
     }
 
     pub(super) fn delete(&mut self) -> io::Result<()> {
         self.file = None;
-        self.disk.remove(NAME)
+        self.disk.remove(&self.name)
     }
 
-    fn encode(&self, mark: Mark) -> Vec<u8> {
-        let testimony: Testimony =
-            (self.boot, mark.nonce.0.to_le_bytes(), mark.writes.to_le_bytes());
+    fn encode(&self, Mark { nonce, writes, generation }: Mark) -> Vec<u8> {
+        let numbers = [writes, generation.term.0, generation.height.0].map(u64::to_le_bytes);
+        let testimony: Testimony = (self.boot, nonce.0.to_le_bytes(), numbers);
         FORMAT.encode(&testimony)
     }
 }

@@ -4,7 +4,7 @@ use kestrel_replica::Standing;
 use kestrel_types::{Provenance, ReplicaId, quorum};
 use serde::Serialize;
 
-use crate::{Report, usage::Late};
+use crate::{Report, host::NO_BOOT_MARKER, usage::Late};
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;
@@ -12,6 +12,10 @@ const SLOW_MS: f64 = 250.0;
 const STUCK_MS: u64 = 2000;
 /// More refusals than members' mistakes explain: somebody attacks, or somebody is being held back.
 const REFUSALS_PER_SECOND: f64 = 100.0;
+
+const RECOVER: &str = "Run `kestrel recover --dir DIR`, with the directory that `init` or `restore` \
+                       wrote. It shows what each disk holds and what to do, and changes nothing \
+                       until you confirm.";
 
 /// How a cluster is, in a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -42,6 +46,9 @@ impl Diagnosis {
     /// `reports` are by id, with `None` for a replica that nobody reached.
     pub fn of(reports: &[Option<Report>]) -> Self {
         let cluster = Cluster(reports);
+        if cluster.is_new() {
+            return cluster.awaiting_bootstrap();
+        }
         let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
         let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
         let mut advice = cluster.troubles();
@@ -59,7 +66,8 @@ impl Diagnosis {
             _ => {
                 let (why, way_out) = cluster.stall();
                 advice.insert(0, way_out);
-                let is_safe = cluster.those(has_lost_its_disk).len() < quorum(replicas);
+                let is_safe = cluster.those(has_lost_its_disk).len() < quorum(replicas)
+                    && cluster.strays().is_empty();
                 let assurance = if is_safe { " Nothing acknowledged is lost." } else { "" };
                 (Health::Stalled, why + assurance)
             }
@@ -98,6 +106,40 @@ impl Cluster<'_> {
             .collect()
     }
 
+    fn is_new(&self) -> bool {
+        self.reached().next().is_some() && self.reached().all(|report| report.awaits_bootstrap)
+    }
+
+    fn awaiting_bootstrap(&self) -> Diagnosis {
+        let summary = "It is new, and awaits `kestrel bootstrap`.".into();
+        let way_out = "Once every replica runs, run `kestrel bootstrap --dir DIR` once, with the \
+                       directory that `init` or `restore` wrote. If this cluster has served before, \
+                       do not: put its data directories back instead.";
+        let advice = [way_out.into()].into_iter().chain(self.broken_links()).collect();
+        Diagnosis { health: Health::Stalled, summary, advice }
+    }
+
+    /// The replicas that are not in the timeline that most are in.
+    fn strays(&self) -> Vec<ReplicaId> {
+        let size = |report: &&Report| self.those(|it| it.timeline == report.timeline).len();
+        let common = self.reached().max_by_key(size).map(|report| report.timeline);
+        self.those(|report| Some(report.timeline) != common)
+    }
+
+    /// The replicas that a roll call waits for in vain: those that are down, those whose disk
+    /// hangs, and those that most of the others do not hear.
+    fn holding_up(&self) -> Vec<ReplicaId> {
+        let suspects = self.those(|report| report.standing == Standing::Suspect);
+        let is_unheard = |id: ReplicaId| {
+            let callers = suspects.iter().filter(|caller| **caller != id).count();
+            2 * self.those(|report| report.waiting_for.contains(&id)).len() > callers
+        };
+        let mut ids = self.missing();
+        ids.extend(self.those(|report| report.sync_wait_ms > STUCK_MS || is_unheard(report.id)));
+        ids.sort_unstable();
+        ids
+    }
+
     /// Why no transfer settles, and the way out.
     fn stall(&self) -> (String, String) {
         let (needed, reached, missing) =
@@ -105,8 +147,12 @@ impl Cluster<'_> {
         let suspects = self.those(|report| report.standing == Standing::Suspect);
         let trusted = reached - suspects.len();
         let lost = self.those(has_lost_its_disk);
+        if !self.strays().is_empty() {
+            let why = "Its replicas are in different timelines, and ignore each other.";
+            return (why.into(), RECOVER.into());
+        }
         if lost.len() >= needed {
-            return self.majority_lost(&lost);
+            return Self::majority_lost(&lost);
         }
         if reached < needed {
             let why =
@@ -114,14 +160,17 @@ impl Cluster<'_> {
             let way_out = format!(
                 "Start {}, or mend the network. If they are running, ask one of them too: \
                  they may be the majority.",
-                name(&missing)
+                name_replicas(&missing)
             );
             return (why, way_out);
         }
         let held_up = self.those(|report| is_stuck(report) && report.durable < report.ordered);
         if trusted >= needed && trusted < needed + held_up.len() {
             let why = "Blocks are ordered, but too few replicas finish them.".into();
-            return (why, format!("Free the CPU or mend the disks of {}.", name(&held_up)));
+            return (
+                why,
+                format!("Free the CPU or mend the disks of {}.", name_replicas(&held_up)),
+            );
         }
         if trusted >= needed {
             let why = "Enough replicas are trusted, but no leader has a majority yet.".into();
@@ -132,57 +181,72 @@ impl Cluster<'_> {
         let why = format!(
             "Only {trusted} of the {needed} replicas that it needs are trusted: {} cannot rule out \
              having started on an old disk.",
-            name(&suspects)
+            name_replicas(&suspects)
         );
-        if missing.is_empty() {
-            let way_out = "Every replica is up, so a roll call will settle that by itself, as long \
-                           as all can reach each other.";
-            return (why, way_out.into());
-        }
-        let mut way_out = format!(
-            "A roll call would settle that, but it waits for {}. Start what is missing on its own \
-             disk.",
-            name(&missing)
-        );
-        if lost.len() + missing.len() < needed {
-            way_out += " If that is lost for good, an empty one on a new machine will do.";
-        }
-        let intact = self.those(|report| {
-            report.standing == Standing::Suspect && report.provenance != Provenance::WentBack
-        });
-        if trusted + intact.len() >= needed {
-            way_out += &format!(
-                " Or run `kestrel vouch --config replica.toml` on {} of {}, but only where you \
-                 know that the replica has run on no other disk or machine since, and that the \
-                 disk was not restored.",
-                needed - trusted,
-                name(&intact)
-            );
-        }
-        (why, way_out)
+        (why, self.way_to_trust(needed - trusted, &lost))
     }
 
-    /// Nothing tells the disks of a new cluster from wiped ones, so the advice must suit both.
-    fn majority_lost(&self, lost: &[ReplicaId]) -> (String, String) {
+    /// How so many more replicas can come to be trusted.
+    fn way_to_trust(&self, lacking: usize, lost: &[ReplicaId]) -> String {
+        let awaited = self.holding_up();
+        if awaited.is_empty() {
+            return "Every replica is up and in touch, so a roll call will settle that by itself."
+                .into();
+        }
+        let mut way_out = format!(
+            "A roll call would settle that, but it waits for {}. Start what is down on its own \
+             disk, and mend what is named below.",
+            name_replicas(&awaited)
+        );
+        let gone = lost.len() + awaited.iter().filter(|id| !lost.contains(id)).count();
+        way_out += if gone < quorum(self.0.len()) {
+            " If that is lost for good, stop it: an empty one on a new machine will do."
+        } else {
+            " If that is lost for good, a majority of the disks is: see `kestrel recover --help`."
+        };
+        let intact = self.those(|report| {
+            report.standing == Standing::Suspect
+                && report.provenance != Provenance::WentBack
+                && !awaited.contains(&report.id)
+        });
+        if intact.len() >= lacking {
+            way_out += &format!(
+                " Or run `kestrel vouch --config replica.toml` on {lacking} of {}, but only where \
+                 you know that the replica has run on no other disk or machine since, and that the \
+                 disk was not restored.",
+                name_replicas(&intact)
+            );
+        }
+        way_out
+    }
+
+    fn majority_lost(lost: &[ReplicaId]) -> (String, String) {
         let why = format!(
             "It refuses to serve, because a majority of its disks are empty or have lost records: \
              those of {}.",
-            name(lost)
+            name_replicas(lost)
         );
-        let mut way_out = String::new();
-        if lost.len() == self.reached().count() {
-            way_out += "If the cluster is new, run `kestrel bootstrap --dir DIR` once, with the \
-                        directory that `init` or `restore` wrote. If it has served before, that is \
-                        refused. ";
-        }
-        way_out += "Acknowledged transfers may exist only on the disks that were taken away, so \
-                    delete nothing. Put those data directories back, or restore a backup as a new \
-                    cluster: see docs/backup.md.";
+        let way_out = format!(
+            "Acknowledged transfers may exist only on the disks that were taken away, so delete \
+             nothing. If you can, stop those replicas, put their data directories back, and start \
+             them: nothing is lost then. If not, go on from the disks that are left. {RECOVER}"
+        );
         (why, way_out)
     }
 
     /// What is wrong with single replicas and links.
     fn troubles(&self) -> Vec<String> {
+        let mut troubles = self.broken_links();
+        for report in self.reached() {
+            let marker = report.lacks_boot_marker.then(|| NO_BOOT_MARKER.into());
+            let own =
+                self.ailment(report).into_iter().chain(marker).chain(traffic_troubles(report));
+            troubles.extend(own.map(|what| format!("Replica {} {what}", report.id)));
+        }
+        troubles
+    }
+
+    fn broken_links(&self) -> Vec<String> {
         let mut troubles = Vec::new();
         for id in self.missing() {
             let mut links = self.reached().flat_map(|report| &report.links_down);
@@ -196,13 +260,11 @@ impl Cluster<'_> {
         }
         for report in self.reached() {
             let id = report.id;
-            troubles.extend(self.ailment(report).map(|what| format!("Replica {id} {what}")));
-            troubles.extend(traffic_troubles(report).map(|what| format!("Replica {id} {what}")));
             let is_up = |peer: ReplicaId| self.0.get(peer.index()).is_some_and(Option::is_some);
             troubles.extend(report.links_down.iter().filter(|link| is_up(link.peer)).map(|link| {
                 format!(
                     "Replica {id} cannot dial replica {} at {} ({}), though that one is up. Check \
-                     `peers` in its settings, the firewall and the certificates.",
+                     `peers` in its settings, the firewall, the certificates and both clocks.",
                     link.peer, link.address, link.why
                 )
             }));
@@ -214,6 +276,13 @@ impl Cluster<'_> {
         let newest = self.reached().map(|report| report.final_height).max()?;
         let Report { execute_wait_ms, durable_wait_ms, history_missing_blocks, .. } = *report;
         Some(match report.standing {
+            _ if self.strays().contains(&report.id) => {
+                format!("is in another timeline than the others, and so is ignored. {RECOVER}")
+            }
+            Standing::Suspect if report.sync_wait_ms > STUCK_MS => format!(
+                "has waited {} s for its disk to sync. Is that failing?",
+                report.sync_wait_ms / 1000
+            ),
             Standing::Suspect if report.provenance == Provenance::WentBack => {
                 "has an empty disk, or one that is out of date. It votes once it has copied what \
                  it lacks from the others."
@@ -274,7 +343,7 @@ fn traffic_troubles(Report { late, lag_ms, usage, .. }: &Report) -> impl Iterato
 }
 
 /// "replica 1", or "replicas 1, 2 and 5".
-fn name(ids: &[ReplicaId]) -> String {
+pub fn name_replicas(ids: &[ReplicaId]) -> String {
     let mut ids: Vec<_> = ids.iter().map(ToString::to_string).collect();
     match ids.pop() {
         None => "no replica".into(),
@@ -284,91 +353,4 @@ fn name(ids: &[ReplicaId]) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use kestrel_types::Height;
-
-    use super::*;
-
-    /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
-    /// Behind its members, Hung, or `-`.
-    fn cluster(sketch: &str) -> Vec<Option<Report>> {
-        let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
-        let report = |(id, letter)| {
-            let (standing, provenance) = match letter {
-                '-' => return None,
-                'C' => (Standing::CatchingUp, Provenance::Witnessed),
-                'R' => (Standing::Suspect, Provenance::Unknown),
-                'W' => (Standing::Suspect, Provenance::WentBack),
-                _ => (Standing::Active, Provenance::Witnessed),
-            };
-            let height = Height(if letter == 'C' { 400 } else { 1000 });
-            Some(Report {
-                id: ReplicaId(id),
-                at: Default::default(),
-                standing,
-                provenance,
-                serving: standing == Standing::Active && leader.is_some(),
-                term: Default::default(),
-                leader,
-                ordered: if letter == 'H' { height.next() } else { height },
-                executed: if letter == 'H' { height.next() } else { height },
-                durable: height,
-                final_height: height,
-                final_digest: String::new(),
-                requests_total: 0,
-                versions: Default::default(),
-                execute_wait_ms: 1.0,
-                durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
-                stuck_ms: if sketch.contains('H') { 9000 } else { 0 },
-                wait_ms: None,
-                late: None,
-                lag_ms: if letter == 'B' { 3000 } else { 0 },
-                usage: Default::default(),
-                history_missing_blocks: 0,
-                waiting_for: Vec::new(),
-                links_down: Vec::new(),
-                counters: Default::default(),
-                happenings: Default::default(),
-            })
-        };
-        (0..).zip(sketch.chars()).map(report).collect()
-    }
-
-    #[test]
-    fn each_state_of_a_cluster_is_put_into_words() {
-        for (sketch, health, says) in [
-            ("FFFLFFF", Health::Healthy, "Replica 3 leads, 7 of 7 vote, and 3 more may fail"),
-            ("L", Health::Healthy, "0 more may fail"),
-            ("F-FLF-F", Health::Degraded, "Replica 5 cannot be reached"),
-            ("FFCLFFF", Health::Degraded, "Replica 2 is catching up: 600 blocks to go"),
-            ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
-            ("FFFLFBF", Health::Degraded, "Replica 5 is 3000 ms behind its members"),
-            ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
-            ("FFFF---", Health::Stalled, "no leader has a majority yet"),
-            ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),
-            ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
-            ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
-            ("RRRRWW-", Health::Stalled, "an empty one on a new machine will do"),
-            ("WWWWWW-", Health::Stalled, "run `kestrel bootstrap --dir DIR` once"),
-            ("FFFWWWW", Health::Stalled, "those of replicas 3, 4, 5 and 6"),
-        ] {
-            let diagnosis = Diagnosis::of(&cluster(sketch));
-            assert_eq!(diagnosis.health, health, "{sketch}");
-            assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
-        }
-    }
-
-    #[test]
-    fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
-        let says = |sketch| format!("{:?}", Diagnosis::of(&cluster(sketch)));
-        assert!(!says("RRRWW--").contains("empty one"));
-        assert!(!says("FFFWWWW").contains("bootstrap"));
-        assert!(!says("FFFWWWW").contains("Nothing acknowledged is lost"));
-    }
-
-    #[test]
-    fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
-        let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
-        assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
-    }
-}
+mod tests;

@@ -1,0 +1,248 @@
+//! `kestrel recover`: the way out when a majority of the disks are lost.
+//!
+//! It asks every replica what its disk holds, and shows that with what could be lost. Once the
+//! operator confirms, it moves them all to a new timeline, in which no disk counts as lost. An
+//! ordinary recovery round then copies the best log. Nothing is deleted, and no block is made until
+//! every replica has moved, so the command can be interrupted and run again.
+
+mod plan;
+
+use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use ed25519_dalek::Signer;
+use futures_util::future::join_all;
+use kestrel_api::pb;
+use kestrel_client::{Profile, recover_replica};
+use kestrel_server::{Config, name_replicas};
+use kestrel_types::{
+    BlockId, Header, Height, Incarnation, MemberId, ReplicaId, SigningKey, Term, Timeline, quorum,
+};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::plan::{Disk, Plan};
+use crate::{layout::Layout, member::time, output::show};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Every replica must be running. For each disk that is lost, start its replica \
+    with no data, on a new machine if need be, and make sure that the old machine stays off. Without \
+    --continue-from, this only shows what each disk holds and what could be lost. If it is \
+    interrupted, run it again."
+)]
+pub(crate) struct Args {
+    /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Give up all that is above this height, which must be the one that the command has shown.
+    #[arg(long, value_name = "HEIGHT")]
+    continue_from: Option<Height>,
+    /// How long to wait for the cluster to serve, in seconds.
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
+    let replicas = Replicas::of(&Layout(args.dir.clone()))?;
+    let disks = replicas.inspect().await?;
+    let (table, mut summary) =
+        (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
+    let plan = Plan::of(&disks).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
+    let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
+    let text = match plan {
+        Plan::Nothing => "No majority of the disks is lost, so there is nothing to recover. If \
+                          transfers do not settle, `kestrel status` says why."
+            .into(),
+        Plan::Return { strays, to } => {
+            let disks = Vec::from_iter(strays.iter().map(|id| disks[id.index()].clone()));
+            replicas.enter(&disks, to, deadline).await?;
+            let strays = name_replicas(&strays);
+            format!("The interrupted recovery of {strays} is undone, and nothing is lost.")
+        }
+        Plan::Branch { best, first_term } => {
+            let height = disks[best.index()].log_end.height;
+            summary["continue_from"] = height.0.into();
+            let Some(confirmed) = args.continue_from else {
+                let text = format!("{table}\n\n{}", proposal(&disks, best, &args));
+                return show(as_json, &summary, text).map(|_| ExitCode::FAILURE);
+            };
+            ensure!(
+                confirmed == height,
+                "the best log ends at height {height}, and not at {confirmed}, so nothing was \
+                 changed. Run this again without --continue-from"
+            );
+            replicas.enter(&disks, Timeline { first_term, id: rand::random() }, deadline).await?;
+            summary["recovered"] = true.into();
+            aftermath(height)
+        }
+    };
+    show(as_json, &summary, format_args!("{table}\n\n{text}"))
+}
+
+fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
+    let height = disks[best.index()].log_end.height;
+    let certified = disks.iter().map(|disk| disk.certified).max().unwrap_or_default();
+    let loss = match certified.above(height) {
+        0 => "No disk knows of a later block, but the lost disks may have certified some by \
+              themselves. Their transfers would be lost, although members were told that they had \
+              settled."
+            .into(),
+        blocks => format!(
+            "At least {blocks} later blocks were certified, and are on none of these disks. Their \
+             transfers would be lost, although members may have been told that they had settled."
+        ),
+    };
+    format!(
+        "A majority of the disks are lost. The best log is that of replica {best}, and all that it \
+         holds up to height {height} would be kept. {loss}\n\n\
+         Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
+         a backup goes beyond height {height}, restore that instead. Otherwise run:\n\n    \
+         kestrel recover --dir {} --continue-from {height}",
+        args.dir.display()
+    )
+}
+
+fn aftermath(height: Height) -> String {
+    format!(
+        "The cluster serves again, and has kept all up to height {height}. Tell every member that \
+         height. A request that was answered above it must be sent again under the same number, and \
+         a receipt, read token or feed cursor above it is void. Do again any key revocation or freeze \
+         that came after it."
+    )
+}
+
+fn table(disks: &[Disk]) -> String {
+    let heading =
+        "replica  disk       timeline    term    log ends       final  history lacks  final at";
+    let row = |disk: &Disk| {
+        let Disk { replica, log_end, final_height, history_missing_blocks, .. } = disk;
+        format!(
+            "\n{replica:>7}  {:<9}{:>10}{:>8}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
+            condition(disk),
+            disk.timeline.first_term,
+            log_end.term,
+            log_end.height,
+            time(disk.final_time)
+        )
+    };
+    heading.to_owned() + &String::from_iter(disks.iter().map(row))
+}
+
+fn describe(disk: &Disk) -> Value {
+    json!({
+        "replica": disk.replica,
+        "disk": condition(disk),
+        "timeline": disk.timeline.first_term,
+        "log_end": disk.log_end,
+        "final_height": disk.final_height,
+        "final_time": time(disk.final_time),
+        "history_missing_blocks": disk.history_missing_blocks,
+    })
+}
+
+/// A replica with a lost disk copies what it can from the others, so it need not be empty still.
+fn condition(disk: &Disk) -> &'static str {
+    if disk.is_lost { "lost" } else { "kept" }
+}
+
+struct Replicas {
+    profile: Profile,
+    certificate: Option<String>,
+    /// By replica.
+    keys: Vec<SigningKey>,
+}
+
+impl Replicas {
+    fn of(layout: &Layout) -> Result<Self> {
+        let profile = Profile::load(layout.profile())?;
+        let key = |id| Config::load(&layout.config(ReplicaId(id)), &[])?.read_signing_key();
+        let keys = (0..profile.replicas.len() as u8).map(key).collect::<Result<_, _>>();
+        let keys =
+            keys.context("this takes a copy of each replica's directory, without its data")?;
+        let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
+        Ok(Self { profile, certificate, keys })
+    }
+
+    async fn inspect(&self) -> Result<Vec<Disk>> {
+        let ids = (0..self.keys.len() as u8).map(ReplicaId);
+        let answers =
+            join_all(ids.map(|id| self.call(id, Incarnation(0), Timeline::default()))).await;
+        let why = String::from_iter(
+            answers
+                .iter()
+                .filter_map(|answer| answer.as_ref().err().map(|error| format!("\n  {error:#}"))),
+        );
+        ensure!(
+            why.is_empty(),
+            "every replica must answer, so nothing was changed. Start each on its own disk, or with \
+             no data if that is lost, and see that cluster.toml has its address{why}"
+        );
+        answers.into_iter().collect()
+    }
+
+    /// Moves the replicas of these disks to a timeline, and waits until the cluster serves there.
+    async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<()> {
+        loop {
+            let call = |disk: &Disk| self.call(disk.replica, disk.incarnation, timeline);
+            let answers = join_all(disks.iter().map(call)).await;
+            let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
+            let needed = quorum(self.keys.len()).min(disks.len());
+            if entered().filter(|disk| disk.is_serving).count() >= needed {
+                return Ok(());
+            }
+            // A replica that has started again may be on another disk than the one that was shown.
+            let has_missed_it = answers.iter().zip(disks).any(|(now, then)| {
+                now.as_ref()
+                    .is_ok_and(|it| it.incarnation != then.incarnation && it.timeline != timeline)
+            });
+            if has_missed_it || Instant::now() >= deadline {
+                bail!(
+                    "the cluster does not serve yet. {} of {} replicas have been told, and they go on \
+                     by themselves once all have. See `kestrel status`, and run this command again",
+                    entered().count(),
+                    disks.len()
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn call(&self, id: ReplicaId, life: Incarnation, timeline: Timeline) -> Result<Disk> {
+        let signature = self.keys[id.index()].sign(&timeline.order(self.profile.cluster, life));
+        let request = pb::RecoverRequest {
+            incarnation: life.0,
+            timeline: Some(timeline.into()),
+            signature: signature.to_bytes().into(),
+        };
+        let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
+        let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
+        let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));
+        let address = &self.profile.replicas[id.index()].address;
+        answer.and_then(|it| read(id, it)).with_context(|| format!("replica {id} at {address}"))
+    }
+}
+
+fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
+    let status = response.status.context("its answer lacks its status")?;
+    let is_lost = status.standing() == pb::Standing::Suspect
+        && status.provenance() == pb::Provenance::WentBack;
+    let header = Header::try_from(status.final_header.context("its answer lacks its header")?)?;
+    Ok(Disk {
+        replica,
+        incarnation: Incarnation(response.incarnation),
+        is_serving: status.serving,
+        is_lost,
+        is_blank: !response.bootstrapped,
+        timeline: response.timeline.unwrap_or_default().into(),
+        term_max: Term(response.term_max),
+        log_end: BlockId { term: Term(response.ordered_term), height: Height(status.ordered) },
+        certified: Height(status.certified),
+        final_height: header.height,
+        final_time: header.time,
+        history_missing_blocks: response.history_missing_blocks,
+    })
+}

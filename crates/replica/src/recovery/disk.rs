@@ -1,0 +1,105 @@
+//! What a replica knows of its own disk, and of which disks are its peers' current ones.
+
+use std::collections::VecDeque;
+
+use kestrel_types::{Generations, Provenance, Record};
+
+use super::protocol::Local;
+use crate::{
+    context::Context,
+    interface::{Command, LogJob, Notice, WriteId},
+    log::Log,
+};
+
+/// It outlives recovery, since a trusted replica still keeps its peers' generations.
+pub(crate) struct Disks {
+    provenance: Provenance,
+    /// All that has been given to the writer.
+    generations: Generations,
+    /// What is on disk. Only this is told to peers, who take it for an acknowledgement.
+    durable: Generations,
+    unsynced: VecDeque<(WriteId, Generations)>,
+    has_generation: bool,
+}
+
+impl Disks {
+    pub(crate) fn new(provenance: Provenance, on_disk: Generations) -> Self {
+        let unsynced = VecDeque::new();
+        Self { provenance, generations: on_disk, durable: on_disk, unsynced, has_generation: false }
+    }
+
+    pub(crate) fn provenance(&self) -> Provenance {
+        self.provenance
+    }
+
+    pub(crate) fn generations(&self) -> &Generations {
+        &self.generations
+    }
+
+    pub(crate) fn durable_generations(&self) -> Generations {
+        self.durable
+    }
+
+    /// Whether this incarnation has taken its generation.
+    pub(crate) fn has_generation(&self) -> bool {
+        self.has_generation
+    }
+
+    /// Whether any replica is known to have joined the cluster.
+    pub(crate) fn is_bootstrapped(&self) -> bool {
+        self.generations != Generations::default()
+    }
+
+    /// Lets a rule of the protocol read and change this replica, and writes down what it changed.
+    pub(crate) fn apply<T>(
+        &mut self,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+        rule: impl FnOnce(&mut Local) -> T,
+    ) -> T {
+        let mut local = Local {
+            id: cx.id(),
+            replicas: cx.peers.replicas(),
+            provenance: self.provenance,
+            generations: self.generations,
+            has_generation: self.has_generation,
+            hard_state: log.hard_state(),
+            log_end: log.chain().end(),
+        };
+        let result = rule(&mut local);
+        // This goes first, because recording the generations destroys the evidence for it.
+        if local.provenance != self.provenance {
+            assert_eq!(local.provenance, Provenance::WentBack, "no rule clears a disk's name");
+            cx.command(Command::Log(LogJob::Superseded));
+            cx.notice(Notice::Superseded);
+        }
+        (self.provenance, self.has_generation) = (local.provenance, local.has_generation);
+        self.learn(&local.generations, log);
+        log.set_hard_state(local.hard_state);
+        result
+    }
+
+    pub(crate) fn learn(&mut self, theirs: &Generations, log: &mut Log) {
+        let merged = self.generations.merged(theirs);
+        if merged != self.generations {
+            self.generations = merged;
+            self.unsynced.push_back((log.writer.write(Record::Generations(merged)), merged));
+        }
+    }
+
+    pub(crate) fn on_synced(&mut self, synced: WriteId) {
+        while let Some((_, written)) = self.unsynced.pop_front_if(|(write, _)| *write <= synced) {
+            self.durable = written;
+        }
+    }
+
+    /// The operator says that whatever this disk has lost is not to be waited for: the cluster is
+    /// new, or goes on without it. All that was written before is synced first.
+    pub(crate) fn accept(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        if self.provenance == Provenance::WentBack {
+            self.provenance = Provenance::Unknown;
+            log.writer.flush(cx);
+            cx.command(Command::Log(LogJob::Accept));
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! The rules of recovery, as a state machine with no timers, messages or disk. The replica runs it,
+//! and so does the model checker, which is why it is public.
+//!
+//! ```text
+//! boot marker ─► Confirming ───────────────────────────────────────────┐
+//!                    │ superseded                                      ▼
+//! no marker ───► Waiting ──────── barrier is final ───► Announcing ─► Trusted
+//!                    └─► Asking ─► Raising ─► Copying ─────┘
+//! ```
+//!
+//! **A barrier** is an empty parcel. Once it is final, the log holds all that the replica ever
+//! acknowledged. And a majority of others hold it, so no candidate that the replica voted for in an
+//! earlier life, whose log lacks it, can still win.
+//!
+//! **A recovery round** is for when the others cannot certify a barrier, and every replica must
+//! answer it. Its first phase finds the highest term. In the second, each replica moves past that
+//! term for good and reports its log. No earlier promise counts after that, and the best of the logs
+//! holds every committed block as long as only a minority of disks went back.
+//!
+//! **Generations** tell which of a replica's disks is the current one. A boot marker shows that a
+//! disk is as this host last left it, but not that the replica has run on no other host since. So
+//! each replica keeps the newest generation that it knows of every replica on its disk, and repeats
+//! them in its heartbeats. These are the crash vectors of Michael, Ports, Sharma and Szekeres,
+//! "Recovering Shared Objects Without Stable Storage" (2017). With 2f + 1 replicas:
+//!
+//! - a replica that recovers takes a new generation, and is trusted only once f + 1 trusted peers,
+//!   or all its peers, have that on disk;
+//! - a replica with a boot marker is trusted once f peers know of no later generation than its own.
+//!
+//! Any f of the 2f peers include one of those f + 1, so a disk that was left behind is found out.
+
+use kestrel_types::{BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum};
+
+/// What the rules read and change of their own replica. The caller makes each change durable before
+/// it tells any peer of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Local {
+    /// The replica.
+    pub id: ReplicaId,
+    /// The size of the cluster.
+    pub replicas: usize,
+    /// What is known of its disk.
+    pub provenance: Provenance,
+    /// The newest generation that it knows of each replica.
+    pub generations: Generations,
+    /// Whether this incarnation has taken a generation. It takes one at most.
+    pub has_generation: bool,
+    /// Raft's hard state.
+    pub hard_state: Promise,
+    /// The last block of its log.
+    pub log_end: BlockId,
+}
+
+/// The part of a peer's heartbeat that recovery reads.
+#[derive(Clone, Copy, Debug)]
+pub struct Heartbeat {
+    /// What the peer knows of its disk while it recovers, and `None` once it is trusted.
+    pub recovering: Option<Provenance>,
+    /// The generations that it has on disk.
+    pub generations: Generations,
+}
+
+/// How far a replica is on its way to being trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[expect(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Stage {
+    /// The boot marker is valid, and the peers have yet to confirm it. No other way is tried: a new
+    /// generation under that marker would be believed after a crash, before it was announced.
+    Confirming,
+    /// It waits for its barrier, which it goes on doing throughout a recovery round.
+    Waiting,
+    /// The first phase of a round, with the highest term so far.
+    Asking { above: Term },
+    /// The second phase, in which every replica moves past the term `above`.
+    Raising { above: Term, survey: Survey },
+    /// It copies the best log, until its own ranks as high.
+    Copying { above: Term, survey: Survey },
+    /// Its earlier promises are void up to `term`. The peers have yet to store its new generation.
+    Announcing { term: Term },
+    /// It may vote and sign, once all that it has changed is durable.
+    Trusted,
+}
+
+/// What the replicas have reported in the second phase of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Survey {
+    /// The highest term.
+    pub term: Term,
+    /// The end of the best log: that of the latest term, and then the longest.
+    pub best: BlockId,
+    /// Whose log that is.
+    pub owner: ReplicaId,
+}
+
+/// One incarnation's recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Protocol {
+    /// How far it is.
+    pub stage: Stage,
+    /// The peers whose answers count in this stage.
+    pub answered: ReplicaSet,
+    /// Those of them that were trusted when they answered. It is kept only while announcing.
+    pub answered_trusted: ReplicaSet,
+}
+
+impl Protocol {
+    /// The recovery of a replica that has just started on such a disk.
+    pub fn new(provenance: Provenance) -> Self {
+        let has_marker = provenance == Provenance::Witnessed;
+        Self::at(if has_marker { Stage::Confirming } else { Stage::Waiting })
+    }
+
+    fn at(stage: Stage) -> Self {
+        Self { stage, answered: ReplicaSet::default(), answered_trusted: ReplicaSet::default() }
+    }
+
+    /// Whether it has yet to make its earlier promises void, and so wants a barrier.
+    pub fn is_fencing(&self) -> bool {
+        !matches!(self.stage, Stage::Confirming | Stage::Announcing { .. } | Stage::Trusted)
+    }
+
+    /// Learns a peer's generations, and counts the heartbeat if it says what this stage waits for.
+    pub fn on_heartbeat(&mut self, from: ReplicaId, heartbeat: &Heartbeat, local: &mut Local) {
+        let (theirs, before) = (&heartbeat.generations, local.generations);
+        // A generation is synced before it is told to anyone, so this disk has gone back.
+        let is_superseded = theirs[local.id] > before[local.id];
+        if is_superseded && self.stage != Stage::Trusted && local.provenance != Provenance::WentBack
+        {
+            local.provenance = Provenance::WentBack;
+            *self = Self::at(Stage::Waiting);
+        }
+        local.generations = before.merged(theirs);
+
+        let known = &local.generations;
+        let is_trusted = heartbeat.recovering.is_none();
+        let agrees = match self.stage {
+            // Peers that wait for the same count too, or processes that all restart could not
+            // confirm each other. If several of them are on disks that were left behind, the one
+            // that moved first is known to another of the group, and is not current.
+            Stage::Confirming => is_trusted || heartbeat.recovering == Some(Provenance::Witnessed),
+            Stage::Announcing { .. } => theirs[local.id] == known[local.id],
+            _ => return,
+        };
+        // A peer's next incarnation may have recovered without learning what its last one
+        // acknowledged. So only a heartbeat of the peer's newest known generation counts.
+        for replaced in local.peers().filter(|id| known[*id] > before[*id]) {
+            self.count(replaced, false, false);
+        }
+        let is_current = theirs[from] == known[from];
+        self.count(from, agrees && is_current, is_trusted && self.stage != Stage::Confirming);
+    }
+
+    fn count(&mut self, peer: ReplicaId, counts: bool, is_trusted: bool) {
+        self.answered.set(peer, counts);
+        self.answered_trusted.set(peer, counts && is_trusted);
+    }
+
+    /// A parcel of this incarnation is final under the certificate of `certified`, which is in the
+    /// log. A stale leader may have cut the parcel's own block, but not that one.
+    pub fn on_barrier_final(&mut self, certified: BlockId, local: &mut Local) {
+        if self.is_fencing() {
+            assert!(local.log_end >= certified, "a final block is in the log");
+            local.take_generation(certified);
+            *self = Self::at(Stage::Announcing { term: local.hard_state.term });
+        }
+    }
+
+    /// Takes the operator's word that the disk is current, unless it is known not to be. Returns
+    /// whether it did.
+    pub fn on_vouch(&mut self, local: &Local) -> bool {
+        let is_possible = local.provenance != Provenance::WentBack;
+        if is_possible {
+            *self = Self::at(Stage::Trusted);
+        }
+        is_possible
+    }
+
+    /// Begins a recovery round, unless the best log may lack a block. `peers` is what each of the
+    /// peers that are recovering knows of its disk. Returns whether it began.
+    pub fn begin_round(&mut self, peers: impl Iterator<Item = Provenance>, local: &Local) -> bool {
+        assert_eq!(self.stage, Stage::Waiting, "there is one round at a time");
+        let is_safe = !is_majority_lost(peers.chain([local.provenance]), local.replicas);
+        if is_safe {
+            *self = Self::at(Stage::Asking { above: local.hard_state.term });
+        }
+        is_safe
+    }
+
+    /// A peer's answer in the first phase of the present round.
+    pub fn on_term(&mut self, from: ReplicaId, term: Term) {
+        if let Stage::Asking { above } = &mut self.stage {
+            *above = term.max(*above);
+            self.answered.set(from, true);
+        }
+    }
+
+    /// A peer's answer in the second phase: it is in this term for good, and its log ends here.
+    pub fn on_raised(&mut self, from: ReplicaId, term: Term, end: BlockId) {
+        if let Stage::Raising { survey, .. } = &mut self.stage {
+            survey.term = term.max(survey.term);
+            if end > survey.best {
+                (survey.best, survey.owner) = (end, from);
+            }
+            self.answered.set(from, true);
+        }
+    }
+
+    /// A peer has started again, perhaps on another disk. A round that still needs it is over.
+    pub fn on_restart(&mut self, peer: ReplicaId, local: &Local) {
+        let is_needed = match self.stage {
+            Stage::Asking { .. } => true,
+            Stage::Raising { survey, .. } => survey.owner == peer || !self.answered.contains(peer),
+            Stage::Copying { survey, .. } => survey.owner == peer && local.log_end < survey.best,
+            _ => false,
+        };
+        if is_needed {
+            self.start_afresh();
+        }
+    }
+
+    /// Forgets all that it has achieved without a boot marker.
+    pub fn start_afresh(&mut self) {
+        if !matches!(self.stage, Stage::Confirming | Stage::Trusted) {
+            *self = Self::at(Stage::Waiting);
+        }
+    }
+
+    /// Goes on to the next stage, if this one has all that it needs. Returns whether it did.
+    pub fn advance(&mut self, local: &mut Local) -> bool {
+        assert!(!self.answered.contains(local.id), "a replica is no peer of its own");
+        let (answers, majority) = (self.answered.len(), quorum(local.replicas));
+        let all_answered = answers + 1 == local.replicas;
+        *self = Self::at(match self.stage {
+            Stage::Confirming if answers + 1 >= majority => {
+                assert_eq!(local.provenance, Provenance::Witnessed, "only a marker is confirmed");
+                Stage::Trusted
+            }
+            Stage::Asking { above } if all_answered => {
+                let hard_state = raised_above(above, local.hard_state);
+                let survey = Survey { term: hard_state.term, best: local.log_end, owner: local.id };
+                local.hard_state = hard_state;
+                Stage::Raising { above, survey }
+            }
+            Stage::Raising { above, survey } if all_answered => Stage::Copying { above, survey },
+            Stage::Copying { above, survey } if local.log_end >= survey.best => {
+                // Every replica has reached this term, so all later positions are above it.
+                local.take_generation(BlockId { term: next(above), height: Height(0) });
+                Stage::Announcing { term: survey.term }
+            }
+            // A trusted peer that loses its disk learns the generation again as it recovers. One
+            // that is still recovering gives no such assurance, so those count only if every peer
+            // has it: more than f of them then keep it, as at most f - 1 other disks go back.
+            Stage::Announcing { term }
+                if self.answered_trusted.len() >= majority || all_answered =>
+            {
+                assert!(local.has_generation, "it announces the generation that it took");
+                // It may have forgotten a vote, so it takes the term as one that it has voted in.
+                let term = term.max(local.hard_state.term);
+                local.hard_state = Promise { term, voted_for: Some(local.id) };
+                Stage::Trusted
+            }
+            _ => return false,
+        });
+        true
+    }
+}
+
+impl Local {
+    /// Takes this incarnation's generation, unless it has one. `position` must be one that the
+    /// cluster reached after the incarnation began, which puts it above those of all earlier ones.
+    pub fn take_generation(&mut self, position: BlockId) {
+        if !std::mem::replace(&mut self.has_generation, true) {
+            self.generations[self.id] = position.max(self.generations[self.id]);
+        }
+    }
+
+    fn peers(&self) -> impl Iterator<Item = ReplicaId> {
+        (0..self.replicas as u8).map(ReplicaId).filter(|id| *id != self.id)
+    }
+}
+
+/// A replica's hard state once it has answered the second phase of a round.
+pub fn raised_above(above: Term, hard_state: Promise) -> Promise {
+    if hard_state.term > above {
+        hard_state
+    } else {
+        Promise { term: next(above), voted_for: None }
+    }
+}
+
+/// Whether so many of these disks are known to have lost something that the best log of the cluster
+/// may lack a block. A new cluster's disks look the same, until the operator bootstraps it.
+pub fn is_majority_lost(disks: impl Iterator<Item = Provenance>, replicas: usize) -> bool {
+    disks.filter(|disk| *disk == Provenance::WentBack).count() >= quorum(replicas)
+}
+
+fn next(term: Term) -> Term {
+    Term(term.0.saturating_add(1))
+}
+
+/// Some of a cluster's replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReplicaSet(u8);
+
+impl ReplicaSet {
+    /// Whether this is one of them.
+    pub fn contains(self, id: ReplicaId) -> bool {
+        self.0 & 1 << id.0 != 0
+    }
+
+    /// Adds a replica, or takes it out.
+    pub fn set(&mut self, id: ReplicaId, is_member: bool) {
+        self.0 = self.0 & !(1 << id.0) | u8::from(is_member) << id.0;
+    }
+
+    /// How many there are.
+    #[expect(clippy::len_without_is_empty, reason = "sets are only ever counted")]
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}

@@ -1,0 +1,140 @@
+//! Recovery by itself: first its rules, and then whole replicas whose disks and links the test holds.
+
+mod replicas;
+
+use kestrel_types::{
+    BlockId, Generations, Height, Promise,
+    Provenance::{self, Unknown, WentBack, Witnessed},
+    ReplicaId, Term,
+};
+
+use super::protocol::{Heartbeat, Local, Protocol, Stage};
+
+const TRUSTED: Option<Provenance> = None;
+
+/// Replica 0 of seven.
+struct Subject {
+    protocol: Protocol,
+    local: Local,
+}
+
+impl Subject {
+    fn new(provenance: Provenance) -> Self {
+        let local = Local {
+            id: ReplicaId(0),
+            replicas: 7,
+            provenance,
+            generations: Generations::default(),
+            has_generation: false,
+            hard_state: Promise { term: Term(3), voted_for: None },
+            log_end: block(3, 50),
+        };
+        Self { protocol: Protocol::new(provenance), local }
+    }
+
+    /// One whose barrier is final, so that its generation is the block at height 50.
+    fn announcing() -> Self {
+        let mut subject = Self::new(Unknown);
+        subject.protocol.on_barrier_final(block(3, 50), &mut subject.local);
+        subject
+    }
+
+    /// `knows` holds replicas with the heights of their generations.
+    fn hear(&mut self, from: u8, recovering: Option<Provenance>, knows: &[(u8, u64)]) {
+        let mut generations = Generations::default();
+        knows.iter().for_each(|(id, height)| generations[ReplicaId(*id)] = block(3, *height));
+        let heartbeat = Heartbeat { recovering, generations };
+        self.protocol.on_heartbeat(ReplicaId(from), &heartbeat, &mut self.local);
+    }
+
+    fn stage(&mut self) -> Stage {
+        while self.protocol.advance(&mut self.local) {}
+        self.protocol.stage
+    }
+
+    fn is_trusted(&mut self) -> bool {
+        self.stage() == Stage::Trusted
+    }
+}
+
+fn block(term: u64, height: u64) -> BlockId {
+    BlockId { term: Term(term), height: Height(height) }
+}
+
+#[test]
+fn a_boot_marker_takes_three_peers_that_are_trusted_or_have_one_too() {
+    let mut subject = Subject::new(Witnessed);
+    for (peer, disk) in (1..).zip([TRUSTED, Some(Witnessed), Some(Unknown), Some(WentBack)]) {
+        subject.hear(peer, disk, &[]);
+        assert!(!subject.is_trusted());
+    }
+    subject.hear(5, TRUSTED, &[]);
+    assert!(subject.is_trusted());
+}
+
+#[test]
+fn a_later_generation_of_its_own_voids_a_marker_and_a_vouch() {
+    let mut subject = Subject::new(Witnessed);
+    (1..=2).for_each(|peer| subject.hear(peer, TRUSTED, &[]));
+    subject.hear(3, TRUSTED, &[(0, 9)]);
+    assert_eq!((subject.stage(), subject.local.provenance), (Stage::Waiting, WentBack));
+    assert!(!subject.protocol.on_vouch(&subject.local));
+}
+
+#[test]
+fn the_heartbeat_of_a_replaced_generation_counts_neither_before_nor_after_that_is_known() {
+    for order in [[1, 2, 3], [3, 2, 1]] {
+        let mut subject = Subject::new(Witnessed);
+        for peer in order {
+            subject.hear(peer, Some(Witnessed), if peer == 2 { &[(1, 9)] } else { &[] });
+        }
+        assert!(!subject.is_trusted(), "{order:?}");
+        subject.hear(1, TRUSTED, &[(1, 9)]);
+        assert!(subject.is_trusted(), "{order:?}");
+    }
+}
+
+#[test]
+fn a_new_generation_takes_four_trusted_peers_or_all_six() {
+    for (disk, needed) in [(TRUSTED, 4), (Some(Unknown), 6)] {
+        let mut subject = Subject::announcing();
+        (1..=6).for_each(|peer| subject.hear(peer, TRUSTED, &[]));
+        for peer in 1..=needed {
+            assert!(!subject.is_trusted());
+            subject.hear(peer, disk, &[(0, 50)]);
+        }
+        assert!(subject.is_trusted());
+        assert!(subject.local.hard_state.voted_for.is_some(), "it may have forgotten a vote");
+    }
+}
+
+#[test]
+fn a_round_takes_every_answer_and_ends_with_the_log_of_the_latest_term() {
+    let mut subject = Subject::new(WentBack);
+    assert!(!subject.protocol.begin_round([WentBack; 3].into_iter(), &subject.local));
+    assert!(subject.protocol.begin_round([WentBack; 2].into_iter(), &subject.local));
+    for peer in 1..=6 {
+        assert!(matches!(subject.stage(), Stage::Asking { .. }));
+        subject.protocol.on_term(ReplicaId(peer), Term(peer.into()));
+    }
+    for peer in 1..=6 {
+        assert!(matches!(subject.stage(), Stage::Raising { above: Term(6), .. }));
+        let end = if peer == 2 { block(5, 40) } else { block(4, 90) };
+        subject.protocol.on_raised(ReplicaId(peer), Term(7), end);
+    }
+    assert_eq!(subject.local.hard_state.term, Term(7));
+    subject.local.log_end = block(4, 90);
+    assert!(matches!(subject.stage(), Stage::Copying { survey, .. } if survey.owner.0 == 2));
+    subject.local.log_end = block(5, 40);
+    assert_eq!(subject.stage(), Stage::Announcing { term: Term(7) });
+    assert_eq!(subject.local.generations[ReplicaId(0)], block(7, 0));
+}
+
+#[test]
+fn a_round_does_not_mix_the_answers_of_two_lives_of_a_peer() {
+    let mut subject = Subject::new(Unknown);
+    subject.protocol.begin_round([].into_iter(), &subject.local);
+    subject.protocol.on_term(ReplicaId(1), Term(3));
+    subject.protocol.on_restart(ReplicaId(1), &subject.local);
+    assert_eq!(subject.protocol, Protocol::new(Unknown));
+}

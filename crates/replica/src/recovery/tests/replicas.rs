@@ -1,0 +1,225 @@
+//! Three replicas on a network with no delay, whose blocks hold no requests.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kestrel_types::{Provenance::*, *};
+
+use crate::*;
+
+const STEP: Duration = Duration::from_millis(5);
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Credulous;
+
+impl Verifier for Credulous {
+    fn replicas(&self) -> usize {
+        3
+    }
+
+    fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
+        true
+    }
+}
+
+struct Machine {
+    replica: Replica,
+    sync_time: Duration,
+    /// Each with the time at which it is synced.
+    unsynced: VecDeque<(Duration, WriteId, Vec<Record>)>,
+    synced: Vec<Record>,
+    headers: Vec<Header>,
+}
+
+impl Machine {
+    fn new(id: u8, disk: Recovered) -> Self {
+        let config = Config {
+            id: ReplicaId(id),
+            incarnation: Incarnation(u64::from(id) + 1),
+            entropy: [id; 32],
+            signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+            verifier: Arc::new(Credulous),
+            supported_rules: RulesSet::RELEASED,
+            tuning: Tuning::default(),
+        };
+        let (unsynced, headers) = (VecDeque::new(), vec![disk.final_header]);
+        let synced = vec![Record::Generations(disk.generations)];
+        let replica = Replica::new(config, disk, Clock::default());
+        Self { replica, sync_time: Duration::ZERO, unsynced, synced, headers }
+    }
+
+    /// Does the workers' part for one step, and returns what the replica sends.
+    fn step(&mut self, clock: Clock) -> Vec<Envelope> {
+        let now = clock.monotonic;
+        while let Some((_, write, records)) = self.unsynced.pop_front_if(|it| it.0 <= now) {
+            self.synced.extend(records);
+            self.replica.handle(clock, Event::Synced(write));
+        }
+        let (mut sent, done) = (Vec::new(), now + self.sync_time);
+        for command in self.replica.poll(clock) {
+            match command {
+                Command::Send(envelope) => sent.push(envelope),
+                Command::Log(LogJob::Write(id, records)) => {
+                    self.unsynced.push_back((done, id, records));
+                }
+                Command::Log(LogJob::Trust(id)) => self.unsynced.push_back((done, id, Vec::new())),
+                Command::Execute(ExecutionJob::Execute(block)) => {
+                    let executed = Event::Executed(self.execute(block));
+                    self.replica.handle(clock, executed);
+                }
+                _ => {}
+            }
+        }
+        sent.iter().for_each(|envelope| self.assert_synced(&envelope.message));
+        sent
+    }
+
+    fn execute(&mut self, block: Block) -> Arc<Executed> {
+        let BlockId { term, height } = block.id;
+        self.headers.truncate(height.0 as usize);
+        let parent = self.headers[height.0 as usize - 1];
+        let header = Header { term, height, parent: parent.hash(), ..parent };
+        self.headers.push(header);
+        let (body, (effects, currencies, openings)) =
+            (block.open(parent.rules), Default::default());
+        Arc::new(Executed { block, body, header, effects, currencies, openings })
+    }
+
+    /// A peer takes each of these for a promise.
+    fn assert_synced(&self, message: &Message) {
+        let is_synced = match message {
+            Message::Pulse(it) => self.synced.contains(&Record::Generations(it.generations)),
+            Message::RollCall(RollCall::Raised { term, .. }) => {
+                self.synced.iter().any(|it| matches!(it, Record::Promise(it) if it.term >= *term))
+            }
+            _ => true,
+        };
+        assert!(is_synced, "{message:?} is sent before it is on disk");
+    }
+}
+
+struct Cluster {
+    machines: [Machine; 3],
+    now: Duration,
+}
+
+impl Cluster {
+    fn new(disks: [Recovered; 3]) -> Self {
+        let mut ids = 0..;
+        let machines = disks.map(|disk| Machine::new(ids.next().unwrap(), disk));
+        Self { machines, now: Duration::ZERO }
+    }
+
+    fn clock(&self) -> Clock {
+        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+    }
+
+    fn tell(&mut self, id: usize, event: Event) {
+        let clock = self.clock();
+        self.machines[id].replica.handle(clock, event);
+    }
+
+    fn run(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f64(STEP) as u32 {
+            self.now += STEP;
+            let clock = self.clock();
+            let sent = Vec::from_iter(self.machines.iter_mut().flat_map(|it| it.step(clock)));
+            sent.into_iter()
+                .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
+        }
+    }
+
+    fn statuses(&self) -> [Status; 3] {
+        self.machines.each_ref().map(|machine| machine.replica.status(self.clock()))
+    }
+
+    fn serving(&self) -> [bool; 3] {
+        self.statuses().map(|status| status.serving)
+    }
+}
+
+fn disk(provenance: Provenance) -> Recovered {
+    let (promise, generations, timeline, final_header, certificate, blocks) = Default::default();
+    let headers = Vec::new();
+    Recovered {
+        provenance,
+        promise,
+        generations,
+        timeline,
+        final_header,
+        certificate,
+        blocks,
+        headers,
+    }
+}
+
+/// A disk with this many blocks of the first term, of which none is final there.
+fn disk_with(blocks: u64) -> Recovered {
+    let block = |height| Block { id: super::block(1, height), bytes: Default::default() };
+    let promise = Promise { term: Term(1), voted_for: None };
+    Recovered { promise, blocks: (1..=blocks).map(block).collect(), ..disk(Unknown) }
+}
+
+#[test]
+fn a_round_waits_for_a_slow_disk_however_slow_and_says_nothing_that_is_not_on_it() {
+    for sync_time in [SECOND / 10, 3 * SECOND + SECOND / 5, 40 * SECOND] {
+        let mut cluster = Cluster::new([disk_with(2), disk_with(5), disk_with(3)]);
+        cluster.machines[2].sync_time = sync_time;
+        // The slow disk must sync a term, and then the others' generations.
+        cluster.run(2 * sync_time + 2 * SECOND);
+        let [first, second, _] = cluster.statuses();
+        assert!(first.serving && second.serving, "{sync_time:?}");
+        assert!(first.final_header.height > Height(5));
+    }
+}
+
+#[test]
+fn a_replica_that_is_trusted_by_its_marker_takes_a_generation_though_the_ledger_is_idle() {
+    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    cluster.run(2 * SECOND);
+    let Some(Record::Generations(known)) =
+        cluster.machines[0].synced.iter().rfind(|it| matches!(it, Record::Generations(_)))
+    else {
+        panic!("no generation is on disk");
+    };
+    assert!((0..3).all(|id| known[ReplicaId(id)] > BlockId::default()));
+}
+
+#[test]
+fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_is_lost() {
+    let claim = Claim { block: super::block(1, 7), header: Digest::default() };
+    let signatures = [1, 2].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
+    let survivor =
+        Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
+    // An empty disk would follow the others untold, so one of the two has kept something.
+    let mut damaged = disk(WentBack);
+    damaged.generations[ReplicaId(2)] = super::block(1, 1);
+    let mut cluster = Cluster::new([survivor, disk(WentBack), damaged]);
+    let timeline = Timeline { first_term: Term(2), id: 9 };
+    for id in 0..3 {
+        cluster.run(5 * SECOND);
+        assert_eq!(cluster.serving(), [false; 3]);
+        cluster.tell(id, Event::Recover(timeline));
+    }
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.serving(), [true; 3]);
+    let inherited = cluster.machines.each_ref().map(|machine| machine.headers[5].term);
+    assert_eq!(inherited, [Term(1); 3]);
+
+    cluster.tell(0, Event::Recover(Timeline { id: 10, ..timeline }));
+    assert_eq!(cluster.statuses()[0].timeline, timeline, "a cluster that serves stays where it is");
+}
+
+#[test]
+fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
+    let timeline = Timeline { first_term: Term(2), id: 9 };
+    for (third, joins) in [(disk(WentBack), true), (disk_with(9), false)] {
+        let promise = Promise { term: timeline.first_term, voted_for: None };
+        let went_on = Recovered { timeline, promise, ..disk(Witnessed) };
+        let mut cluster = Cluster::new([went_on.clone(), went_on, third]);
+        cluster.run(5 * SECOND);
+        let [first, _, third] = cluster.statuses();
+        assert!(first.serving && first.ordered < Height(9));
+        assert_eq!(third.timeline == timeline, joins);
+        assert_eq!(first.peers[1].standing.is_some(), joins);
+    }
+}

@@ -1,0 +1,96 @@
+use kestrel_types::{Height, Timeline};
+
+use super::*;
+
+/// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
+/// Behind its members, Hung, New, Jammed after a reboot, in another Timeline, or `-`.
+fn cluster(sketch: &str) -> Vec<Option<Report>> {
+    let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
+    let report = |(id, letter)| {
+        let (standing, provenance) = match letter {
+            '-' => return None,
+            'C' => (Standing::CatchingUp, Provenance::Witnessed),
+            'R' | 'J' | 'T' => (Standing::Suspect, Provenance::Unknown),
+            'W' | 'N' => (Standing::Suspect, Provenance::WentBack),
+            _ => (Standing::Active, Provenance::Witnessed),
+        };
+        let height = Height(if letter == 'C' { 400 } else { 1000 });
+        Some(Report {
+            id: ReplicaId(id),
+            at: Default::default(),
+            standing,
+            provenance,
+            timeline: Timeline { id: u64::from(letter == 'T'), ..Timeline::default() },
+            awaits_bootstrap: letter == 'N',
+            lacks_boot_marker: false,
+            sync_wait_ms: if letter == 'J' { 9000 } else { 0 },
+            serving: standing == Standing::Active && leader.is_some(),
+            term: Default::default(),
+            leader,
+            ordered: if letter == 'H' { height.next() } else { height },
+            executed: if letter == 'H' { height.next() } else { height },
+            durable: height,
+            final_height: height,
+            final_digest: String::new(),
+            requests_total: 0,
+            versions: Default::default(),
+            execute_wait_ms: 1.0,
+            durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
+            stuck_ms: if sketch.contains('H') { 9000 } else { 0 },
+            wait_ms: None,
+            late: None,
+            lag_ms: if letter == 'B' { 3000 } else { 0 },
+            usage: Default::default(),
+            history_missing_blocks: 0,
+            waiting_for: Vec::new(),
+            links_down: Vec::new(),
+            counters: Default::default(),
+            happenings: Default::default(),
+        })
+    };
+    (0..).zip(sketch.chars()).map(report).collect()
+}
+
+#[test]
+fn each_state_of_a_cluster_is_put_into_words() {
+    for (sketch, health, says) in [
+        ("FFFLFFF", Health::Healthy, "Replica 3 leads, 7 of 7 vote, and 3 more may fail"),
+        ("L", Health::Healthy, "0 more may fail"),
+        ("F-FLF-F", Health::Degraded, "Replica 5 cannot be reached"),
+        ("FFCLFFF", Health::Degraded, "Replica 2 is catching up: 600 blocks to go"),
+        ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
+        ("FFFLFBF", Health::Degraded, "Replica 5 is 3000 ms behind its members"),
+        ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
+        ("FFFF---", Health::Stalled, "no leader has a majority yet"),
+        ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),
+        ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
+        ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
+        ("RRRRWW-", Health::Stalled, "an empty one on a new machine will do"),
+        ("RRRRRRJ", Health::Stalled, "it waits for replica 6"),
+        ("NNNNNN-", Health::Stalled, "run `kestrel bootstrap --dir DIR` once"),
+        ("WWWWWW-", Health::Stalled, "Run `kestrel recover --dir DIR`"),
+        ("TTRRRRR", Health::Stalled, "different timelines"),
+        ("FFFLFFT", Health::Degraded, "Replica 6 is in another timeline"),
+        ("FFFWWWW", Health::Stalled, "those of replicas 3, 4, 5 and 6"),
+    ] {
+        let diagnosis = Diagnosis::of(&cluster(sketch));
+        assert_eq!(diagnosis.health, health, "{sketch}");
+        assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
+    }
+}
+
+#[test]
+fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
+    let says = |sketch| format!("{:?}", Diagnosis::of(&cluster(sketch)));
+    assert!(!says("RRRWW--").contains("empty one"));
+    assert!(!says("FFFWWWW").contains("bootstrap"));
+    assert!(!says("NNNNNNN").contains("lost"));
+    assert!(!says("RRRRRRJ").contains("by itself"));
+    assert!(!says("FFFWWWW").contains("Nothing acknowledged is lost"));
+}
+
+#[test]
+fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
+    let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
+    assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
+}
