@@ -179,3 +179,4 @@ bounded, a refusal of any other member fails the test too.
 | `a_copy_cannot_pass_by_holding_writes_that_the_original_lost` expects `Unknown`, and not `WentBack` | The same evidence arises when a disk has moved away and back, and convicting on it [was a defect](boot-marker.md) | The copy is still not believed. It can now be vouched for, and does not count towards a lost majority. A new test demands `WentBack` for an older generation | not yet reviewed |
 | The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | not yet reviewed |
 | The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | not yet reviewed |
+| `a_ballot_passes_a_link_that_is_jammed` waits for the first message, and not for the first event | The news that the receiver's own link is up is an event too, and on a busy machine it once came first | The first messages to arrive must still be the ballot alone, and a ballot that never comes still fails it | not yet reviewed |

@@ -151,8 +151,12 @@ async fn a_ballot_passes_a_link_that_is_jammed() {
     let kind = RaftKind::Ballot { pre: false, granted: true };
     let ballot = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
     sender.send(&[envelope(0, 1, Message::Pull(Height(1))), ballot.clone()]);
-    until(|| receiver.inbox.len() > 0).await;
-    assert_eq!(messages(&receiver).await, [ballot]);
+    let mut received = Vec::new();
+    while received.is_empty() {
+        until(|| receiver.inbox.len() > 0).await;
+        received = messages(&receiver).await;
+    }
+    assert_eq!(received, [ballot]);
 }
 
 #[tokio::test]
