@@ -172,9 +172,10 @@ def test_a_member_is_held_to_its_limits_and_keeps_its_numbers(cluster: Dev, tmp_
         command(retire_clients=wire.RetireClients(member=4, first=80, last=80))
         with kestrel.Logbook(bank, 80, tmp_path / "logbook") as logbook:
             assert logbook.submit("paid", pay) == settled
-            for name in ("held up", "new"):
-                with pytest.raises(kestrel.Retired):
-                    logbook.submit(name, pay)
+            with pytest.raises(kestrel.Retired):
+                logbook.submit("held up", pay)
+            with pytest.raises(kestrel.LogbookError, match="retired"):
+                logbook.submit("new", pay)
 
         command(set_limits=wire.SetLimits(member=4, transfers_per_second=1))
         bank.member_details(freshness="linearizable")
@@ -247,3 +248,25 @@ def test_a_required_certificate_must_be_the_members_own(tmp_path: Path) -> None:
             impostor.submit(7, 2, Transfer(101, 201, 5))
         with cluster.client(1, deadline_s=1) as bare, pytest.raises(kestrel.Unknown):
             bare.submit(7, 2, Transfer(101, 201, 5))
+
+
+def test_no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid(cluster: Dev) -> None:
+    """`Retired` says that a payment was never made, and may be sent under another number."""
+    path, pay = cluster.home / "logbook", Transfer(101, 201, 5)
+    with cluster.client(0) as operator, cluster.client(1) as bank:
+        with Logbook(bank, 7, path) as logbook:
+            decisions = {"first": logbook.submit("first", pay)}
+            logbook.seq("unsent")
+            decisions["last"] = logbook.submit("last", pay)
+        retire = wire.Admin(retire_clients=wire.RetireClients(member=1, first=7, last=7))
+        assert operator.submit(8, 1, retire).settled
+        whole = path.read_bytes()
+        for length in range(len(whole) + 1):
+            for name, decision in decisions.items():
+                path.write_bytes(whole[:length])
+                try:
+                    with Logbook(bank, 7, path) as logbook:
+                        assert logbook.submit(name, pay) == decision
+                except kestrel.LogbookError as error:
+                    assert "may have been made" in str(error)
+        assert bank.balance(101, "linearizable").balance == FUNDS - 10

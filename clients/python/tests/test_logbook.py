@@ -2,11 +2,12 @@
 
 import os
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
-from kestrel import Logbook
+from kestrel import Client, Logbook, LogbookError
+from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse
 
 
 def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
@@ -25,3 +26,15 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
             assert logbook.seq(name) == seq
         assert tmp_path.stat().st_ino in synced_sizes, "the file's name would be lost"
         os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
+
+
+def test_a_logbook_is_checked_against_no_replica_that_lags(tmp_path: Path) -> None:
+    def read(method: str, request: GetClientRequest, *_: object) -> GetClientResponse:
+        """A replica that has reached the client's token, and has missed the payment after it."""
+        return GetClientResponse(next_seq=1 if request.HasField("token") else 2, height=5)
+
+    with patch("kestrel.client.Driver", return_value=Mock(read=read)):
+        bank = Client(Mock(), "kestrel_1_1_" + "0" * 64)
+    bank.next_seq(8)
+    with patch.object(bank, "submit"), pytest.raises(LogbookError, match="old copy"):
+        Logbook(bank, 7, tmp_path / "logbook")

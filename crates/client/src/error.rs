@@ -8,13 +8,14 @@ use kestrel_types::ReplicaId;
 /// Why a call has no result. A refusal is not among these: it is a [`Decision`](crate::Decision).
 ///
 /// Only [`Conflict`](Self::Conflict) and [`Retired`](Self::Retired) rule out that some attempt has
-/// settled or will. After any other, a request must keep its number.
+/// settled or will. After any other, a request must keep its number. Both speak of that number
+/// alone: the ledger cannot tell whether the same payment was also sent under another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The deadline passed. A request **may yet settle**: send it again under the same number.
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
-    /// The number was already used for a different operation. This one was not applied.
+    /// The number was already used for a different operation. This one was not applied under it.
     #[error("conflict: this sequence number was already used for a different operation")]
     Conflict,
     /// The data, or any use of the number, lies before what the cluster still retains. A request
@@ -28,8 +29,9 @@ pub enum Error {
     /// number.
     #[error("suspended: the operator has suspended this member")]
     Suspended,
-    /// The operator has retired the client number. Said of one request, this is final: it was never
-    /// applied and never will be, so it may be sent anew under another client number.
+    /// The operator has retired the client number. Said of one request, this is final: nothing was
+    /// or will be applied under its number, so it may be sent anew under another client number.
+    /// From [`Client::next_seq`](crate::Client::next_seq) it says nothing of any request.
     #[error("retired: the operator has retired this client number")]
     Retired,
     /// Only the operator may ask this.
@@ -38,7 +40,7 @@ pub enum Error {
     /// There is no such thing, or it is another member's.
     #[error("not found: {0}")]
     NotFound(Arc<str>),
-    /// The call is malformed. This attempt recorded nothing.
+    /// The call is malformed. This says nothing of earlier attempts under the same number.
     #[error("invalid: {0}")]
     Invalid(Arc<str>),
     /// A replica's response breaks the contract, as one of a much newer version might.

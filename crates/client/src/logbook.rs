@@ -65,6 +65,15 @@ pub enum LogbookError {
          before you pay any again"
     )]
     Behind,
+    /// The operator has retired the client number, and the file lacks this name, or all names. The
+    /// ledger then no longer knows how far the numbers went, so nothing shows that the file is
+    /// current. Unlike [`Error::Retired`], this is no licence to pay under another number.
+    #[error(
+        "the operator has retired the logbook's client number, so it takes no new name. If this \
+         file is an old copy or was emptied, the payment may have been made: look for it in the \
+         feed before you pay it under another number"
+    )]
+    UnknownName,
     /// See [`Logbook::number`].
     #[error("a payment's name is one line of 1 to {NAME_BYTES_MAX} bytes")]
     InvalidName,
@@ -72,8 +81,8 @@ pub enum LogbookError {
 
 impl Logbook {
     /// Opens the logbook of the member's client `number`, or creates it if nothing has ever used
-    /// that client number. If the operator has retired it, the logbook takes no new name, and the
-    /// ledger still says what became of the old ones.
+    /// that client number. If the operator has retired it, the ledger still says what became of the
+    /// names in the file, and any other is an [`UnknownName`](LogbookError::UnknownName).
     pub async fn open(
         client: &Client,
         number: u64,
@@ -82,8 +91,10 @@ impl Logbook {
         let owner = format!("member {} client {number}", client.identity().member);
         let names = Names::open(path.as_ref(), &owner)?;
         let (is_behind, is_retired) = match client.next_seq(number).await {
-            Err(Error::Retired) if !names.seqs.is_empty() => {
-                match client.status(number, names.next(), Freshness::Session).await {
+            Err(Error::Retired) if names.seqs.is_empty() => return Err(LogbookError::UnknownName),
+            // This finds most old copies, but an unused number says nothing of those after it.
+            Err(Error::Retired) => {
+                match client.status(number, names.next(), Freshness::Linearizable).await {
                     Err(Error::Retired | Error::TooOld) => (false, true),
                     used => (used?.is_some(), true),
                 }
@@ -98,6 +109,7 @@ impl Logbook {
             // The ledger no longer knows whose the claim was, but names follow only a won claim.
             Err(Error::TooOld) if !names.seqs.is_empty() => {}
             Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+            Err(Error::Retired) => return Err(LogbookError::UnknownName),
             Err(error) => return Err(error.into()),
         }
         Ok(Self { client: client.clone(), number, names, is_retired })
@@ -108,7 +120,7 @@ impl Logbook {
     /// in [`Error::Conflict`] if the first was applied.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Numbered, LogbookError> {
         if self.is_retired && !self.names.seqs.contains_key(name) {
-            return Err(Error::Retired.into());
+            return Err(LogbookError::UnknownName);
         }
         let seq = self.names.seq(name)?;
         Ok(Numbered { client: self.client.clone(), number: self.number, seq, operation })

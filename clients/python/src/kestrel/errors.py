@@ -10,7 +10,7 @@ class Unknown(KestrelError):
 
 
 class Conflict(KestrelError):
-    """The number was already used for a different operation. This one was not applied."""
+    """The number was already used for a different operation. This one was not applied under it."""
 
 
 class TooOld(KestrelError):
@@ -28,8 +28,8 @@ class Suspended(KestrelError):
 class Retired(KestrelError):
     """The operator has retired the client number.
 
-    Said of one request, this is final: it was never applied and never will be, so it may be sent
-    anew under another client number.
+    Said of one request, this is final: nothing was or will be applied under its number, so it may
+    be sent anew under another client number. From `next_seq` it says nothing of any request.
     """
 
 
@@ -42,7 +42,7 @@ class NotFound(KestrelError):
 
 
 class Invalid(KestrelError):
-    """The call is malformed. This attempt recorded nothing."""
+    """The call is malformed. This says nothing of earlier attempts under the number."""
 
 
 class InvalidProof(KestrelError):

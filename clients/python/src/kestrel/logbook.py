@@ -22,6 +22,14 @@ from .client import Client
 from .errors import Conflict, LogbookError, Retired, TooOld
 from .model import Decision, Operation, Transfer
 
+# The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
+# is current. `Retired` would be a licence to pay under another number.
+UNKNOWN_NAME = (
+    "the operator has retired the logbook's client number, so it takes no new name. If this file "
+    "is an old copy or was emptied, the payment may have been made: look for it in the feed before "
+    "you pay it under another number"
+)
+
 
 class Logbook:
     """Maps the application's names for its payments to the sequence numbers of one client number.
@@ -31,8 +39,8 @@ class Logbook:
     has already applied with the first outcome, and applies the rest. Nothing else may ever have
     used the client number. When no old name can come up again, start a new file with a new one.
 
-    If the operator has retired the client number, the logbook takes no new name, and the ledger
-    still says what became of the old ones.
+    If the operator has retired the client number, the ledger still says what became of the names
+    in the file. Any other name is a `LogbookError`.
     """
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
@@ -46,6 +54,9 @@ class Logbook:
                     f"number {number}. Its payments may have been made: find them in the feed "
                     "before you pay any again"
                 )
+        except Retired:
+            self._file.close()
+            raise LogbookError(UNKNOWN_NAME) from None
         except BaseException:
             self._file.close()
             raise
@@ -97,8 +108,9 @@ class Logbook:
             if not self._seqs:
                 raise
         self._is_retired = True
+        # This finds most old copies, but an unused number says nothing of those after it.
         try:
-            return self._client.status(self._number, len(self._seqs) + 1) is not None
+            return bool(self._client.status(self._number, len(self._seqs) + 1, "linearizable"))
         except (Retired, TooOld):
             return False
 
@@ -129,7 +141,7 @@ class Logbook:
         with self._lock:
             if name not in self._seqs:
                 if self._is_retired:
-                    raise Retired(f"client number {self._number} is retired, and takes no new name")
+                    raise LogbookError(UNKNOWN_NAME)
                 self._append(f"{name}\n".encode())
                 self._seqs[name] = len(self._seqs) + 1
             return self._seqs[name]

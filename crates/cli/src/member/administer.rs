@@ -168,9 +168,10 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return session.show(&json!(member), describe(&member));
         }
         MemberCommand::Keys(KeyCommand::Add { member, out }) => {
-            let key = match numbering.first_use(&session).await? {
-                Some(Operation::Admin(first)) if let Admin::AddKey { key, .. } = *first => key,
-                _ => next_key(&session, member).await?,
+            let key = match numbering.first_use(&session).await {
+                Ok(Some(Operation::Admin(first))) if let Admin::AddKey { key, .. } = *first => key,
+                Ok(_) => next_key(&session, member).await?,
+                Err(error) => return numbering.give_up(&session, error),
             };
             let identity = Identity { member, key };
             let (added, file) = add_key(&session, &connection, &numbering, identity, out).await?;

@@ -40,11 +40,21 @@ impl Numbering {
 
     /// What the given number was used for, if the command is being repeated. Whatever a command
     /// fills in from the ledger must come from here then, since the ledger has moved on.
-    pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Operation>> {
+    pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Operation>, Error> {
         let Some((client, seq)) = self.given() else { return Ok(None) };
         let status = session.client.status(client, seq, Freshness::Linearizable);
-        let first = session.wait("the request", status).await.context("nothing was sent")?;
-        Ok(first.map(|first| first.operation))
+        Ok(session.wait("the request", status).await?.map(|first| first.operation))
+    }
+
+    /// Ends a command that could not read what it needs for its request. If it is a repeat, its
+    /// first run may have settled, and "nothing was sent" would mislead.
+    pub(super) fn give_up(&self, session: &Session, error: Error) -> Result<ExitCode> {
+        match self.given() {
+            Some((client, seq)) if !matches!(error, Error::NotFound(_) | Error::Forbidden(_)) => {
+                Submitted { client, seq, result: Err(error) }.report(session, &[])
+            }
+            _ => Err(error).context("nothing was sent"),
+        }
     }
 
     pub(super) async fn submit(

@@ -2,9 +2,9 @@
 
 use std::{iter, process::ExitCode};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::Subcommand;
-use kestrel_client::Freshness;
+use kestrel_client::{Error, Freshness};
 use kestrel_types::{AccountId, Amount, Confirm, Hold, HoldId, Operation, Transfer};
 use serde_json::json;
 
@@ -118,7 +118,10 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             Operation::Hold(Box::new(Hold { id, transfer: payment.into(), lifetime_ms }))
         }
         HoldCommand::Confirm { id, amount, reference } => {
-            let held = held(&session, &args.numbering, id).await?;
+            let held = match held(&session, &args.numbering, id).await {
+                Ok(held) => held,
+                Err(error) => return args.numbering.give_up(&session, error),
+            };
             let transfer = Transfer { amount: amount.unwrap_or(held.amount), reference, ..held };
             Operation::Confirm(Box::new(Confirm { id, transfer }))
         }
@@ -134,12 +137,16 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 
-/// The accounts and amount of a hold, which a repeated command has itself ended.
-async fn held(session: &Session, numbering: &Numbering, id: HoldId) -> Result<Transfer> {
-    if let Some(Operation::Confirm(first)) = numbering.first_use(session).await? {
-        return Ok(first.transfer);
-    }
+/// The accounts and amount of a hold, which a repeated command may itself have ended. The number
+/// is looked up last, because the first run's request may settle between the two reads.
+async fn held(session: &Session, numbering: &Numbering, id: HoldId) -> Result<Transfer, Error> {
     let hold = session.client.hold(id, Freshness::Linearizable);
-    let hold = session.wait("the hold", hold).await.context("nothing was sent")?;
-    Ok(Transfer::new(hold.from, hold.to, hold.amount))
+    let hold = match session.wait("the hold", hold).await {
+        ended @ Err(Error::NotFound(_)) => ended,
+        hold => Ok(hold?),
+    };
+    match numbering.first_use(session).await? {
+        Some(Operation::Confirm(first)) => Ok(first.transfer),
+        _ => hold.map(|hold| Transfer::new(hold.from, hold.to, hold.amount)),
+    }
 }

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::{BANK, FUNDS, PAYER, launch, spec};
 
-fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
+pub(crate) fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
     let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
     let output = Command::new(env!("CARGO_BIN_EXE_kestrel"))
         .args(words.split(' ').chain(["--json"]).chain(patience))
@@ -152,6 +152,18 @@ async fn a_cluster_that_is_down_gives_unknown_and_the_reason() {
     );
     let (exit, json) = kestrel(&cluster, pay);
     assert!(exit == 1 && json["error"].as_str().unwrap().starts_with("nothing was sent"), "{json}");
+}
+
+/// These commands read the ledger before they send. Their first runs may have settled.
+#[tokio::test]
+async fn a_repeated_command_that_cannot_read_the_ledger_gives_unknown() {
+    let cluster = launch(1).await;
+    cluster.ids().for_each(|id| cluster.kill(id));
+    for words in ["hold confirm 4", "member keys add 1"] {
+        let (exit, json) =
+            kestrel(&cluster, &format!("{words} --client 1 --seq 1 --deadline-ms 500"));
+        assert_eq!((exit, json["outcome"].as_str()), (5, Some("unknown")), "{json}");
+    }
 }
 
 #[tokio::test]

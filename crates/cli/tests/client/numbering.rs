@@ -1,9 +1,10 @@
 //! No two payments get one number, and no payment gets two.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, time::Duration};
 
 use kestrel_client::{Client, Error, Freshness, Lease, Logbook, LogbookError};
-use kestrel_types::{Admin, MemberId, Operation, Outcome, Seq};
+use kestrel_lab::cluster::Cluster;
+use kestrel_types::{Admin, MemberId, Operation, Outcome, ReplicaId, Seq};
 
 use crate::{BANK, FUNDS, PAYER, launch, pay};
 
@@ -112,10 +113,93 @@ async fn a_retired_logbook_pays_nothing_twice_and_a_retired_lease_is_replaced() 
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
     assert_eq!(logbook.number("invoice-1", pay(5)).unwrap().send().await, Ok(settled));
     assert_eq!(logbook.number("invoice-3", pay(5)).unwrap().send().await, Err(Error::Retired));
-    assert!(matches!(logbook.number("new", pay(5)), Err(LogbookError::Ledger(Error::Retired))));
+    assert!(matches!(logbook.number("new", pay(5)), Err(LogbookError::UnknownName)));
     drop(logbook);
     fs::write(&path, old_copy).unwrap();
     assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
     assert_ne!(pay_by_lease().await, leased);
     assert_eq!(paid(&bank).await, 12);
+}
+
+async fn retire_client_7(cluster: &Cluster) {
+    let retire = Admin::RetireClients { member: BANK, first: 7, last: 7 };
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let retired = operator.submit(1, Seq(1), Operation::Admin(retire.into())).await.unwrap();
+    assert_eq!(retired.outcome, Outcome::Settled);
+}
+
+/// `Error::Retired` says that a payment was never made, and may be sent under another number.
+#[tokio::test]
+async fn no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let first = logbook.number("first", pay(5)).unwrap().send().await.unwrap();
+    let _unsent = logbook.number("unsent", pay(5)).unwrap();
+    let last = logbook.number("last", pay(5)).unwrap().send().await.unwrap();
+    drop(logbook);
+    retire_client_7(&cluster).await;
+
+    let whole = fs::read(&path).unwrap();
+    for length in 0..=whole.len() {
+        for (name, decision) in [("first", first), ("last", last)] {
+            fs::write(&path, &whole[..length]).unwrap();
+            let repeat = async {
+                let mut logbook = Logbook::open(&bank, 7, &path).await?;
+                Ok(logbook.number(name, pay(5))?.send().await?)
+            };
+            match repeat.await {
+                Ok(answer) => assert_eq!(answer, decision),
+                Err(LogbookError::Ledger(error)) => panic!("{name}, cut at {length}: {error}"),
+                Err(error) => assert!(error.to_string().contains("may have been made"), "{error}"),
+            }
+        }
+    }
+    assert_eq!(paid(&bank).await, 10);
+}
+
+/// A file of `/proc` can be emptied, and fails a sync. A lease that a power cut brought back would
+/// give out again the number of a request that is still in flight.
+#[tokio::test]
+async fn a_lease_is_not_taken_until_its_file_is_emptied_and_synced() {
+    let cluster = launch(1).await;
+    let (bank, leases) = (cluster.client(BANK).unwrap(), cluster.dir().join("leases"));
+    drop(Lease::take(&bank, &leases).unwrap());
+    let only_entry = |dir| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
+    let file = only_entry(only_entry(only_entry(leases.clone())));
+    fs::write(&file, "9 5\n").unwrap();
+    let held = Lease::take(&bank, &leases).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), b"");
+    drop(held);
+
+    fs::remove_file(&file).unwrap();
+    symlink("/proc/thread-self/comm", &file).unwrap();
+    let unsyncable = fs::File::options().append(true).open(&file).unwrap();
+    assert!(unsyncable.set_len(0).is_ok() && unsyncable.sync_all().is_err());
+    assert!(Lease::take(&bank, &leases).is_err());
+}
+
+/// The client has been told of nothing that the replica lacks, so a read at its token would pass.
+#[tokio::test]
+async fn a_replica_that_lags_does_not_vouch_for_an_old_logbook() {
+    let cluster = launch(3).await;
+    let (leader, path) = (cluster.leader().await.unwrap(), cluster.dir().join("logbook"));
+    let lagging = ReplicaId((leader.0 + 1) % 3);
+    let bank = cluster.client(BANK).unwrap().pinned(leader);
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let (old_copy, restarted) = (fs::read(&path).unwrap(), cluster.client(BANK).unwrap());
+    let restarted = restarted.pinned(lagging);
+    assert_eq!(restarted.next_seq(7).await, Ok(Seq(1)));
+
+    // The old copy is read at once, before the replica can know that it is out of touch.
+    cluster.network().partition(&[lagging]);
+    let _ = logbook.number("invoice-1", pay(5)).unwrap().send().await.unwrap();
+    drop(logbook);
+    fs::write(&path, old_copy).unwrap();
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.network().heal();
+    };
+    let (opened, ()) = tokio::join!(Logbook::open(&restarted, 7, &path), heal);
+    assert!(matches!(opened, Err(LogbookError::Behind)));
 }
