@@ -208,3 +208,13 @@ def test_calls_that_share_a_message_keep_their_client_numbers_and_their_answers(
     for batch in reversed(message.batches):
         outbox.on_reply(0, gateway, BatchReply(id=batch.id, answers=[Answer(height=batch.client)]))
     assert all(call.ends == {0: Answer(height=client)} for client, call in calls.items())
+
+
+def test_more_replicas_are_kept_only_while_reads_need_them() -> None:
+    network = Network([60, 2, 40, 120])
+    for needed, kept in [(3, {0, 1, 2}), (4, {0, 1, 2, 3}), (9, {0, 1, 2, 3})]:
+        network.route.keep(network.now_ms / 1e3, needed)
+        network.run(9000)
+        assert (network.open(), network.gateway()) == (kept, 1)
+    network.run(1010)
+    assert network.open() == {1, 2}

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
 pub(crate) use crate::link::ledger;
-use crate::{Client, Error, Obstacle, driver::Routes, link};
+use crate::{Client, Error, Obstacle, driver::Routes, link, protocol::KEPT};
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
@@ -30,6 +30,14 @@ pub enum Freshness {
     Linearizable,
     /// It is final at least this far. See [`Client::token`].
     AtLeast(Height),
+}
+
+/// One pass of a read over the usable replicas.
+#[derive(Default)]
+struct Round {
+    tried: Vec<ReplicaId>,
+    /// Then waiting may help, and more connections would only add to the load.
+    met_overload: bool,
 }
 
 pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
@@ -70,9 +78,9 @@ impl Client {
         let (begun, shared) = (Instant::now(), &self.0.shared);
         let mut obstacle = Obstacle::NoReplica;
         let attempts = async {
-            let mut tried = Vec::new();
+            let mut round = Round::default();
             loop {
-                let (id, channel) = self.pick(&mut tried).await?;
+                let (id, channel) = self.pick(&mut round).await?;
                 // What a replica said tells more than an attempt that the deadline cuts short.
                 if !matches!(obstacle, Obstacle::TurnedAway(..)) {
                     obstacle = Obstacle::Unanswered(id);
@@ -90,6 +98,7 @@ impl Client {
                 }
                 if problem.code == ProblemCode::Overloaded {
                     shared.overloads.fetch_add(1, Ordering::Relaxed);
+                    round.met_overload = true;
                     sleep(problem.retry_after).await;
                 }
             }
@@ -99,21 +108,27 @@ impl Client {
             .unwrap_or_else(|_| Err(self.0.routes.borrow().view.unknown(begun.elapsed(), obstacle)))
     }
 
-    /// The best usable replica that has not been `tried` in this round.
-    async fn pick(&self, tried: &mut Vec<ReplicaId>) -> Result<(ReplicaId, Channel), Error> {
+    /// The best usable replica that has not been tried in this round. When none is left, it asks
+    /// for a connection to one more, and begins a new round.
+    async fn pick(&self, round: &mut Round) -> Result<(ReplicaId, Channel), Error> {
         loop {
             let mut routes = self.0.routes.clone();
             let untried = {
                 let known = |it: &Routes| !it.channels.is_empty() || it.view.denial().is_some();
                 let routes = routes.wait_for(known).await.expect("the driver outlives its client");
                 routes.view.denial().map_or(Ok(()), Err)?;
-                routes.channels.iter().find(|(id, _)| !tried.contains(id)).cloned()
+                routes.channels.iter().find(|(id, _)| !round.tried.contains(id)).cloned()
             };
+            let needed = round.tried.len() + 1;
+            if needed > KEPT && (untried.is_some() || !round.met_overload) {
+                self.0.shared.replicas_needed.fetch_max(needed, Ordering::Relaxed);
+                self.nudge();
+            }
             if let Some((id, channel)) = untried {
-                tried.push(id);
+                round.tried.push(id);
                 return Ok((id, channel));
             }
-            tried.clear();
+            *round = Round::default();
             sleep(ROUND_PAUSE).await;
         }
     }

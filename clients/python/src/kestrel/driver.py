@@ -107,16 +107,22 @@ class Driver:
         return [batch.ends[index] for index in range(len(requests))]
 
     def read(self, method: str, request: Message, reply: type[M], deadline_s: float) -> M:
-        """Makes a call that changes nothing, on one replica after another until the deadline."""
+        """Makes a call that changes nothing, on one replica after another until the deadline.
+
+        When all that are connected have failed it, it has the route connect to one more.
+        """
         deadline, asked = time.monotonic() + deadline_s, set[int]()
-        obstacle = "no replica has answered"
+        obstacle, met_overload = "no replica has answered", False
         while time.monotonic() < deadline:
             with self._lock:
                 if error := self._hopeless():
                     raise error
                 replica = next((it for it in self._route.usable() if it.id not in asked), None)
+                # Under overload waiting may help, and more connections would only add to it.
+                if replica or not met_overload:
+                    self._route.keep(time.monotonic(), len(asked) + 1)
                 if not replica:
-                    asked.clear()
+                    asked, met_overload = set(), False
                     self._got_gateway.wait(ROUND_PAUSE_S)
                     continue
                 asked.add(replica.id)
@@ -127,6 +133,7 @@ class Driver:
                 return attempt.result()
             else:
                 obstacle = f"replica {replica.id} said: {attempt.details()}"
+                met_overload |= _problem(attempt) == "overloaded"
                 time.sleep(_retry_after(attempt))
         raise self._unknown(obstacle)
 

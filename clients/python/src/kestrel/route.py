@@ -15,6 +15,8 @@ SAMPLES, SURVEY_PAUSE_S, PING_INTERVAL_S = 5, 0.1, 20.0
 # A replica that was too far to keep is measured again after this long, or up to twice as long.
 SURVEY_INTERVAL_S = 600.0
 BETTER_BY_S = 0.0015
+# The gateway and a spare. More are kept for a while after a read last needed them.
+KEPT, KEPT_FOR_READS_S = 2, 10.0
 MISSED_KEEP_ALIVE_S = 0.075
 TIMEOUT_MIN_S, TIMEOUT_MAX_S, HALF_LIFE_S = 0.17, 4.0, 2.0
 DEPARTURES_IN_A_ROW, DEPARTURE_INTERVAL_S = 3, 2.0
@@ -129,6 +131,8 @@ class Route:
         self._reconnect_spread_s = 0.0
         # When it last had both a gateway and a spare.
         self._whole_at = now
+        # Until when reads need the nearest so many replicas.
+        self._needed_until = dict[int, float]()
 
     def usable(self) -> list[Replica]:
         """The replicas that may be asked, the gateway first."""
@@ -138,6 +142,10 @@ class Route:
     def is_relied_on(self, now: float, replica: Replica) -> bool:
         """Whether the batches that a replica holds are better left with it than sent elsewhere."""
         return replica.is_usable() and (replica is self.gateway or replica.probation_until <= now)
+
+    def keep(self, now: float, replicas: int) -> None:
+        """A read needs streams to this many replicas. Transfers stay where they are."""
+        self._needed_until[replicas] = now + KEPT_FOR_READS_S
 
     def opened(self, now: float, replica: Replica) -> None:
         """The stream is open and has been pinged. It is usable from its first response."""
@@ -200,21 +208,23 @@ class Route:
         self.gateway = min(self.usable(), key=rank, default=None)
 
     def _wanted(self, now: float) -> set[int]:
-        """The gateway, a spare, and any replica that would be better if it served."""
+        """The gateway, a spare, what reads need, and any that would be better if it served."""
         if not self.gateway:
             return {replica.id for replica in self.replicas}
         wanted, sound = {self.gateway.id}, list[Replica]()
+        kept = max([KEPT, *(count for count, until in self._needed_until.items() if now < until)])
         for replica in sorted(self.replicas, key=Replica.cost):
-            if len(sound) == 2:
+            if len(sound) == kept:
                 break
             # Every client of a replica that failed needs a new spare at the same moment.
             is_new = replica.stream is Stream.CLOSED and not replica.trouble
-            if not is_new or self._whole_at + self._reconnect_spread_s * self._spread <= now:
+            can_wait = is_new and len(sound) < KEPT
+            if not can_wait or self._whole_at + self._reconnect_spread_s * self._spread <= now:
                 wanted.add(replica.id)
             is_up = replica.is_listed and replica.trouble in (None, CONNECTING)
             if is_up and replica.round_trips and replica.probation_until <= now:
                 sound.append(replica)
-        if sum(replica.is_usable() for replica in sound) == 2:
+        if sum(replica.is_usable() for replica in sound[:KEPT]) == KEPT:
             self._whole_at = now
         elif len(usable := self.usable()) > 1:
             wanted.add(usable[1].id)

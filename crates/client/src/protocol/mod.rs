@@ -13,7 +13,7 @@ mod route;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU8, AtomicU64, Ordering},
+        atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -23,13 +23,13 @@ use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId, Request};
 use parking_lot::Mutex;
 
 pub use self::inbox::{Completion, Decision, Sink};
-pub(crate) use self::outbox::BATCHES_MAX;
 use self::{
     inbox::{Draft, Inbox},
     linger::Linger,
     outbox::Outbox,
     route::{Action, Route},
 };
+pub(crate) use self::{outbox::BATCHES_MAX, route::KEPT};
 use crate::{
     error::{Delay, Error, Obstacle, Trouble, Troubles},
     options::Options,
@@ -68,6 +68,8 @@ pub struct Shared {
     pub(crate) token: Arc<AtomicU64>,
     /// One bit for each replica that a read has waited long for.
     pub(crate) doubted: AtomicU8,
+    /// The most replicas that any read has needed since the protocol last looked.
+    pub(crate) replicas_needed: AtomicUsize,
     pub(crate) overloads: AtomicU64,
     pub(crate) failovers: AtomicU64,
     pub(crate) send_interval_us_max: AtomicU64,
@@ -81,6 +83,7 @@ impl Shared {
             token,
             inbox: Mutex::new(Inbox::new(options.deadline)),
             doubted: AtomicU8::new(0),
+            replicas_needed: AtomicUsize::new(0),
             overloads: AtomicU64::new(0),
             failovers: AtomicU64::new(0),
             send_interval_us_max: AtomicU64::new(0),
@@ -295,6 +298,9 @@ impl Protocol {
             if self.route.replica(id).doubt(now) {
                 self.send(id, Vec::new());
             }
+        }
+        if let needed @ 1.. = self.shared.replicas_needed.swap(0, Ordering::Relaxed) {
+            self.route.keep(now, needed);
         }
         let (before, mut actions) = (self.route.current(), Vec::new());
         let wake_at = self.route.poll(now, &mut actions);

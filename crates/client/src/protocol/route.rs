@@ -4,6 +4,9 @@
 //! it keeps a warm spare and the usable replica through which a transfer takes least time, and keeps
 //! trying any that would be better. That is the nearest one, unless replicas are down.
 //!
+//! A read that those two cannot answer, as when both lack history, has it keep one more at a time.
+//! Transfers stay where they are meanwhile.
+//!
 //! A replica's failure is noticed by thousands of clients at once. Only those that have nowhere to
 //! send dial at once; the others each pick a moment of their own to replace what they lost.
 
@@ -26,7 +29,9 @@ use crate::error::Trouble;
 /// that members use the best one, so a wide margin would cost them more than its own width.
 const BETTER_BY: Duration = Duration::from_micros(1500);
 /// The best replica and a spare.
-const KEPT: usize = 2;
+pub(crate) const KEPT: usize = 2;
+/// More are kept for this long after a read last needed them. It outlasts one attempt of a read.
+const KEPT_FOR_READS: Duration = Duration::from_secs(10);
 
 /// A replica's cost, with its id to break ties: pongs that are read at one moment measure alike.
 type Distance = (Duration, ReplicaId);
@@ -43,6 +48,8 @@ pub(crate) struct Route {
     replace_within: Duration,
     /// Since when it has had fewer sound replicas than it keeps.
     short_since: Option<Instant>,
+    /// Entry `n` says until when reads need the nearest `n + 1` replicas.
+    needed_until: [Option<Instant>; REPLICAS_MAX],
     /// How things stood at the last [`Route::take_changed`].
     shown: Shown,
 }
@@ -61,6 +68,7 @@ impl Route {
             spread,
             replace_within: Duration::ZERO,
             short_since: None,
+            needed_until: [None; _],
             shown: Shown::default(),
         }
     }
@@ -130,6 +138,11 @@ impl Route {
         }
     }
 
+    /// A read needs connections to this many replicas, which is at least one.
+    pub(crate) fn keep(&mut self, now: Instant, replicas: usize) {
+        self.needed_until[replicas.min(REPLICAS_MAX) - 1] = Some(now + KEPT_FOR_READS);
+    }
+
     /// Brings the route up to date, and returns when to call again.
     pub(crate) fn poll(
         &mut self,
@@ -151,7 +164,11 @@ impl Route {
             self.short_since.map(|since| since + self.replace_within.mul_f64(self.spread));
         let replace_at = replace_at.filter(|at| now < *at);
         wake = [wake, stranded_at.filter(|at| now < *at), replace_at].into_iter().flatten().min();
-        let reach = self.reach(now);
+        let needed = |(count, until): (usize, Option<Instant>)| Some((count, until?));
+        let needed = (1..).zip(self.needed_until).filter_map(needed);
+        let needed = needed.filter(|(_, until)| now < *until).max();
+        wake = wake.into_iter().chain(needed.map(|(_, until)| until)).min();
+        let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
@@ -181,17 +198,17 @@ impl Route {
         last.misses_at().filter(|_| usable.next().is_none() && is_suspect)
     }
 
-    /// The distance of the spare. Replicas beyond it are not worth a connection: when a replica
-    /// fails, its clients should not all shake hands with every other.
-    fn reach(&self, now: Instant) -> Distance {
-        let mut nearest = [FARTHEST; KEPT];
+    /// The distance of the last replica that is `kept`. Those beyond it are not worth a connection:
+    /// when a replica fails, its clients should not all shake hands with every other.
+    fn reach(&self, now: Instant, kept: usize) -> Distance {
+        let nearest = &mut [FARTHEST; REPLICAS_MAX][..kept];
         for (id, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
             if !replica.is_on_probation() {
-                nearest[KEPT - 1] = nearest[KEPT - 1].min((replica.cost(), id));
+                nearest[kept - 1] = nearest[kept - 1].min((replica.cost(), id));
                 nearest.sort_unstable();
             }
         }
-        nearest[KEPT - 1]
+        nearest[kept - 1]
     }
 
     /// Moves to the best replica if the current one is unusable or clearly worse.

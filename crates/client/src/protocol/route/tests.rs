@@ -334,3 +334,16 @@ fn it_connects_in_the_end_however_slow_a_crowd_makes_the_handshake() {
     }
     panic!("every handshake was given up before it could end");
 }
+
+#[test]
+fn it_keeps_more_replicas_only_while_reads_need_them_and_sends_as_before() {
+    let mut world = World::settled();
+    for (needed, connected) in [(3, &[0, 1, 2][..]), (4, &[0, 1, 2, 3]), (9, &[0, 1, 2, 3])] {
+        world.route.keep(world.now, needed);
+        world.wake_at = Some(world.now);
+        world.run(9_000);
+        assert_eq!((&world.connected()[..], world.route.current()), (connected, Some(NEAREST)));
+    }
+    world.run(1_010);
+    assert_eq!(world.connected(), [1, 2]);
+}

@@ -1,0 +1,112 @@
+//! Every read finds the one replica that has the history, however many nearer ones lack it.
+//!
+//! A real replica fills in a test's short history at once. So a proxy stands before each of the
+//! nearest, passes on their streams and their reads of the state, and refuses what needs the history.
+
+use std::{convert::Infallible, fs, time::Duration};
+
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_client::{Client, Freshness, Options, Period, Profile};
+use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_types::{Height, MemberId, Place, ReplicaId, Seq};
+use kestrel_wan::Delays;
+use tonic::{
+    Status,
+    body::Body,
+    codegen::http::Request,
+    transport::{
+        Certificate, Channel, ClientTlsConfig, Identity, Server, ServerTlsConfig,
+        server::TcpIncoming,
+    },
+};
+use tower::ServiceExt;
+
+use crate::{BANK, PAYER, commands::kestrel, pay, spec};
+
+const READS_OF_HISTORY: [&str; 6] =
+    ["GetRequest", "GetReceipt", "GetStatement", "Feed", "ReadLog", "ExportHistory"];
+/// Long enough for a new client to measure all replicas, and to hang up on all but two.
+const SURVEY: Duration = Duration::from_secs(4);
+/// Three connections are opened in turn, and each takes under a second.
+const DEADLINE: Duration = Duration::from_secs(20);
+
+/// Starts a proxy for the replica at `address`, and returns the proxy's address.
+async fn without_history(cluster: &Cluster, id: ReplicaId, address: &str) -> String {
+    let trust = ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(&cluster.profile().ca_certificate))
+        .domain_name(Profile::server_name(id));
+    let replica = Channel::from_shared(format!("https://{address}")).unwrap().tls_config(trust);
+    let replica = replica.unwrap().connect().await.unwrap();
+    let forward = tower::service_fn(move |call: Request<Body>| {
+        let replica = replica.clone();
+        async move {
+            let method = call.uri().path().rsplit('/').next().unwrap_or_default();
+            if READS_OF_HISTORY.contains(&method) {
+                let problem = Problem::new(ProblemCode::HistoryMissing, "it is being rebuilt");
+                return Ok::<_, Infallible>(Status::from(problem).into_http());
+            }
+            if method == "ExportSnapshot" {
+                // A backup of a real ledger outlasts its client's survey too.
+                tokio::time::sleep(SURVEY / 2).await;
+            }
+            let response = replica.oneshot(call).await;
+            Ok(response.unwrap_or_else(|error| Status::from_error(error.into()).into_http()))
+        }
+    });
+    let [certificate, key] =
+        ["tls.pem", "tls.key"].map(|name| fs::read(cluster.replica_dir(id).join(name)).unwrap());
+    let identity = ServerTlsConfig::new().identity(Identity::from_pem(certificate, key));
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
+    let address = incoming.local_addr().unwrap().to_string();
+    let server = Server::builder().tls_config(identity).unwrap();
+    tokio::spawn(server.serve_with_incoming(forward, incoming));
+    address
+}
+
+/// Five replicas, and a profile in which all lack the history but the farthest from site 0.
+async fn launch() -> (Cluster, Profile) {
+    let spec = Spec { network: Delays::reference().into(), ..spec(5) };
+    let cluster = Cluster::launch(spec).await.unwrap();
+    let farthest = cluster.ids().max_by_key(|id| Delays::reference().one_way(0, id.index()));
+    let mut profile = cluster.profile_at(0);
+    for id in cluster.ids().filter(|id| Some(*id) != farthest) {
+        let replica = &mut profile.replicas[id.index()];
+        replica.address = without_history(&cluster, id, &replica.address).await;
+    }
+    (cluster, profile)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_read_finds_the_replica_that_has_the_history() {
+    let (cluster, profile) = launch().await;
+    let paid = cluster.client(BANK).unwrap().submit(7, Seq(1), pay(5)).await.unwrap();
+    let settled_client = async |member| {
+        let options = Options { deadline: DEADLINE, ..Options::default() };
+        let client = Client::new(&profile, cluster.key(member).unwrap(), options).unwrap();
+        client.ready().await.unwrap();
+        tokio::time::sleep(SURVEY).await;
+        client
+    };
+    let (bank, operator, fresh) = (BANK, MemberId::OPERATOR, Freshness::Linearizable);
+    let reads = tokio::join!(
+        async { settled_client(bank).await.status(7, Seq(1), fresh).await.map(drop) },
+        async { settled_client(bank).await.receipt(paid.place).await.map(drop) },
+        async {
+            settled_client(bank).await.statement(PAYER, Period::default(), fresh).await.map(drop)
+        },
+        async { settled_client(bank).await.feed(Place::default()).next().await.map(drop) },
+        async { settled_client(operator).await.log(Height(1), None).await.map(drop) },
+    );
+    assert_eq!(<[_; 5]>::from(reads), [const { Ok(()) }; 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_finds_the_replica_that_has_the_history() {
+    let (cluster, profile) = launch().await;
+    let paid = cluster.client(BANK).unwrap().submit(7, Seq(1), pay(5)).await.unwrap();
+    fs::write(cluster.dir().join("cluster.toml"), profile.to_toml()).unwrap();
+    let (out, deadline_ms) = (cluster.dir().join("backup"), DEADLINE.as_millis());
+    let words = format!("backup --out {} --deadline-ms {deadline_ms}", out.display());
+    let (exit, json) = tokio::task::block_in_place(|| kestrel(&cluster, &words));
+    assert!(exit == 0 && json["height"].as_u64() >= Some(paid.place.height.0), "{json}");
+}
