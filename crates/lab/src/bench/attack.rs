@@ -47,7 +47,7 @@ const ABORT_DATA_BYTES: u64 = 3_000_000_000;
 /// The newcomers are these many members, who have sent nothing before.
 const NEWCOMERS: u64 = 64;
 const NEWCOMER_INTERVAL: Duration = Duration::from_secs(1);
-/// A newcomer waits this long before it tries again on a new connection, and then twice as long.
+/// A newcomer waits this long before it tries again on a new connection.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Lets the last measured transfers be answered before their gateway is restarted.
@@ -309,19 +309,14 @@ impl<'a> Assault<'a> {
         let request = [Request { seq: Seq(nth + 1), operation: attack::unknown_release() }];
         let attempt = async || {
             let line = self.cluster.direct(id, &self.cluster.key(member)?)?;
-            anyhow::Ok(line.submit(id.0.into(), &request).await?)
+            anyhow::Ok(timeout(NEWCOMER_TIMEOUT, line.submit(id.0.into(), &request)).await??)
         };
-        let (began, mut retries, mut limit) = (Instant::now(), 0, NEWCOMER_TIMEOUT);
-        loop {
-            match timeout(limit, attempt()).await {
-                Ok(Ok(answers)) if matches!(answers[..], [Answer::Final(..)]) => {
-                    return (began.elapsed().as_millis() as u64, retries);
-                }
-                Ok(_) => sleep(RETRY_PAUSE).await,
-                Err(_) => limit *= 2,
-            }
+        let (began, mut retries) = (Instant::now(), 0);
+        while !matches!(attempt().await.as_deref(), Ok([Answer::Final(..)])) {
             retries += 1;
+            sleep(RETRY_PAUSE).await;
         }
+        (began.elapsed().as_millis() as u64, retries)
     }
 
     /// Notes the replicas' memory, and ends when the attack must.
