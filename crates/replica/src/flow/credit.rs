@@ -5,9 +5,10 @@
 //! share the rest. The result is one number, the *credit* for each unit of weight. Every response
 //! tells members theirs, so a client that obeys it is not refused, and keeps its own excess.
 //!
-//! A batch counts against the credit until it is final, and against the memory until it is answered.
-//! For a repeat that is later. Copies that a client left behind when it failed over may wait long
-//! for the history, and must not keep out what that client sends once it is back.
+//! A batch counts against the credit until it is final. A repeat then waits for the history, and until
+//! it is answered it counts against the memory and against the whole budget. So a storm of retries is
+//! refused before it has cost an execution. The credit would be too tight a bound for that: the copies
+//! that a client left behind when it failed over would keep out what it sends once it is back.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -43,7 +44,10 @@ pub(crate) struct Credits {
 #[derive(Clone, Copy, Default)]
 struct Holding {
     weight: u64,
+    /// Those that are not yet final.
     transfers: u64,
+    /// Those that are final, and wait for the history.
+    resolving: u64,
     bytes: usize,
 }
 
@@ -71,13 +75,18 @@ impl Credits {
         let held = held.unwrap_or_default();
         // No member gets more memory than it leaves free (Choudhury and Hahne, 1998).
         if held.transfers >= REFUSED_AT * weight * self.credit
+            || held.resolving >= REFUSED_AT * self.budget
             || held.bytes + self.bytes >= self.bytes_max
         {
             return false;
         }
         let bytes = bytes + BATCH_OVERHEAD_BYTES;
-        let held =
-            Holding { weight, transfers: held.transfers + transfers, bytes: held.bytes + bytes };
+        let held = Holding {
+            weight,
+            transfers: held.transfers + transfers,
+            bytes: held.bytes + bytes,
+            ..held
+        };
         self.members.insert(member, held);
         self.bytes += bytes;
         self.admitted += transfers;
@@ -90,13 +99,15 @@ impl Credits {
 
     /// Takes note that a batch has left the pipeline.
     pub(crate) fn on_final(&mut self, member: MemberId, transfers: u64) {
-        self.members.get_mut(&member).expect("only what was admitted is final").transfers -=
-            transfers;
+        let held = self.members.get_mut(&member).expect("only what was admitted is final");
+        held.transfers -= transfers;
+        held.resolving += transfers;
     }
 
-    /// Frees a final batch's memory, now that it is answered.
-    pub(crate) fn release(&mut self, member: MemberId, bytes: usize) {
+    /// Stops counting a final batch, now that it is answered.
+    pub(crate) fn release(&mut self, member: MemberId, transfers: u64, bytes: usize) {
         let held = self.members.get_mut(&member).expect("only what was admitted is released");
+        held.resolving -= transfers;
         held.bytes -= bytes + BATCH_OVERHEAD_BYTES;
         self.bytes -= bytes + BATCH_OVERHEAD_BYTES;
         if held.bytes == 0 {
@@ -181,7 +192,7 @@ mod tests {
         );
         assert!(credits.admit(MemberId(4), 1, 1, 20));
         credits.on_final(MemberId(4), 1);
-        credits.release(MemberId(4), 20);
+        credits.release(MemberId(4), 1, 20);
         assert!(!credits.members.contains_key(&MemberId(4)));
     }
 }

@@ -97,6 +97,6 @@ impl Gateway {
     }
 
     fn release(&mut self, batch: &Submission) {
-        self.credits.release(batch.member, batch.size());
+        self.credits.release(batch.member, batch.transfers.into(), batch.size());
     }
 }

@@ -33,6 +33,9 @@ use crate::{
     members::Members,
 };
 
+/// Several periods of a replica's heartbeat and of its tick.
+const START_SPREAD: Duration = ms(100);
+
 /// What a timed cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -51,6 +54,9 @@ pub struct Setup {
     pub members: u64,
     /// Draws their traffic.
     pub seed: u64,
+    /// Draws when each replica starts and when the script begins, and so how their timers fall
+    /// against each other. With `None` all start at the same moment.
+    pub start_seed: Option<u64>,
 }
 
 impl Default for Setup {
@@ -65,6 +71,7 @@ impl Default for Setup {
             cores: u32::from(u8::MAX),
             members: 0,
             seed: 0,
+            start_seed: None,
         }
     }
 }
@@ -112,11 +119,6 @@ pub fn transfer() -> Transfer {
 }
 
 impl Cluster {
-    /// A cluster with the default [`Setup`] but for its tuning.
-    pub fn new(tuning: &Tuning) -> Self {
-        Self::with(Setup { tuning: tuning.clone(), ..Setup::default() })
-    }
-
     /// A new cluster that has had time to place its leader, and whose members are connected.
     pub fn with(setup: Setup) -> Self {
         let (replicas, costs) = (setup.delays.sites(), setup.costs);
@@ -138,8 +140,13 @@ impl Cluster {
             results: Results::default(),
             setup,
         };
-        (0..replicas).for_each(|site| cluster.wake(site, Duration::ZERO));
-        cluster.run(ms(5000), |_| {});
+        let mut dice = cluster.setup.start_seed.map(Dice::new);
+        let mut delay = || dice.as_mut().map_or(Duration::ZERO, |it| it.up_to(START_SPREAD));
+        for site in 0..replicas {
+            cluster.pause(site, delay());
+            cluster.wake(site, Duration::ZERO);
+        }
+        cluster.run(ms(5000) + delay(), |_| {});
         cluster.connect_members();
         cluster
     }
@@ -172,6 +179,14 @@ impl Cluster {
     ) -> usize {
         let request = Request { seq: Seq(0), operation };
         let client = ClientId { member: MemberId(member), number: workers::UNCOUNTED };
+        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
+    }
+
+    /// Gives a replica a batch in which all requests but the first repeat that one's number.
+    pub fn submit_repeats(&mut self, site: usize, member: u64, requests: u64) -> usize {
+        let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer()) };
+        let client = ClientId { member: MemberId(member), number: u64::MAX };
         let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
         self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
     }

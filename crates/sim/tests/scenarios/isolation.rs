@@ -1,16 +1,16 @@
 //! Ways in which one member's flood could reach everybody else.
 
-use kestrel_replica::{Freshness, Tuning};
+use kestrel_replica::{Freshness, Reply, Retry, Tuning};
 use kestrel_sim::timed::{Cluster, transfer};
 use kestrel_types::{LINKED_TRANSFERS_MAX, Operation};
 
-use crate::{MS, assert_within, trickle, worst_latency};
+use crate::{MS, assert_within, launch, trickle, worst_latency};
 
 const FLOODER: u64 = 99;
 
 /// A cluster that takes 50,000 transfers a second.
 fn slow_cluster(tuning: &Tuning) -> Cluster {
-    let mut cluster = Cluster::new(tuning);
+    let mut cluster = launch(tuning);
     cluster.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
     cluster.run(1000 * MS, trickle);
     cluster
@@ -85,7 +85,7 @@ fn a_read_whose_barrier_was_lost_does_not_wait_behind_a_flood() {
 /// All that a gateway holds reaches each new leader at once.
 #[test]
 fn an_outage_does_not_let_light_members_pile_up_without_bound() {
-    let mut cluster = Cluster::new(&Tuning::default());
+    let mut cluster = launch(&Tuning::default());
     cluster.sites[6].cut_off = true;
     cluster
         .run(9000 * MS, |cluster| _ = cluster.submit(6, cluster.now.as_millis() as u64 % 900, 20));
@@ -116,5 +116,30 @@ fn a_member_that_retries_one_small_batch_through_an_outage_is_never_refused() {
         let attempt = cluster.submit(6, MODEST, 4);
         cluster.run(3000 * MS, |it| _ = it.submit(6, 100 + it.now.as_millis() as u64 % 50, 100));
         assert_eq!(cluster.calls[attempt].reply, None);
+    }
+}
+
+/// So a storm of retries is refused before it has cost an execution, and cannot fill the memory.
+#[test]
+fn a_repeat_counts_until_the_history_has_answered_it() {
+    // One batch of ten fills a gateway: by its bytes, or by being twice its budget.
+    let by_bytes = Tuning { gateway_bytes_max: 1, ..Tuning::default() };
+    for tuning in [by_bytes, Tuning { gateway_transfers_max: 5, ..Tuning::default() }] {
+        let mut cluster = launch(&tuning);
+        cluster.hold_up_resolver(6, 2000 * MS);
+        let repeat = cluster.submit_repeats(6, 1, 10);
+        cluster.run(1000 * MS, |_| {});
+        assert_eq!(cluster.status(6).final_header.requests_total, 10);
+        assert_eq!(cluster.calls[repeat].reply, None);
+
+        let meanwhile = cluster.submit(6, 1, 10);
+        cluster.run(1500 * MS, |_| {});
+        let reply = &cluster.calls[meanwhile].reply;
+        assert!(matches!(reply, Some((Reply::Retry(_, Retry::Overloaded(_)), _))), "{reply:?}");
+        assert!(cluster.calls[repeat].latency().is_some());
+
+        let afterwards = cluster.submit(6, 1, 10);
+        cluster.run(1000 * MS, |_| {});
+        assert!(cluster.calls[afterwards].latency().is_some());
     }
 }

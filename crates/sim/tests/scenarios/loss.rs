@@ -3,7 +3,7 @@
 use kestrel_sim::timed::{Cluster, Packets, Setup};
 use kestrel_wan::{Delays, Loss};
 
-use super::{Duration, MS};
+use super::{Duration, MS, seed};
 
 const GIGABIT: u64 = 125_000_000;
 const SINGLY: Packets = Packets {
@@ -27,7 +27,7 @@ fn excess(delays: Delays, packets: Packets) -> [Duration; 2] {
 /// How far the worst site's p99 and p99.9 are above the floor.
 fn excess_with_uplink(delays: Delays, packets: Packets, uplink: u64) -> [Duration; 2] {
     let floor = delays.floor(7).wait;
-    let setup = Setup { delays, packets: Some(packets), members: 70, ..Setup::default() };
+    let setup = Setup { delays, packets: Some(packets), members: 70, ..seed::setup() };
     let mut cluster = Cluster::with(setup);
     cluster.sites.iter_mut().for_each(|site| site.uplink = Some(uplink));
     let term = cluster.status(0).term;
@@ -50,17 +50,15 @@ fn excess_with_uplink(delays: Delays, packets: Packets, uplink: u64) -> [Duratio
 fn single_losses_cost_next_to_nothing() {
     let rare = Packets { loss: Loss { share: 0.001, ..SINGLY.loss }, ..SINGLY };
     let cases = networks().map(|delays| (delays, SINGLY));
-    for (delays, packets) in cases.into_iter().chain([(Delays::reference(), rare)]) {
-        let [p99, p999] = excess(delays, packets);
-        assert!(p99 <= 15 * MS && p999 <= 35 * MS);
-    }
+    let cases = cases.into_iter().chain([(Delays::reference(), rare)]);
+    let all = Vec::from_iter(cases.map(|(delays, packets)| excess(delays, packets)));
+    assert!(all.iter().all(|[p99, p999]| *p99 <= 15 * MS && *p999 <= 35 * MS), "{all:?}");
 }
 
 #[test]
 fn outages_of_one_path_cost_a_detour() {
-    for delays in networks() {
-        assert!(excess(delays, IN_BURSTS)[0] <= 25 * MS);
-    }
+    let p99s = networks().map(|delays| excess(delays, IN_BURSTS)[0]);
+    assert!(p99s.iter().all(|p99| *p99 <= 25 * MS), "{p99s:?}");
 }
 
 /// This also shows that the losses are real: the shortest round trip to the leader is 48 ms.
@@ -87,7 +85,7 @@ fn copies_give_way_on_a_link_that_is_narrower_than_the_replicas_were_told() {
 /// Blocks alone are 6 MB a second. A tenth of one second's may be repaired needlessly each time.
 #[test]
 fn a_passing_delay_does_not_drive_the_load_back_to_the_streams() {
-    let setup = Setup { packets: Some(SINGLY), members: 70, ..Setup::default() };
+    let setup = Setup { packets: Some(SINGLY), members: 70, ..seed::setup() };
     let mut cluster = Cluster::with(setup);
     cluster.run(1000 * MS, |cluster| cluster.offer(60_000));
     let before = cluster.stream_bytes();
@@ -96,5 +94,6 @@ fn a_passing_delay_does_not_drive_the_load_back_to_the_streams() {
         cluster.run(300 * MS, |cluster| cluster.offer(60_000));
     }
     let bytes = cluster.stream_bytes() - before;
+    println!("{bytes} bytes");
     assert!(bytes <= 3 * 600_000, "{bytes}");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_sim::timed::{Cluster, Costs, Payment, Setup};
 
-use crate::{MS, assert_within};
+use crate::{MS, assert_within, seed};
 
 const MEMBERS: u64 = 210;
 /// The smallest member. It sits at site 0, which is one of the two farthest.
@@ -16,7 +16,7 @@ const FLOODER: u64 = MEMBERS;
 fn large() -> Setup {
     let half = Duration::from_nanos(500);
     let costs = Costs { execute: half, archive: half, ..Costs::MEASURED };
-    Setup { costs, cores: 8, members: MEMBERS, ..Setup::default() }
+    Setup { costs, cores: 8, members: MEMBERS, ..seed::setup() }
 }
 
 /// Machines with two cores, which execute 100,000 a second.
@@ -225,7 +225,7 @@ fn members_leave_a_gateway_whose_protocol_thread_is_stuck() {
 /// The member's gateway dies with a transfer ordered, so its spare gets a repeat.
 #[test]
 fn members_leave_a_gateway_whose_history_is_stuck() {
-    let mut cluster = Cluster::with(Setup { members: 1, ..Setup::default() });
+    let mut cluster = Cluster::with(Setup { members: 1, ..seed::setup() });
     let (gateway, round_trips) = (cluster.site_of(1), cluster.status(cluster.site_of(1)).peers);
     let farthest = round_trips.iter().max_by_key(|peer| peer.round_trip).unwrap().id.index();
     for site in (0..7).filter(|site| *site != farthest) {

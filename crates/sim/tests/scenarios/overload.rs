@@ -6,16 +6,17 @@ use kestrel_sim::timed::{
     overload::{self, Overload},
 };
 
-use crate::MS;
+use crate::{MS, seed};
 
 fn recovers(costs: Costs, overload: impl FnOnce(Setup) -> Overload) {
-    let setup = Setup { costs, cores: 2, members: 900, ..Setup::default() };
+    let setup = Setup { costs, cores: 2, members: 900, ..seed::setup() };
     assert_eq!(overload(setup).run().err(), None);
 }
 
 #[test]
 fn forty_seeds_recover() {
-    assert_eq!(run_each(0..40, overload::run_seed, |_| {}).failures, []);
+    let first = 40 * seed::seed();
+    assert_eq!(run_each(first..first + 40, overload::run_seed, |_| {}).failures, []);
 }
 
 /// Batches wait for seconds. Clients that took that for a fault would send everything again.
@@ -49,7 +50,7 @@ fn late_keep_alives_cause_no_storm_of_failovers() {
 #[test]
 fn slow_lookups_cause_no_storm_of_repeats() {
     let costs = Costs { lookup: 2500 * MS, ..Costs::MEASURED };
-    let mut cluster = Cluster::with(Setup { costs, members: 1, ..Setup::default() });
+    let mut cluster = Cluster::with(Setup { costs, members: 1, ..seed::setup() });
     let term = cluster.status(0).term;
     cluster.pay(1, 10 * 1024);
     cluster.run(40 * MS, |_| {});
