@@ -15,6 +15,7 @@ mod cpu;
 mod dice;
 mod host;
 mod keys;
+mod links;
 mod machine;
 mod marks;
 mod members;

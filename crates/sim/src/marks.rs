@@ -131,6 +131,26 @@ marks! {
     ReceiptVerified,
     /// A replica was sent votes or a certificate that their signers had not made.
     Forgery,
+    /// The transport delivered an ordered message from a datagram that its sender had sent.
+    DatagramWasFirst,
+    /// The same, from one that a third replica had relayed.
+    RelayWasFirst,
+    /// Either, for a message that is longer than a datagram.
+    Reassembled,
+    /// A datagram came while copies were being sent and the replica had no room.
+    DatagramWithoutRoom,
+    /// A stream was given a message that datagrams had not delivered.
+    RepairedByStream,
+    /// A stream brought an ordered message that datagrams had delivered after all.
+    NeedlessRepair,
+    /// A stream filled a gap behind which whole messages were waiting.
+    ReleasedBehindGap,
+    /// A stream ended with messages that it had not delivered.
+    LostWithStream,
+    /// A stream opened while its receiver was still reading the one before.
+    StreamReplaced,
+    /// A path for datagrams fell silent and was closed.
+    PathTimedOut,
     /// A majority made progress while the other replicas kept their faults.
     MajorityAlone,
 }

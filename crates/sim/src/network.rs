@@ -90,6 +90,27 @@ impl Network {
         [Some(arrival), again.then(|| arrival + dice.spread(us(100), ms(2000)))]
     }
 
+    /// When a segment of a TCP connection arrives, unless a cut holds it up. A loss costs a round trip.
+    pub(crate) fn arrival_with_repair(
+        &mut self,
+        (from, to): (ReplicaId, ReplicaId),
+        now: Moment,
+        dice: &mut Dice,
+    ) -> Moment {
+        let (round_trip, link) = (self.round_trip(from, to), self.link(from, to));
+        let repair = round_trip * u32::from(dice.chance(link.weather.loss));
+        now.max(link.clogged_until) + link.delay + dice.up_to(link.weather.jitter) + repair
+    }
+
+    pub(crate) fn round_trip(&self, one: ReplicaId, other: ReplicaId) -> Duration {
+        self.0[one.index()][other.index()].delay + self.0[other.index()][one.index()].delay
+    }
+
+    /// Whether a link is neither cut nor clogged.
+    pub(crate) fn passes(&self, from: ReplicaId, to: ReplicaId, now: Moment) -> bool {
+        !self.is_cut(from, to, now) && self.0[from.index()][to.index()].clogged_until <= now
+    }
+
     pub(crate) fn is_cut(&self, from: ReplicaId, to: ReplicaId, now: Moment) -> bool {
         now < self.0[from.index()][to.index()].cut_until
     }

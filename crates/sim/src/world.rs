@@ -12,6 +12,7 @@ use crate::{
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     dice::{Dice, ms},
     keys::Keys,
+    links::{LinkStep, Links},
     machine::{Death, Machine},
     members::Step,
     nemesis::{Fault, Nemesis},
@@ -35,6 +36,7 @@ pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 pub(crate) enum Happening {
     Deliver(Box<Envelope>),
     Reconnect { from: ReplicaId, to: ReplicaId },
+    Links(LinkStep),
     Run { replica: ReplicaId, life: u32, lane: Lane },
     Start { replica: ReplicaId, life: u32 },
     Die { replica: ReplicaId, life: u32, death: Death },
@@ -56,6 +58,8 @@ pub(crate) struct World {
     pub(crate) phase: Phase,
     pub(crate) keys: Arc<Keys>,
     pub(crate) network: Network,
+    /// In the seeds that run the production transport.
+    pub(crate) transports: Option<Links>,
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
     pub(crate) real_clients: RealClients,
@@ -102,6 +106,7 @@ impl World {
             agenda: Agenda::new(),
             phase: Phase::Storm,
             network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
+            transports: Links::draw(seed, replicas),
             machines: (0..replicas).map(|_| new_machine(&mut dice)).collect(),
             clients,
             real_clients: RealClients::new(replicas),
@@ -130,6 +135,9 @@ impl World {
             self.agenda.after(self.dice.up_to(ms(50)), Happening::Start { replica, life: 0 });
         }
         self.agenda.after(ms(0), Happening::Review);
+        if self.transports.is_some() {
+            self.agenda.after(ms(0), Happening::Links(LinkStep::Review));
+        }
         self.agenda.after(ms(300), Happening::StirClients);
         self.agenda.after(self.dice.up_to(ms(2000)), Happening::Mischief);
         if self.upgrade.is_planned() {
@@ -148,10 +156,11 @@ impl World {
         match happening {
             Happening::Deliver(envelope) => self.deliver(*envelope),
             Happening::Reconnect { from, to } => {
-                if !self.network.is_cut(from, to, self.now()) {
+                if self.transports.is_none() && !self.network.is_cut(from, to, self.now()) {
                     self.tell(from, Event::Reconnected(to));
                 }
             }
+            Happening::Links(step) => self.step_links(step)?,
             Happening::Run { replica, life, lane } if self.is_life(replica, life) => {
                 self.run_lane(replica, lane)?;
             }
@@ -179,6 +188,9 @@ impl World {
     pub(crate) fn send(&mut self, mut envelope: Envelope) {
         self.garble(&mut envelope);
         self.overhear(&envelope);
+        if self.is_for_transport(&envelope) {
+            return self.send_by_transport(&envelope);
+        }
         let link = (envelope.route.from.replica, envelope.route.to.replica);
         let [first, again] = self.network.arrivals(link, self.agenda.now(), &mut self.dice);
         if let Some(arrival) = again {
