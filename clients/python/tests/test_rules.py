@@ -218,3 +218,17 @@ def test_more_replicas_are_kept_only_while_reads_need_them() -> None:
         assert (network.open(), network.gateway()) == (kept, 1)
     network.run(1010)
     assert network.open() == {1, 2}
+
+
+def test_a_repeat_finds_the_one_replica_that_has_the_history() -> None:
+    """An attempt takes 400 ms, and a new spare is dialled within 500 ms: two attempts for each."""
+    network, asked = Network([10, 20, 30, 40, 50]), list[int]()
+    while network.gateway() != 4:
+        assert len(asked) < 2 * 4, asked
+        asked.append(network.gateway())
+        network.route.replicas[asked[-1]].sent(network.now_ms / 1e3, 1)
+        network.run(300)
+        network.say(asked[-1], replies=[BatchReply(retry=Retry(elsewhere=True))])
+        network.run(100)
+    network.run(1000)
+    assert network.gateway() == 0

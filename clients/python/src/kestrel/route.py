@@ -66,6 +66,7 @@ class Replica:
     send_interval_s: float = 0.0
     # Others are preferred until then. Infinite from when it fails in use until it serves again.
     probation_until: float = -math.inf
+    probation_since: float = -math.inf
     redial_pause_s: float = 0.0
     hang_up_after_s: float = HANG_UP_MIN_S
 
@@ -162,8 +163,13 @@ class Route:
         replica.credit, replica.send_interval_s = response.credit, response.send_interval_us / 1e6
         self._reconnect_spread_s = response.reconnect_spread_ms / 1e3
         is_back = not replica.trouble and replica.probation_until == math.inf
-        if is_back or any(reply.retry.elsewhere for reply in response.replies):
-            replica.probation_until = now + PROBATION_S
+        is_passed_over = any(reply.retry.elsewhere for reply in response.replies)
+        if is_back or is_passed_over:
+            replica.probation_since, replica.probation_until = now, now + PROBATION_S
+        # Or the client would go round the nearest few, and never reach the rest.
+        for other in self.replicas if is_passed_over else []:
+            if now < other.probation_until < math.inf:
+                other.probation_until = now + PROBATION_S
         if response.pong and replica.pinged_at is not None:
             replica.round_trips.append(now - replica.pinged_at)
             replica.pinged_at, replica.measured_at = None, now
@@ -199,9 +205,10 @@ class Route:
         """Moves to the best replica if the gateway is unusable or clearly worse."""
 
         def rank(replica: Replica) -> tuple[bool, float, float]:
+            probation = replica.probation_since if now < replica.probation_until else -math.inf
             if replica is self.gateway:
-                return False, max(replica.probation_until, now), replica.cost() - BETTER_BY_S
-            return not replica.is_listed, max(replica.probation_until, now), replica.cost()
+                return False, probation, replica.cost() - BETTER_BY_S
+            return not replica.is_listed, probation, replica.cost()
 
         if self.gateway and not self.gateway.is_usable():
             self.gateway.probation_until = math.inf

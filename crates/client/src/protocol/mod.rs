@@ -244,7 +244,7 @@ impl Protocol {
         let retry = reply.retry.as_ref();
         let retry_at = now + Duration::from_millis(retry.map_or(0, |it| it.after_ms.into()));
         if retry.is_some_and(|retry| retry.elsewhere) {
-            self.route.replica(id).pass_over(now);
+            self.route.pass_over(now, id);
         }
         match reply.problem.map(Problem::from) {
             None => {

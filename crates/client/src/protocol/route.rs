@@ -138,6 +138,13 @@ impl Route {
         }
     }
 
+    /// Replica `id` cannot help just now, though it serves. Those that could not before it stay on
+    /// probation too, or the client would go round the nearest few and never reach the rest.
+    pub(crate) fn pass_over(&mut self, now: Instant, id: ReplicaId) {
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.extend_probation(now));
+        self.replica(id).begin_probation(now);
+    }
+
     /// A read needs connections to this many replicas, which is at least one.
     pub(crate) fn keep(&mut self, now: Instant, replicas: usize) {
         self.needed_until[replicas.min(REPLICAS_MAX) - 1] = Some(now + KEPT_FOR_READS);

@@ -174,7 +174,8 @@ impl Cluster {
             }
             ArchiveJob::Resolve(batch) => {
                 let done = self.cpus[id].charge(now, Thread::Resolver, costs.lookup);
-                let reply = Command::Reply(Reply::Answered(batch.call, workers::resolve(&batch)));
+                let answers = workers::resolve(&batch, site.lacks_history);
+                let reply = Command::Reply(Reply::Answered(batch.call, answers));
                 self.agenda.at(done, Happening::Obey(id, vec![reply]));
                 self.deliver_at(done, id, Event::Resolved(batch.call));
             }

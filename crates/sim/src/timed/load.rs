@@ -69,6 +69,12 @@ impl Cluster {
         }
     }
 
+    /// Has a member send its last transfer again, under the same number.
+    pub fn pay_again(&mut self, member: u64) {
+        self.banks.next_seqs[member as usize - 1] -= 1;
+        self.pay(member, 1);
+    }
+
     /// Sets a member's share of the capacity under overload.
     pub fn set_weight(&mut self, member: u64, weight: u32) {
         for gateway in (0..self.sites.len() as u8).map(ReplicaId) {

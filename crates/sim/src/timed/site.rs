@@ -24,6 +24,8 @@ pub struct Site {
     pub request_time: Duration,
     /// What it can send to all other replicas together, in bytes a second.
     pub uplink: Option<u64>,
+    /// Makes it answer every repeat with *history missing*, as while it is being rebuilt.
+    pub lacks_history: bool,
     /// Makes execution compute a wrong state.
     pub corrupt: bool,
     /// Whether its replica has stopped, or was killed.
@@ -90,6 +92,7 @@ impl Site {
             sync_time: us(250),
             request_time,
             uplink: None,
+            lacks_history: false,
             corrupt: false,
             halted: false,
             replica: Replica::new(config, recovered, Clock::default()),

@@ -68,7 +68,10 @@ impl Results {
 }
 
 /// The answers to a batch that holds repeats.
-pub(super) fn resolve(batch: &Unresolved) -> Vec<Answer> {
+pub(super) fn resolve(batch: &Unresolved, lacks_history: bool) -> Vec<Answer> {
+    if lacks_history {
+        return vec![Answer::HistoryMissing; batch.effects.len()];
+    }
     let places = (batch.first.index..).map(|index| Place { index, ..batch.first });
     places.take(batch.effects.len()).map(|place| Answer::Final(Outcome::Settled, place)).collect()
 }

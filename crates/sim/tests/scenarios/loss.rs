@@ -14,7 +14,7 @@ const SINGLY: Packets = Packets {
 const IN_BURSTS: Packets =
     Packets { loss: Loss { share: 0.01, burst: Duration::from_millis(20) }, ..SINGLY };
 
-fn networks() -> [Delays; 3] {
+pub(crate) fn networks() -> [Delays; 3] {
     let oceans = include_str!("../../../wan/networks/oceans.csv");
     let continent = include_str!("../../../wan/networks/continent.csv");
     [Delays::reference(), oceans.parse().unwrap(), continent.parse().unwrap()]

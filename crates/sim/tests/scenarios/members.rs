@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_sim::timed::{Cluster, Costs, Payment, Setup};
 
-use crate::{MS, assert_within, seed};
+use crate::{MS, assert_within, loss::networks, seed};
 
 const MEMBERS: u64 = 210;
 /// The smallest member. It sits at site 0, which is one of the two farthest.
@@ -239,4 +239,20 @@ fn members_leave_a_gateway_whose_history_is_stuck() {
     // At worst it tries each of the five that are stuck, for 5 s and a failover.
     cluster.run(5 * 6000 * MS, |_| {});
     assert_eq!(cluster.unanswered(), 0);
+}
+
+/// Each of the others may cost a handshake and a trip through the pipeline, which is five round
+/// trips and the pause before a retry: under 2 s on any of these networks.
+#[test]
+fn a_repeat_finds_the_one_replica_that_has_the_history() {
+    for (delays, whole) in networks().into_iter().flat_map(|it| [(it.clone(), 0), (it, 6)]) {
+        let mut cluster = Cluster::with(Setup { delays, members: 7, ..seed::setup() });
+        (1..=7).for_each(|member| cluster.pay(member, 1));
+        cluster.run(1000 * MS, |_| {});
+        (0..7).for_each(|site| cluster.sites[site].lacks_history = site != whole);
+        (1..=7).for_each(|member| cluster.pay_again(member));
+        cluster.run(7 * 2000 * MS, |_| {});
+        println!("{:?}", Vec::from_iter(cluster.payments[7..].iter().map(|it| it.latency)));
+        assert_eq!(cluster.unanswered(), 0);
+    }
 }

@@ -91,6 +91,8 @@ pub(crate) struct Replica {
     /// It failed while it was in use, and is put on probation when it returns.
     pub(super) let_down: bool,
     probation_until: Option<Instant>,
+    /// When its last probation began.
+    probation_since: Instant,
 }
 
 impl Replica {
@@ -114,6 +116,7 @@ impl Replica {
             hang_up_after: HANG_UP_MIN,
             let_down: false,
             probation_until: None,
+            probation_since: now,
         }
     }
 
@@ -167,7 +170,7 @@ impl Replica {
 
     /// Lower is better.
     pub(super) fn rank(&self) -> (Option<Instant>, Duration) {
-        (self.probation_until, self.cost())
+        (self.probation_until.map(|_| self.probation_since), self.cost())
     }
 
     /// When it will have missed a keep-alive, if it owes any.
@@ -220,7 +223,7 @@ impl Replica {
         (self.heard_at, self.quiet_since, self.second_look_at) = (now, now, None);
         self.trouble = (!serving).then_some(Trouble::NotServing);
         if serving && std::mem::take(&mut self.let_down) {
-            self.probation_until = Some(now + PROBATION);
+            self.begin_probation(now);
         }
     }
 
@@ -246,9 +249,14 @@ impl Replica {
         self.latency = latency.unwrap_or(self.latency);
     }
 
-    /// The replica cannot help just now, though it serves. Another is preferred for a while.
-    pub(crate) fn pass_over(&mut self, now: Instant) {
-        self.probation_until = Some(now + PROBATION);
+    /// Others are preferred for a while.
+    pub(super) fn begin_probation(&mut self, now: Instant) {
+        (self.probation_since, self.probation_until) = (now, Some(now + PROBATION));
+    }
+
+    /// A probation that is running lasts as if it began now, and keeps its rank.
+    pub(super) fn extend_probation(&mut self, now: Instant) {
+        self.probation_until = self.probation_until.map(|_| now + PROBATION);
     }
 
     pub(crate) fn fail(&mut self, now: Instant, trouble: Trouble) {
