@@ -211,3 +211,5 @@ that failed first.
 | A rehearsal on the same machines, or moving the disks away and back, stopped seven intact replicas for good. | Any marker that a disk did not match counted as proof of loss. | It names its cluster, and convicts only with proof. |
 | A copy of a disk could come to match the original's boot marker. Found by reading. | A life stamped the log only once it was trusted. | It stamps it first. |
 | After a blackout, one slow disk or one slow clock stalled all seven. | A recovery round had a deadline, and certificates had a recent start. | Neither has. |
+| **An old copy of a retired logbook paid an invoice twice.** | A name that the file lacked was reported as retired, which means never paid. | [It is unknown](client-errors.md). Found by an audit. |
+| Reads, backups and repeats failed for as long as a client's nearest replicas lacked history. | Reads asked only two replicas, and repeats came back to the nearest after a second. | [Both go on to the farther ones](client-errors.md#reads-never-left-the-two-nearest-replicas). Found by an audit. |

@@ -180,3 +180,8 @@ bounded, a refusal of any other member fails the test too.
 | The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | not yet reviewed |
 | The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | not yet reviewed |
 | `a_ballot_passes_a_link_that_is_jammed` waits for the first message, and not for the first event | The news that the receiver's own link is up is an event too, and on a busy machine it once came first | The first messages to arrive must still be the ballot alone, and a ballot that never comes still fails it | not yet reviewed |
+| **Undone:** 991835a doubled a newcomer's limit of 5 s after each timeout in the attack tests | It did not have to. The change was not declared, and an audit found it | The code is as it was before 991835a: 5 s for every attempt | Not yet reviewed |
+| **Undone:** 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` | The unit that it tested was replaced, but the promise was not. The change was not declared | It is now a scenario on whole replicas, with the same three steps, for the bound on bytes and for that on transfers. It [failed, and the system was fixed](many-seeds.md#a-restored-test-found-a-defect). `a_repeat_counts…` catches `guards/repeat-released-early` | Not yet reviewed |
+| `a_retired_logbook_pays_nothing_twice_…` and Python's `test_a_member_is_held_to_its_limits_…` expect *unknown* for a new name, and not `Retired` | They demanded [the defect](client-errors.md) | Each still demands one exact error, and `Retired` for a name that is in the file and was never applied | Not yet reviewed |
+| The timed scenarios take their seed from `SCENARIO_SEED`, and those of flow control moved to `flow.rs`. Two `loss::` scenarios run all their networks before they assert | They ran on one seed only | Seed 0 is the default and the old schedule. No limit, time or workload moved | Not yet reviewed |
+| A third of the fault seeds run the transport, and so have a new schedule | It was not simulated under faults | The other seeds draw what they drew before. No check was eased, and there are ten times as many seeds in CI | Not yet reviewed |

@@ -10,6 +10,13 @@ fn two_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "takes minutes; .ci/run runs it"]
+fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
+    let tally = run_seeds(2000..20_000, |_| {});
+    assert_eq!(tally.failures, []);
+}
+
+#[test]
 fn two_hundred_seeds_reach_every_rare_path() {
     let tally = run_seeds(0..200, |_| {});
     let missed: Vec<_> = tally.marks.counts().filter(|(_, count)| *count == 0).collect();
