@@ -95,7 +95,7 @@ prototypes that came before the first commit.
 | [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |
 | [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. |
 | [What a proof says](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
-| [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, twice directly and once through a third replica. TCP repairs the rest. |
+| [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. |
 | [Incremental snapshots](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [A client protocol for banks](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. |
 | [One flow controller](flow-control.md) | reported capacity times a gain that follows delay; a fair queue; credit |

@@ -185,3 +185,4 @@ bounded, a refusal of any other member fails the test too.
 | `a_retired_logbook_pays_nothing_twice_…` and Python's `test_a_member_is_held_to_its_limits_…` expect *unknown* for a new name, and not `Retired` | They demanded [the defect](client-errors.md) | Each still demands one exact error, and `Retired` for a name that is in the file and was never applied | Not yet reviewed |
 | The timed scenarios take their seed from `SCENARIO_SEED`, and those of flow control moved to `flow.rs`. Two `loss::` scenarios run all their networks before they assert | They ran on one seed only | Seed 0 is the default and the old schedule. No limit, time or workload moved | Not yet reviewed |
 | A third of the fault seeds run the transport, and so have a new schedule | It was not simulated under faults | The other seeds draw what they drew before. No check was eased, and there are ten times as many seeds in CI | Not yet reviewed |
+| The transport's `under_loss_three_copies_…` became `under_loss_four_copies_…`, and demands 4.0 to 4.6 bytes of datagrams for each byte sent, not 3.0 to 3.6 | It counts the copies, and there is [one more on purpose](packet-loss.md#a-second-repeat) | The range is as wide as before, and so allows less for each copy's headers. The load, the seed and the other demands are the same | Not yet reviewed |

@@ -20,9 +20,11 @@ machine that numbers, reassembles and deduplicates.
 - **Redundant TCP paths.** Each message takes its link, a second connection, and a third replica's connections. It needs no UDP, but
   TCP hides its losses, so it is always on. It is in [`experiments/redundant-tcp`](../experiments/redundant-tcp).
 - **QUIC datagrams**, by quinn. Each fragment goes twice directly and once through a third replica, and TCP repairs what is left.
+  [It now goes three times directly](#a-second-repeat).
 
 In the timed simulation (`cargo test --test scenarios loss:: -- --nocapture`), which runs the production state machine and congestion window over
 stand-ins for TCP and QUIC, at 60,000/s for 10 s. The figures are the worst site's p99 and p99.9 above the network's floor, in ms.
+**Each is from one seed, and those for datagrams were lucky:** [twenty seeds](#a-second-repeat) gave a p99.9 of up to 101.
 
 | Network and floor | Loss | TCP alone | Redundant TCP paths | **Datagrams** |
 |---|---|---|---|---|
@@ -41,7 +43,7 @@ At 1% each TCP path is waiting for a repair more than half of the time, so all t
 ## On real processes
 
 **None of these is from a quiet machine, and each is one run of 8 to 10 s**, at 60,000/s. They show the size of the gain, and do not
-show that the targets (130 and 150 ms; 140 in outages) are met. `docs/figures/loss` repeats them.
+show that the targets (130 and 150 ms; 140 in outages) are met. They are from before the second repeat. `docs/figures/loss` repeats them.
 
 | Worst site's p99, p99.9 in ms; cores of the leader and a follower | No loss | 1% | 1% in outages of 20 ms |
 |---|---|---|---|
@@ -105,6 +107,52 @@ SRTP does, which would be cheaper. But replay windows, key updates and loss dete
 
 **A relay cannot speak for another replica.** Each fragment bears a tag under its link's key, which also keeps a late copy out of
 the link's next life.
+
+## A second repeat
+
+**The problem.** The `loss::` scenarios passed on their own seed, and failed on 9 of seeds 1 to 20: that of single losses on 8, and that of outages on 2.
+
+**The cause.** We logged each message that arrived late, the way that it came, and each slow transfer. No copy had been left out, and no window was full.
+Three copies were simply too few. At 1%, a fragment and its repeat are both lost once in 10,000 times, and the traces show about 20 of those in a run of 10 s.
+We had counted on the relay for them. But its detour takes 20 to 30 ms between most sites, and between two that are near each other and far from the rest it takes
+longer than TCP's repair. One time in 50 the relayed copy is lost too. In seed 4, one batch from site 0 to the leader lost all three, was repaired after 118 ms, and
+held up the 495 transfers behind it. A site's p99.9 is its worst 10 ms of a run, so one such event decides it.
+
+In outages, the one repeat came a whole outage later, so all that was sent during an outage was about 22 ms late, which put the p99 at the limit of 25.
+
+| Option | Fragments that need the detour; TCP's repair | Bytes sent | |
+|---|---|---|---|
+| One repeat and the relay, as before | 1 in 10^4; 2 in 10^6 | 3 | |
+| Ask for a repair as soon as a gap shows | The same | 3 | It still takes a round trip. Not built. |
+| Two repeats and no relay | None; 1 in 10^6 | 3 | Hardly fewer repairs, and nothing for a long outage. Not built. |
+| Add a parity fragment to each message | 1 in 10^6; 2 in 10^8 | 3.3 to 4 | Messages at the peak have one to three fragments, so a new format and a decoder would save little. Not built. |
+| **Two repeats and the relay** | 1 in 10^6; 2 in 10^8 | 4 | |
+
+The repeats are spread evenly over the length of an outage, which is zero where packets are lost singly, and never share a packet.
+
+The worst site's latency above the floor in ms, as the median and the worst of seeds 1 to 20 (`.ci/scenario-seeds 1 20 loss::`). No limit was changed.
+
+| Network | Loss | Limits | p99 before | p99 now | p99.9 before | p99.9 now |
+|---|---|---|---|---|---|---|
+| Reference | 0.1% | 15, 35 | 2, 3 | 3, 3 | 3, 14 | 3, 3 |
+| | 1% | 15, 35 | 3, 9 | 3, 3 | 14, **101** | 4, 4 |
+| | 1% in outages | 25 | 20, 21 | 13, 20 | 22, 29 | 21, 23 |
+| Oceans | 1% | 15, 35 | 7, **28** | 7, 7 | 28, **95** | 8, 8 |
+| | 1% in outages | 25 | 22, **25.3** | 17, 22 | 28, 49 | 26, 29 |
+| Continent | 1% | 15, 35 | 4, 4 | 3, 4 | 7, **35.5** | 4, 4 |
+| | 1% in outages | 25 | 6, 7 | 6, 7 | 15, 42 | 13, 26 |
+| Reference at 100 Mbit/s | 1% | 240 | 110, 166 | 115, 165 | 186, 197 | 186, 199 |
+| Reference at 125 Mbit/s, the replicas being told 1,000 | 1% | 240 | 9, 23 | 64, 98 | 13, 96 | 98, 190 |
+| Reference without UDP | 1% | | 171, 182 | the same | 190, 200 | the same |
+
+No number of copies makes a failure impossible. A run has roughly 30,000 fragments that a transfer waits for, so about one run in 2,000 should still
+lose all four copies of one.
+
+**The price is a third more bytes while packets are being lost.** The second repeat is the first copy to give way: it may use only half as much of each token
+bucket as the others. Without that rule, some fragments got four copies and others one, and on a link of 250 Mbit/s the p99 was 65 to 89 ms over the floor in place of 4
+(three seeds). That rule needs `tuning.link_mbit` to be true. **Where the link is much narrower than that, the change is a loss**, as the table shows: only the congestion
+window can tell, and it finds the limit by building a queue. At the peak, such a link must now carry 175 Mbit/s for a p99 of 5 ms, where 150 did before. At 150 it is 25
+to 30, and at 100 it is 151 to 174 in place of 81 to 99.
 
 ## What is left
 

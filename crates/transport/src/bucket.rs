@@ -23,14 +23,10 @@ impl Bucket {
         self.refilled_at = self.refilled_at.max(now);
     }
 
-    /// Whether `bytes` can be taken without overdrawing it.
-    pub(crate) fn holds(&self, now: Duration, bytes: usize) -> bool {
-        self.spent_at(now) + (bytes as f64) < self.depth
-    }
-
-    /// Whether they can be taken and leave it half full.
-    pub(crate) fn can_spare(&self, now: Duration, bytes: usize) -> bool {
-        self.spent_at(now) + (bytes as f64) < self.depth / 2.0
+    /// Whether `bytes` can be taken from the top `share` of it. Traffic that may use only a smaller
+    /// share gives way to the rest.
+    pub(crate) fn holds(&self, now: Duration, bytes: usize, share: f64) -> bool {
+        self.spent_at(now) + (bytes as f64) < self.depth * share
     }
 
     fn spent_at(&self, now: Duration) -> f64 {

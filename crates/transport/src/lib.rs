@@ -8,17 +8,18 @@
 //! Messages are numbered, so that the first copy to arrive counts, whichever way it came. While the
 //! network loses nothing they take the stream, and only signals go as datagrams too. Gaps among
 //! those show when it begins to lose packets. From then on each message is cut into fragments, and
-//! each fragment is sent three times:
+//! each fragment is sent four times:
 //!
 //! ```text
-//!            now, and again a little later
+//!            now, and twice more a little later
 //!   sender ----------------------------------------> receiver
 //!       \                                            ^
 //!        `-----------> a third replica -------------'
 //! ```
 //!
-//! The repeat leaves with the next datagram if packets are lost singly. If they are lost in outages
-//! it waits for as long as those last, and the relayed copy usually arrives first.
+//! If packets are lost singly, the repeats leave with the next datagram and the one after it. If they
+//! are lost in outages, the repeats are spread over the length of one. The relayed copy covers an
+//! outage that is longer, but costs a detour, which between some sites takes as long as a repair.
 //!
 //! The stream then carries only what is not acknowledged in time, so the load does not depend on
 //! what TCP's congestion control makes of the loss. As a path's [`Window`] or the site's uplink

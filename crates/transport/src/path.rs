@@ -1,6 +1,6 @@
 //! The datagrams to and from one peer.
 
-use std::{collections::VecDeque, iter, mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kestrel_types::ReplicaId;
 
@@ -31,6 +31,15 @@ pub struct Estimate {
     pub window_bytes: u64,
 }
 
+/// A fragment that is to be sent again on the path that its original took.
+struct Repeat {
+    /// When it is next sent, or was last.
+    time: Duration,
+    interval: Duration,
+    times_left: u32,
+    fragment: Fragment,
+}
+
 #[derive(Default)]
 pub(crate) struct Path {
     round_trip: Duration,
@@ -40,10 +49,10 @@ pub(crate) struct Path {
     originals: Vec<Fragment>,
     /// These leave with the next originals, or else when `due`.
     copies: Vec<Fragment>,
-    /// Of the originals. They are put off at the next poll, so that none shares their packets.
-    repeats: Vec<Fragment>,
-    /// Each becomes a copy at its time.
-    put_off: VecDeque<(Duration, Fragment)>,
+    /// Of what is about to leave. They are put off at the next poll, so that none shares its packets.
+    repeats: Vec<Repeat>,
+    /// In order of time, at which each becomes a copy.
+    put_off: VecDeque<Repeat>,
     due: Option<Duration>,
     packets_sent: u64,
     /// The newest packet from the peer: when it came, its number and its report.
@@ -93,8 +102,16 @@ impl Path {
         self.originals.push(fragment);
     }
 
-    pub(crate) fn push_repeat(&mut self, fragment: Fragment) {
-        self.repeats.push(fragment);
+    /// The repeats are spread evenly over the length of an outage, so that the last is clear of it.
+    pub(crate) fn push_repeats(
+        &mut self,
+        now: Duration,
+        outage: Duration,
+        times: u32,
+        fragment: Fragment,
+    ) {
+        let interval = outage / times;
+        self.repeats.push(Repeat { time: now, interval, times_left: times, fragment });
     }
 
     /// A relayed copy is what arrives first in an outage, and so then waits for nothing.
@@ -112,23 +129,23 @@ impl Path {
     }
 
     pub(crate) fn due(&self) -> Option<Duration> {
-        let repeat = self.put_off.front().map(|(time, _)| *time + PIGGYBACK_WAIT);
+        let repeat = self.put_off.front().map(|repeat| repeat.time + PIGGYBACK_WAIT);
         let original = self.originals.first().map(|_| Duration::ZERO);
         [original, self.due, repeat].into_iter().flatten().min()
     }
 
-    /// Packs all that waits into at least one packet. The repeats follow no sooner than `outage`.
-    pub(crate) fn pack(
-        &mut self,
-        now: Duration,
-        outage: Duration,
-        report: &Report,
-        ack: Option<Ack>,
-    ) -> Vec<Packet> {
+    /// Packs all that waits into at least one packet.
+    pub(crate) fn pack(&mut self, now: Duration, report: &Report, ack: Option<Ack>) -> Vec<Packet> {
         let mut copies = mem::take(&mut self.copies);
-        let ripe = iter::from_fn(|| self.put_off.pop_front_if(|(time, _)| *time <= now));
-        copies.extend(ripe.map(|(_, fragment)| fragment));
-        self.put_off.extend(self.repeats.drain(..).map(|fragment| (now + outage, fragment)));
+        while let Some(repeat) = self.put_off.pop_front_if(|repeat| repeat.time <= now) {
+            copies.push(repeat.fragment.clone());
+            self.repeats.push(Repeat { times_left: repeat.times_left - 1, ..repeat });
+        }
+        for repeat in self.repeats.drain(..).filter(|repeat| repeat.times_left > 0) {
+            let time = now.max(repeat.time + repeat.interval);
+            let index = self.put_off.partition_point(|earlier| earlier.time <= time);
+            self.put_off.insert(index, Repeat { time, ..repeat });
+        }
         self.due = None;
 
         // First fit: a block's last fragment leaves room for the small ones.
@@ -152,5 +169,37 @@ impl Path {
             }
         };
         loads.into_iter().map(packet).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Class, LinkKey, sender::Sender};
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// When one fragment leaves, in ms, on a path that has a packet to send every 2 ms.
+    fn departures_ms(outage: Duration, repeats: u32) -> Vec<u32> {
+        let (mut path, mut sender) = (Path::default(), Sender::new(LinkKey::new([0; 32])));
+        let (route, message) = ((ReplicaId(0), ReplicaId(1), Class::Ordered), vec![0; 10].into());
+        let message = sender.number(message);
+        let fragment = sender.fragments(route, &message).remove(0);
+        path.push_repeats(Duration::ZERO, outage, repeats, fragment.clone());
+        path.push_original(fragment);
+        let mut departures = Vec::new();
+        for ms in (0..50).step_by(2) {
+            let packets = path.pack(ms * MS, &Report::default(), None);
+            departures.extend(packets.iter().flat_map(|packet| &packet.fragments).map(|_| ms));
+        }
+        assert_eq!(path.due(), None);
+        departures
+    }
+
+    #[test]
+    fn repeats_share_no_packet_and_the_last_is_clear_of_an_outage() {
+        assert_eq!(departures_ms(Duration::ZERO, 2), [0, 2, 4]);
+        assert_eq!(departures_ms(20 * MS, 2), [0, 10, 20]);
+        assert_eq!(departures_ms(20 * MS, 1), [0, 20]);
     }
 }

@@ -18,6 +18,11 @@ use crate::{
 const UPLINK_SHARE: f64 = 0.5;
 /// That is averaged over this long, which spans several blocks.
 const UPLINK_MEMORY: Duration = Duration::from_millis(20);
+/// The shares of a token bucket that may be used up. Originals come first, and then the first repeat
+/// and the relayed copy, so that one fragment's second repeat never takes the place of another's first.
+const ORIGINAL_SHARE: f64 = 1.0;
+const COPY_SHARE: f64 = 0.5;
+const SECOND_REPEAT_SHARE: f64 = 0.25;
 
 /// Something to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,7 +56,7 @@ impl Transport {
     /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
     pub fn new(id: ReplicaId, replicas: usize, uplink_bytes_per_second: u64) -> Self {
         let (mut uplink, rate) = (Bucket::default(), UPLINK_SHARE * uplink_bytes_per_second as f64);
-        uplink.resize(rate, rate * UPLINK_MEMORY.as_secs_f64());
+        uplink.resize(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = iter::repeat_with(Peer::default).take(replicas).collect();
         Self { id, peers, uplink, losses: Losses::default(), outputs: Vec::new() }
     }
@@ -87,7 +92,8 @@ impl Transport {
         let Peer { senders, path, .. } = &mut self.peers[to.index()];
         let Some(sender) = &mut senders[class as usize] else { return };
         let message = sender.number(message);
-        let has_room = path.as_ref().is_some_and(|path| path.allowance.holds(now, size));
+        let has_room =
+            path.as_ref().is_some_and(|path| path.allowance.holds(now, size, ORIGINAL_SHARE));
         let by_datagram = match class {
             Class::Ordered => is_redundant && is_path_up && has_room,
             // These are what shows that a path works, and whether it loses packets.
@@ -162,8 +168,7 @@ impl Transport {
                 let report = report.get_or_insert_with(|| self.report(now));
                 let receiver = self.peers[to.index()].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
-                let outage = self.outage(now).unwrap_or_default();
-                let packets = self.path_mut(to).pack(now, outage, report, ack);
+                let packets = self.path_mut(to).pack(now, report, ack);
                 let datagram = |it| Output::Datagram { to, bytes: codec::encode(it).into() };
                 self.outputs.extend(packets.iter().map(datagram));
             }
@@ -204,21 +209,25 @@ impl Transport {
     }
 
     fn send_copies(&mut self, now: Duration, fragment: &Fragment) {
-        if self.afford_copy(now, fragment.to, fragment) {
-            self.path_mut(fragment.to).push_repeat(fragment.clone());
-        }
+        let mut repeats = u32::from(self.afford_copy(now, fragment.to, fragment, COPY_SHARE));
         if let Some(relay) = self.relay_for(now, fragment)
-            && self.afford_copy(now, relay, fragment)
+            && self.afford_copy(now, relay, fragment, COPY_SHARE)
         {
             self.push_copy(now, relay, fragment.clone());
+        }
+        repeats += u32::from(self.afford_copy(now, fragment.to, fragment, SECOND_REPEAT_SHARE));
+        if repeats > 0 {
+            let outage = self.outage(now).unwrap_or_default();
+            self.path_mut(fragment.to).push_repeats(now, outage, repeats, fragment.clone());
         }
     }
 
     /// The peer that is least out of the way, among those whose paths have room.
     fn relay_for(&self, now: Duration, fragment: &Fragment) -> Option<ReplicaId> {
         let detour_ms = |relay| {
-            let path =
-                self.path(relay).filter(|it| it.allowance.can_spare(now, fragment.size()))?;
+            let path = self
+                .path(relay)
+                .filter(|it| it.allowance.holds(now, fragment.size(), COPY_SHARE))?;
             let onward_ms = path.onward_ms(now, self.id).and(path.onward_ms(now, fragment.to))?;
             Some((u32::from(path.round_trip_ms()) + u32::from(onward_ms), relay))
         };
@@ -229,7 +238,7 @@ impl Transport {
     /// Passes on only what comes straight from its sender, so that nothing can circle.
     fn relay(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
         let is_sound = fragment.from == peer && fragment.bytes.len() <= FRAGMENT_BYTES_MAX;
-        if is_sound && self.afford_copy(now, fragment.to, &fragment) {
+        if is_sound && self.afford_copy(now, fragment.to, &fragment, COPY_SHARE) {
             self.push_copy(now, fragment.to, fragment);
         }
     }
@@ -241,10 +250,16 @@ impl Transport {
 
     /// Pays for a copy on the path to `peer`, if there is room. A full uplink does not stop those
     /// of signals: they are tiny, and a leader under load needs them most.
-    fn afford_copy(&mut self, now: Duration, peer: ReplicaId, fragment: &Fragment) -> bool {
+    fn afford_copy(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        fragment: &Fragment,
+        share: f64,
+    ) -> bool {
         let size = fragment.size();
-        let is_affordable = self.path(peer).is_some_and(|it| it.allowance.can_spare(now, size))
-            && (fragment.class == Class::Signal || self.uplink.holds(now, size));
+        let is_affordable = self.path(peer).is_some_and(|it| it.allowance.holds(now, size, share))
+            && (fragment.class == Class::Signal || self.uplink.holds(now, size, share));
         if is_affordable {
             self.charge(now, peer, size);
         }

@@ -182,10 +182,10 @@ fn with_no_loss_only_signals_go_as_datagrams() {
 }
 
 #[test]
-fn under_loss_three_copies_leave_the_stream_idle_until_the_loss_is_forgotten() {
+fn under_loss_four_copies_leave_the_stream_idle_until_the_loss_is_forgotten() {
     let mut network = Network::new(0, 0.01, GIGABIT);
     let (stream, datagrams) = network.cost_of(2000);
-    assert!(stream < 0.01 && (3.0..3.6).contains(&datagrams), "{stream} {datagrams}");
+    assert!(stream < 0.01 && (4.0..4.6).contains(&datagrams), "{stream} {datagrams}");
     network.loss = 0.0;
     // Replica 0 hears least: its 50,000 datagrams take 250 s at the rate of heartbeats.
     network.run(260_000, |_| {});

@@ -67,7 +67,7 @@ fn without_udp_a_loss_costs_a_round_trip() {
     assert!(excess(Delays::reference(), Packets { has_udp: false, ..SINGLY })[0] >= 48 * MS);
 }
 
-/// The blocks alone take over half of the leader's link, so three copies would queue without end.
+/// The blocks alone take over half of the leader's link, so the copies would queue without end.
 /// A repair takes a round trip of at most 92 ms and its timeout's slack, on each of two hops.
 #[test]
 fn copies_give_way_on_a_narrow_link() {
@@ -75,7 +75,7 @@ fn copies_give_way_on_a_narrow_link() {
     assert!(excess(Delays::reference(), narrow)[0] <= 2 * 120 * MS);
 }
 
-/// The same limit holds when only the congestion window can tell that three copies do not fit.
+/// The same limit holds when only the congestion window can tell that the copies do not fit.
 #[test]
 fn copies_give_way_on_a_link_that_is_narrower_than_the_replicas_were_told() {
     assert!(excess_with_uplink(Delays::reference(), SINGLY, GIGABIT / 8)[0] <= 2 * 120 * MS);
