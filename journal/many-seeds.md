@@ -9,6 +9,18 @@ fewer, and it did not run the transport at all.
 `SCENARIO_SEED` draws the members' traffic, the losses, and the moments at which the replicas start. Without the last, the scenarios that have
 no members would be the same on every seed. Seed 0 is the old schedule. `.ci/scenario-seeds FIRST LAST` runs a range of seeds and lists what fails.
 
+On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now 65 of the 66 scenarios pass on all twenty, and CI runs them so.
+
+**`overload::forty_seeds_recover` still fails on 11 of the 20**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`, so that is
+18 of overloads 40 to 839. They are defects of flow control, and are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
+
+| What is wrong | Overloads |
+|---|---|
+| 2 s after the backlog, the p99 is 200 to 233 ms, against 119 before | 51, 185, 243, 254, 321, 326, 458, 760, 763 |
+| The same, at 142 ms | 253, 275, 605 |
+| The backlog has not drained by its deadline | 170, 302, 333, 673 |
+| Some hundreds of transfers have no answer at the end | 435, 565 |
+
 ## The fault simulator
 
 CI runs seeds 0 to 19,999, which take 40 minutes of CPU time, and 97 s on 32 cores that others were using too. `cargo test` runs the first 2,000.
