@@ -37,3 +37,11 @@ simulation.
 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` along with the code that it tested. Restored as a scenario, it failed: a repeat that
 waited for the history counted only against the gateway's memory. It now counts against the gateway's whole budget of transfers too. It does not count against
 the member's credit, because the copies that a client left behind when it failed over would then keep out what it sends once it is back.
+
+## Two tests on real processes that fail on a starved machine
+
+Both are open, and neither test was changed.
+
+- `a_suspended_member_is_told_so_and_writes_nothing_even_after_a_restart` failed 9 of 1,500 runs, with 24 at once on four cores. Just after the restart, the gateway lets the
+  batch in and execution answers *suspended*. Nothing is applied, but a block is written. We suspect that the replica serves before the block that holds the suspension is final again.
+- `large_blocks_wake_each_replicas_threads_and_give_one_result` failed once, at a load average of 200: a replica's threads had not gone back to sleep. We did not find out why.
