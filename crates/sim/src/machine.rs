@@ -6,7 +6,13 @@ use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
 use kestrel_types::{Header, Height, ReplicaId};
 
-use crate::{dice::Dice, nemesis::Fault, oracle::Word, process::Process, wall_clock::WallClock};
+use crate::{
+    dice::Dice,
+    nemesis::Fault,
+    oracle::{Custody, Word},
+    process::Process,
+    wall_clock::WallClock,
+};
 
 /// What stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +74,7 @@ pub(crate) struct Machine {
     pub(crate) abandoned: bool,
     /// What its replica has told the others, in all its lives.
     pub(crate) word: Word,
+    pub(crate) custody: Custody,
     pub(crate) taint: Taint,
     /// How its disk went back since the replica was last trusted.
     loss: Option<Loss>,
@@ -235,5 +242,6 @@ impl Machine {
 
     fn go_back(&mut self, loss: Loss) {
         (self.loss, self.lost_lately) = (Some(loss), true);
+        self.custody = Custody::default();
     }
 }

@@ -35,6 +35,10 @@ marks! {
     CaughtUp,
     /// A fetched snapshot replaced a replica's state.
     SnapshotInstalled,
+    /// A snapshot took the place of blocks that the replica had signed and not yet archived.
+    SignedBlockInGap,
+    /// All but one of a block's signers lost their disks, just as another replica had skipped it.
+    LastCopy,
     /// A replica started with a snapshot of three layers or more.
     BootFromLayers,
     /// A replica died between asking for a snapshot and having fetched it.

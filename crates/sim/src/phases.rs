@@ -77,6 +77,7 @@ impl World {
         for replica in self.replicas() {
             if let Some(status) = self.status(replica) {
                 self.check_status(&status)?;
+                self.check_custody(replica)?;
             }
         }
         if self.replicas().all(|replica| self.is_whole(replica)) {

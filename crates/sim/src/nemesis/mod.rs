@@ -37,6 +37,7 @@ pub(crate) enum Mischief {
     Amnesia,
     MoveAndReturn,
     StaleTail,
+    LastCopy,
     WrongClocks,
 }
 
@@ -50,6 +51,7 @@ impl Mischief {
             Self::Amnesia,
             Self::MoveAndReturn,
             Self::StaleTail,
+            Self::LastCopy,
             Self::WrongClocks,
         ];
         let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
@@ -128,6 +130,7 @@ impl World {
             Mischief::Amnesia => self.plot_amnesia(),
             Mischief::MoveAndReturn => self.plot_move_and_return(victim),
             Mischief::StaleTail => self.plot_stale_tail(),
+            Mischief::LastCopy => self.plot_last_copy(),
             Mischief::WrongClocks => self.plot_wrong_clocks(victim),
         }
     }

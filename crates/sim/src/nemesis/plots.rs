@@ -27,6 +27,8 @@ pub(super) enum Forgetting {
     Electing { camp: Vec<ReplicaId> },
     /// This replica is to recover from a blackout that took its disk.
     Recovering { camp: Vec<ReplicaId>, forgetful: ReplicaId },
+    /// One of the replicas that are not among these signers is to install a snapshot.
+    Skipping { signers: Vec<ReplicaId>, keeper: ReplicaId },
 }
 
 impl World {
@@ -151,6 +153,40 @@ impl World {
         self.agenda.at(blackout, Happening::Strike(forgetful, Fault::Wipe));
         self.nemesis.plotting_until = blackout + ms(4000);
         self.nemesis.forgetting = Some(Forgetting::Recovering { camp, forgetful });
+    }
+
+    /// A bare majority certifies blocks. One of it, the *keeper*, loses power and is cut off with
+    /// some of them above its final height. The minority skips them by a snapshot, and at that moment
+    /// the other signers lose their disks. The keeper then holds the last copy, and is far behind.
+    pub(super) fn plot_last_copy(&mut self) {
+        let Some(leader) = self.nemesis.leader else { return };
+        let signers = self.band_around(leader, quorum(self.scenario.replicas));
+        let keeper = *signers.last().expect("a majority is not empty");
+        // Long enough for the leader to have let go of what the minority lacks.
+        let turn = self.now() + self.dice.spread(ms(100), ms(400)) + 2 * self.scenario.delay_max;
+        self.nemesis.plotting_until = turn + ms(3000);
+        self.partition(&signers, turn);
+        let presses = (turn - self.now()).as_millis() as u64 / 4;
+        (0..presses).for_each(|step| self.agenda.after(ms(4 * step), Happening::Press(leader)));
+        self.agenda.at(turn, Happening::Strike(keeper, Fault::PowerLoss));
+        self.agenda.at(turn, Happening::Partition(vec![keeper]));
+        self.nemesis.forgetting = Some(Forgetting::Skipping { signers, keeper });
+    }
+
+    /// A replica has installed a snapshot.
+    pub(crate) fn advance_last_copy(&mut self, skipper: ReplicaId) {
+        let Some(Forgetting::Skipping { signers, keeper }) = &self.nemesis.forgetting else {
+            return;
+        };
+        if signers.contains(&skipper) || self.now() >= self.nemesis.plotting_until {
+            return;
+        }
+        for signer in signers.iter().filter(|signer| *signer != keeper) {
+            self.agenda.at(self.agenda.now(), Happening::Strike(*signer, Fault::Wipe));
+        }
+        self.marks.hit(Mark::LastCopy);
+        self.nemesis.forgetting = None;
+        self.mend_links();
     }
 
     pub(super) fn advance_forgetting(&mut self, trusted: ReplicaId) {

@@ -85,6 +85,7 @@ impl World {
         let status = self.status(replica).expect("it has just started");
         self.chain.check_final(replica, &status.final_header)?;
         self.check_snapshots(replica)?;
+        self.check_custody(replica)?;
         let machine = &mut self.machines[replica.index()];
         // A start writes this by itself, if it finds blocks of a term that it never entered.
         let spent = Record::Promise(Promise { term: status.term, voted_for: Some(replica) });

@@ -7,7 +7,6 @@ use kestrel_replica::{
     Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, RollCall,
     SnapshotJob, Standing, Status,
 };
-use kestrel_store::snapshot;
 use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
 use crate::{
@@ -59,6 +58,7 @@ impl World {
             );
             let wrong = process.wrong_headers.values().find(|(hash, _)| *hash == claim.header);
             let wrong_from = wrong.map(|(_, from)| *from);
+            let final_height = process.final_height;
             let machine = &mut self.machines[replica.index()];
             let Some(executed) = self.chain.executed(&claim) else {
                 ensure!(
@@ -86,6 +86,7 @@ impl World {
                 "replica {replica} signed {block:?} before the block and its header were synced"
             );
             machine.word.votes.push(claim);
+            machine.custody.on_signed(final_height, claim);
             self.chain.count_vote(replica, &claim, &mut self.marks)?;
         }
         self.check_lifetimes()
@@ -112,6 +113,7 @@ impl World {
             }
             Work::Execution(ExecutionWork::Job(ExecutionJob::Rollback(to))) => {
                 let term = self.process(replica).term;
+                self.machines[replica.index()].custody.on_rollback(*to);
                 let Word { votes, dropped, .. } = &mut self.machines[replica.index()].word;
                 let undone = votes.iter().filter(|it| it.block.height > *to);
                 dropped.extend(undone.map(|it| (it.block, term)));
@@ -142,8 +144,8 @@ impl World {
     }
 
     /// A client is about to hear of this block for the first time. A majority of disks must be sure
-    /// to hold its header, or a later snapshot, if the power failed now. Those that went back since
-    /// they signed are the failures that the promise allows for.
+    /// to hold its header if the power failed now, unless retention has rightly taken it. Those that
+    /// went back since they signed are the failures that the promise allows for.
     pub(crate) fn check_acknowledged(&self, height: Height) -> Checked {
         let Some(header) = self.chain.header(height) else {
             return Promise::OnlyFinal
@@ -151,10 +153,9 @@ impl World {
         };
         let header = codec::encode(header);
         let holds = |machine: &&Machine| {
-            let snapshots = || snapshot::heights(&machine.disk.durable()).unwrap_or_default();
             machine.counts_as_lost()
                 || machine.disk.holds_durably(&header)
-                || snapshots().iter().any(|snapshot| *snapshot >= height)
+                || height <= self.past_retention
         };
         let needed = quorum(self.scenario.replicas);
         let holders = self.machines.iter().filter(holds).take(needed).count();
@@ -243,6 +244,7 @@ impl World {
                 if self.machines[replica.index()].is_intact() {
                     self.check_memory_of_votes(replica)?;
                 }
+                self.advance_last_copy(replica);
                 Mark::SnapshotInstalled
             }
             Notice::Superseded => Mark::Superseded,

@@ -3,7 +3,7 @@
 //!
 //! - [`chain`] is the truth: the blocks that a majority has signed for, executed one by one.
 //! - [`conduct`] checks what replicas sign, promise and finalise, and [`coming_back`] what they
-//!   remember of it.
+//!   remember of it. [`custody`] checks that they keep the blocks that they signed.
 //! - [`answers`], [`reads`] and [`feeds`] check what clients are told, and [`retention`] when they
 //!   may be told that something is forgotten.
 //! - [`time`] checks the blocks' times and the holds' lifetimes.
@@ -12,6 +12,7 @@ mod answers;
 mod chain;
 mod coming_back;
 mod conduct;
+mod custody;
 mod feeds;
 mod reads;
 mod retention;
@@ -20,5 +21,6 @@ mod time;
 pub(crate) use answers::Answers;
 pub(crate) use chain::Chain;
 pub(crate) use conduct::Word;
+pub(crate) use custody::Custody;
 pub(crate) use reads::Sighting;
 pub(crate) use time::{KnowsTime, Lifetimes};
