@@ -3,7 +3,8 @@
 //! A crash can fall between any two writes, and the log, the snapshots and the history are written
 //! by three workers that do not wait for each other. So booting assumes only this of them:
 //!
-//! - a snapshot is final, so it wins over a log that does not pass through it;
+//! - a snapshot is final, and the history's files hold all that the replica signed below it, so it
+//!   wins over a log that does not pass through it;
 //! - the log gives up no block until a snapshot above it is durable, so a log that begins above
 //!   every sound snapshot shows that the disk has lost something;
 //! - the history may lack anything that the log still holds.
@@ -82,6 +83,7 @@ pub fn boot<D: Disk>(
     };
 
     history.skip_to(start);
+    finality.iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
     let mut execution = ExecutionWorker::new(ledger, finality, supported_rules, &options);
     let (tail, save) = replay(&reporter, blocks, &mut execution, &mut history)?;
     execution.ledger().set_options(options.ledger);
@@ -163,7 +165,7 @@ fn life(config: &Config, options: &Options) -> Life {
 /// The state from which to replay the log.
 ///
 /// That is the newest snapshot, unless the history lacks blocks below it that the log can supply
-/// from an older state. Peers could too, but not after a blackout left all with the same gap.
+/// from an older state. That mends damage, and a crash in the middle of a catch-up, without peers.
 fn load<D: Disk>(
     store: &mut SnapshotStore<D>,
     log: &mut LogContents,

@@ -6,7 +6,7 @@ use kestrel_ledger::{FinalState, Ledger};
 use kestrel_replica::{Event, ExecutionJob};
 use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, Height, RulesSet};
 
-use crate::{Fatal, Options, Schedule, SnapshotWork, Work, Worker};
+use crate::{ArchiveWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
 /// Blocks that queued up are executed together, which keeps more threads busy, but only this much
 /// of them, because none is reported until all are done.
@@ -182,7 +182,10 @@ impl Worker for ExecutionWorker {
                 ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
                     // Each checkpoint grows while it lives, so none waits behind another.
                     let save = self.finalize(&blocks, self.ledger.checkpoints() == 0);
-                    save.into_iter().for_each(|save| out(Work::Snapshot(save)));
+                    if let Some(save) = save {
+                        let height = self.ledger.final_header().height;
+                        out(Work::Archive(ArchiveWork::SyncThen(height, save)));
+                    }
                 }
                 ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
                 ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),

@@ -4,15 +4,15 @@
 //! ```text
 //!                ┌──────────────── Replica ────────────────┐
 //!                ▼              ▼             ▼            ▼
-//!            execution ───► snapshots ───► archive ─────► log
-//!                      Save    SnapshotSaved  │    Compact
-//!                                             ▼
-//!                                          resolver
+//!            execution ───► archive ───► snapshots ──────► log
+//!                     SyncThen │    Save          Compact
+//!                              ▼
+//!                           resolver
 //! ```
 //!
-//! Along the bottom runs the one chain that does not pass through the replica: the log gives up
-//! blocks only once both a snapshot and the history hold them durably. A fetched snapshot replaces
-//! the whole log, so it too waits for the history to be synced before it counts.
+//! Along the bottom runs the one chain that does not pass through the replica. A snapshot takes the
+//! place of the log below it, whether it was saved here or fetched. So none reaches the disk before
+//! the history has durably taken every block that the replica may have signed up to there.
 
 mod archive;
 mod boot;

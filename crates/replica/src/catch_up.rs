@@ -3,6 +3,10 @@
 //!
 //! Pulled blocks take the same way as any others: into the log, through execution, and to finality
 //! only when a certificate matches the header that was computed here.
+//!
+//! A snapshot takes the place of the log, and the log may hold the last copy of a final block that
+//! this replica signed. So a fetch begins only after the archive has been given all that the log
+//! holds above the final height, and nothing more is signed until it ends.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,7 +15,7 @@ use kestrel_types::{Block, Finality, Height, ReplicaId};
 use crate::{
     certify::Certifier,
     context::Context,
-    interface::{Command, ExecutionJob, Notice, SnapshotJob},
+    interface::{ArchiveJob, Command, ExecutionJob, Notice, SnapshotJob},
     log::Log,
     message::{FinalBlocks, Message},
 };
@@ -104,7 +108,9 @@ impl CatchUp {
         match source {
             _ if may_end && is_near => {}
             _ if may_fetch && !ahead.is_empty() && (is_far || source.is_none()) => {
+                let Some(tail) = log.chain().results() else { return false };
                 self.waiting = Some(Waiting::Snapshot);
+                cx.command(Command::Archive(ArchiveJob::KeepTail(tail)));
                 cx.command(Command::Snapshot(SnapshotJob::Fetch(self.pulled)));
             }
             Some(from) => {
@@ -119,6 +125,10 @@ impl CatchUp {
             cx.notice(Notice::CaughtUp { blocks_pulled: self.blocks_pulled });
         }
         is_over
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        matches!(self.waiting, Some(Waiting::Snapshot))
     }
 
     pub(crate) fn on_final_blocks(
@@ -162,17 +172,18 @@ impl CatchUp {
         certifier: &mut Certifier,
         cx: &mut Context<'_>,
     ) -> bool {
-        assert!(matches!(self.waiting, Some(Waiting::Snapshot)), "a snapshot comes when asked for");
+        assert!(self.is_fetching(), "a snapshot comes when asked for");
         (self.waiting, self.snapshot_tried_at) = (None, Some(cx.now));
         self.failed.clear();
-        let Some(Finality { header, certificate, .. }) = finality else { return false };
+        let Some(snapshot) = finality else { return false };
+        let header = snapshot.header;
         // The fetch took time, in which the leader may have let go of what follows the snapshot.
         self.goal = self.goal.max(certifier.certified().height);
         let wanted = header.height > log.chain().final_height();
         cx.command(Command::Execute(ExecutionJob::Install { wanted }));
         if wanted {
-            log.skip_to(header, certificate.claim.block.term, cx);
-            certifier.learn(certificate, Height(0));
+            certifier.learn(snapshot.certificate.clone(), Height(0));
+            log.skip_to(snapshot, cx);
             self.gap.on_snapshot_installed();
             cx.notice(Notice::SnapshotInstalled { at: header.id() });
         }

@@ -233,9 +233,12 @@ pub enum ExecutionJob {
 pub enum ArchiveJob {
     /// Append these blocks, then report [`Event::Archived`]. After a snapshot they leave a gap.
     Append(Arc<[FinalBlock]>),
-    /// A snapshot at this header was installed: the history up to it is to be filled in from
-    /// peers. Report [`Event::Archived`] at once.
-    SkipTo(Header),
+    /// A snapshot is about to be fetched. Durably keep these blocks, which are all that the log holds
+    /// above the final height, until the history shows which of them are final.
+    KeepTail(Vec<Arc<Executed>>),
+    /// This snapshot was installed: the history up to it is to be filled in from peers. Report
+    /// [`Event::Archived`] at once.
+    SkipTo(Box<Finality>),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),
     /// Send a [`Message::FinalBlocks`] of what follows this height along the route.

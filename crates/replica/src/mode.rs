@@ -52,6 +52,15 @@ impl Mode {
         matches!(self, Self::Recovering(..))
     }
 
+    /// Whether the replica is trusted, and no snapshot is about to take the place of its log.
+    pub(crate) fn may_sign(&self) -> bool {
+        match self {
+            Self::Recovering(..) => false,
+            Self::CatchingUp(catch_up) => !catch_up.is_fetching(),
+            Self::Syncing | Self::Voting(_) => true,
+        }
+    }
+
     pub(crate) fn recovery_mut(&mut self) -> Option<&mut Recovery> {
         if let Self::Recovering(recovery, _) = self { Some(recovery) } else { None }
     }

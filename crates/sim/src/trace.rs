@@ -114,6 +114,10 @@ impl fmt::Display for Summary<'_> {
             Work::Archive(ArchiveWork::Job(ArchiveJob::Append(blocks))) => {
                 format!("archive: Append {}", blocks.len())
             }
+            Work::Archive(ArchiveWork::Job(ArchiveJob::KeepTail(blocks))) => {
+                let blocks: Vec<_> = blocks.iter().map(|it| it.block.clone()).collect();
+                format!("archive: KeepTail {}", names(&blocks))
+            }
             Work::Archive(ArchiveWork::Job(ArchiveJob::Tick(_)))
             | Work::Snapshot(SnapshotWork::Job(SnapshotJob::Tick(_))) => "tick".into(),
             Work::Archive(ArchiveWork::Job(job)) => format!("archive: {job:?}"),

@@ -14,7 +14,7 @@ use kestrel_store::{
     Disk, History, HistoryReader,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Digest, Height, ReplicaId, codec};
+use kestrel_types::{Height, ReplicaId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Work;
@@ -98,7 +98,7 @@ impl Backfill {
                 out(answer(history, first..=last).send(route));
                 return Ok(());
             }
-            Ok(Note::Blocks(blocks)) => fill(history, &blocks)?,
+            Ok(Note::Blocks(blocks)) => history.fill(&blocks)? > 0,
             Ok(Note::Expired { oldest }) => {
                 self.peers_oldest.insert(peer, oldest);
                 self.concede(history)?;
@@ -153,25 +153,4 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note
         }
     }
     Note::Blocks(blocks)
-}
-
-/// Appends the blocks for as long as each is the parent of the last. Says whether any was.
-fn fill<D: Disk>(history: &mut History<D>, blocks: &[StoredBlock]) -> io::Result<bool> {
-    let top = blocks.first().map(|block| block.header.height);
-    let Some(mut hash) = top.and_then(|top| hash_at(&history.reader(), top)) else {
-        return Ok(false);
-    };
-    let mut helped = false;
-    for stored in blocks {
-        let Some(block) = stored.check(hash) else { break };
-        history.append(&block)?;
-        (hash, helped) = (stored.header.parent, true);
-    }
-    Ok(helped)
-}
-
-/// The hash that the header at the top of a gap must have.
-fn hash_at<D: Disk>(history: &HistoryReader<D>, height: Height) -> Option<Digest> {
-    let child = || history.header(Height(height.0.saturating_add(1))).map(|child| child.parent);
-    history.header(height).map(|header| header.hash()).or_else(|_| child()).ok()
 }

@@ -15,7 +15,7 @@ use kestrel_types::{Certificate, Height};
 
 use self::backfill::Backfill;
 pub use self::resolve::Resolver;
-use crate::{Fatal, LogWork, SnapshotWork, Work, Worker};
+use crate::{Fatal, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -27,14 +27,13 @@ const STRETCH_MAX: usize = 6;
 const SPAN_US_MIN: u64 = 500_000;
 
 /// What the archive worker's queue holds.
-#[derive(Debug)]
 pub enum ArchiveWork {
     /// A job from the replica.
     Job(ArchiveJob),
-    /// A snapshot at this height is durable. Once the history is too, the log can be compacted.
+    /// Once the history reaches this height, sync it and pass the job on to the snapshot worker.
+    SyncThen(Height, SnapshotWork),
+    /// A snapshot at this height is durable, so retention may take the blocks below it.
     SnapshotSaved(Height),
-    /// A fetched snapshot is about to take the place of the log, so the history must be durable.
-    SnapshotFetched,
 }
 
 /// Keeps the final history, and shares it with peers.
@@ -44,15 +43,15 @@ pub struct ArchiveWorker<D: Disk> {
     backfill: Backfill,
     /// The newest snapshot on disk, or else the genesis.
     snapshot: Height,
-    /// A saved snapshot that the history has not reached yet.
-    unreached: Option<Height>,
+    /// Jobs for the snapshot worker, and the height that the history must reach for each.
+    waiting: Vec<(Height, SnapshotWork)>,
 }
 
 impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in a cluster of this many, which booted from this snapshot.
     pub fn new(history: History<D>, replicas: usize, snapshot: Height) -> Self {
         let (reader, backfill) = (history.reader(), Backfill::new(replicas));
-        Self { history, reader, backfill, snapshot, unreached: None }
+        Self { history, reader, backfill, snapshot, waiting: Vec::new() }
     }
 
     fn handle(&mut self, job: ArchiveJob, out: &mut dyn FnMut(Work)) -> io::Result<()> {
@@ -63,10 +62,11 @@ impl<D: Disk> ArchiveWorker<D> {
                     out(Work::Replica(Event::Archived(last.executed.header.height)));
                 }
             }
-            ArchiveJob::SkipTo(header) => {
-                self.history.skip_to(header);
-                self.snapshot = self.snapshot.max(header.height);
-                out(Work::Replica(Event::Archived(header.height)));
+            ArchiveJob::KeepTail(blocks) => self.history.keep_tail(&blocks)?,
+            ArchiveJob::SkipTo(snapshot) => {
+                self.history.skip_to_snapshot(&snapshot);
+                self.snapshot = self.snapshot.max(snapshot.header.height);
+                out(Work::Replica(Event::Archived(snapshot.header.height)));
             }
             ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved)),
             ArchiveJob::Serve(route, after) => {
@@ -77,6 +77,7 @@ impl<D: Disk> ArchiveWorker<D> {
             }
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;
+                self.history.fill_from_tails()?;
                 self.history.seal_slice()?;
                 self.history.expire(self.snapshot)?;
                 self.backfill.tick(&self.reader, &tick, out);
@@ -125,19 +126,13 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         for job in jobs {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, out)?,
-                ArchiveWork::SnapshotFetched => {
-                    self.history.sync()?;
-                    out(Work::Snapshot(SnapshotWork::HistorySynced));
-                }
-                ArchiveWork::SnapshotSaved(height) => {
-                    self.snapshot = self.snapshot.max(height);
-                    self.unreached = self.unreached.max(Some(height));
-                }
+                ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
+                ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
             }
         }
-        if let Some(height) = self.unreached.take_if(|height| *height <= self.reader.newest()) {
+        for (_, job) in self.waiting.extract_if(.., |(height, _)| *height <= self.reader.newest()) {
             self.history.sync()?;
-            out(Work::Log(LogWork::Compact(height)));
+            out(Work::Snapshot(job));
         }
         Ok(None)
     }

@@ -21,14 +21,14 @@ pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};
 use kestrel_store::{Disk, snapshot::Anchor};
-use kestrel_types::{Finality, RulesSet, Verifier, codec};
+use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
 pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
 
-use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Work, Worker};
+use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker};
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -61,9 +61,9 @@ impl Default for SnapshotOptions {
 pub enum SnapshotWork {
     /// From the replica.
     Job(SnapshotJob),
-    /// Save this state, unless the last is not done with.
+    /// Save this state, unless the last is not done with. The history is durable up to it.
     Save(Box<(Checkpoint, Finality)>),
-    /// The history has reached the last snapshot: durably remove these segments of the log.
+    /// The snapshots have made them obsolete: durably remove these segments of the log.
     Discard(Vec<String>),
     /// The history is durable: the snapshot that was fetched may go into the store.
     HistorySynced,
@@ -81,9 +81,6 @@ pub struct SnapshotWorker<D: Disk> {
     /// That does not go on before this time.
     rest_until: Duration,
     shredder: Shredder<D::File>,
-    /// Whether the history may be durable only short of the last snapshot. A boot would mend that
-    /// from the snapshot before, so no new one may take its place.
-    history_lags: bool,
     fetch: Option<Fetch<D>>,
     /// What the last fetch brought, until the history is durable. Once it is in the store, a boot
     /// prefers it to the log, and can no longer replay the blocks that the history had not synced.
@@ -108,7 +105,6 @@ impl<D: Disk> SnapshotWorker<D> {
             saving: None,
             rest_until: Duration::ZERO,
             shredder: Shredder::new(),
-            history_lags: false,
             fetch: None,
             fetched: None,
         };
@@ -119,7 +115,7 @@ impl<D: Disk> SnapshotWorker<D> {
     }
 
     fn save(&mut self, (checkpoint, finality): (Checkpoint, Finality)) -> Result<(), Fatal> {
-        if self.saving.is_none() && !self.history_lags {
+        if self.saving.is_none() {
             let (disk, parent) = (self.store.disk(), self.store.parent_for(finality.header.height));
             let anchor = Anchor::Certified(finality);
             self.saving = Some(Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?);
@@ -153,7 +149,7 @@ impl<D: Disk> SnapshotWorker<D> {
                 self.store.disk().remove(store::FETCHING)?;
             }
             tracing::info!(%height, "saved a snapshot");
-            self.history_lags = true;
+            out(Work::Log(LogWork::Compact(height)));
             out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
         }
         let pause = Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second);
@@ -189,7 +185,7 @@ impl<D: Disk> SnapshotWorker<D> {
         }
         self.fetched = self.fetch.take().map(Fetch::finish).transpose()?.flatten();
         out(match self.fetched {
-            Some(_) => Work::Archive(ArchiveWork::SnapshotFetched),
+            Some(_) => Work::Archive(ArchiveWork::SyncThen(Height(0), SnapshotWork::HistorySynced)),
             None => Work::Replica(Event::SnapshotFetched(None)),
         });
         Ok(())
@@ -241,7 +237,6 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 SnapshotWork::HistorySynced => self.store_fetched(out)?,
                 SnapshotWork::Discard(names) => {
                     names.iter().try_for_each(|name| self.discard(name))?;
-                    self.history_lags = false;
                 }
             }
         }

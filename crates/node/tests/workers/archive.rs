@@ -1,6 +1,6 @@
 use std::{mem, ops::RangeInclusive, time::Duration};
 
-use kestrel_node::{ArchiveWork, ArchiveWorker, LogWork, Resolver, Work, Worker};
+use kestrel_node::{ArchiveWork, ArchiveWorker, Resolver, SnapshotWork, Work, Worker};
 use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
@@ -284,7 +284,7 @@ fn repeats_cost_the_worker_that_appends_no_reading() {
 }
 
 #[test]
-fn the_log_is_compacted_only_once_the_history_is_durable_that_far() {
+fn a_snapshot_is_begun_only_once_the_history_is_durable_that_far() {
     let disk = SimDisk::new();
     let history = History::open(disk.clone(), HistoryOptions::default()).unwrap();
     let mut archive = Archive {
@@ -296,11 +296,10 @@ fn the_log_is_compacted_only_once_the_history_is_durable_that_far() {
     let append = |heights: RangeInclusive<u64>| {
         ArchiveWork::Job(ArchiveJob::Append(heights.map(chain).cloned().collect()))
     };
-    let compacts = |done: Vec<Work>| {
-        done.iter().any(|it| matches!(it, Work::Log(LogWork::Compact(Height(10)))))
-    };
-    assert!(!compacts(archive.work(vec![append(1..=9), ArchiveWork::SnapshotSaved(Height(10))])));
-    assert!(compacts(archive.work(vec![append(10..=12)])));
+    let job = ArchiveWork::SyncThen(Height(10), SnapshotWork::HistorySynced);
+    let is_passed_on = |done: Vec<Work>| done.iter().any(|it| matches!(it, Work::Snapshot(_)));
+    assert!(!is_passed_on(archive.work(vec![append(1..=9), job])));
+    assert!(is_passed_on(archive.work(vec![append(10..=12)])));
     let durable = History::open(archive.disk.durable(), options()).unwrap().reader();
     assert!(durable.newest() >= Height(10) && durable.gaps().is_empty());
 }

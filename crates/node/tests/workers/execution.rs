@@ -1,6 +1,6 @@
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_node::{ExecutionWork, SnapshotWork, Work, Worker};
+use kestrel_node::{ArchiveWork, ExecutionWork, SnapshotWork, Work, Worker};
 use kestrel_replica::{Event, ExecutionJob};
 use kestrel_types::{Header, Height};
 
@@ -38,7 +38,7 @@ fn no_checkpoints_pile_up_behind_a_stalled_snapshot_worker() {
             let mut jobs: Vec<_> = (first..first + 3).map(|height| execute(2, height)).collect();
             jobs.push(ExecutionWork::Job(ExecutionJob::Finalize(blocks)));
             let out = &mut |work| {
-                if let Work::Snapshot(save) = work {
+                if let Work::Archive(ArchiveWork::SyncThen(_, save)) = work {
                     saves.push(save);
                 }
             };

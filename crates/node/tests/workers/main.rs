@@ -8,3 +8,4 @@ mod fetch;
 mod layers;
 mod repeats;
 mod rig;
+mod tails;

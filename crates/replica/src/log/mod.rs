@@ -11,8 +11,8 @@ mod speculate;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, Certificate, Executed, FinalBlock, Header, Height, Promise, Record, ReplicaId, Term,
-    Timeline,
+    Block, Certificate, Executed, FinalBlock, Finality, Header, Height, Promise, Record, ReplicaId,
+    Term, Timeline,
 };
 
 pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
@@ -90,15 +90,16 @@ impl Log {
         }
     }
 
-    /// Starts afresh from a snapshot's header, which a certificate of `term` proves.
-    pub(crate) fn skip_to(&mut self, header: Header, term: Term, cx: &mut Context<'_>) {
-        self.enter_decided_term(term, cx.id());
+    /// Starts afresh from a snapshot. The archive has kept what the log held when it was asked for.
+    pub(crate) fn skip_to(&mut self, snapshot: Finality, cx: &mut Context<'_>) {
+        let header = snapshot.header;
+        self.enter_decided_term(snapshot.certificate.claim.block.term, cx.id());
         self.earlier.on_final(&header);
         if !self.chain.skip_to(header, cx.now) {
             self.earlier.truncate(header.height);
             self.writer.write(Record::Restart(header.id()));
         }
-        cx.command(Command::Archive(ArchiveJob::SkipTo(header)));
+        cx.command(Command::Archive(ArchiveJob::SkipTo(Box::new(snapshot))));
     }
 
     /// Records that the log goes on in this timeline.

@@ -141,6 +141,12 @@ impl Chain {
         last.require_rules(self.supported_rules).err()
     }
 
+    /// The results of all its blocks, once there are none left to execute.
+    pub(crate) fn results(&self) -> Option<Vec<Arc<Executed>>> {
+        let results = self.slots.iter().flat_map(|slot| &slot.result);
+        (self.executed == self.end().height).then(|| results.map(|it| it.0.clone()).collect())
+    }
+
     /// When execution was given the block that it is working on.
     pub(crate) fn executing_since(&self) -> Option<Duration> {
         let slot = self.slot(self.executed.next()).filter(|_| self.dispatched > self.executed);

@@ -366,7 +366,7 @@ impl Replica {
     /// Votes for what has become durable, and answers for what has become final.
     fn certify(&mut self) {
         let (cx, is_recovering) = (&mut self.shell.context(), self.mode.is_recovering());
-        if !is_recovering {
+        if self.mode.may_sign() {
             self.certifier.vote(&mut self.log, self.farthest, cx);
         }
         while let Some(finalized) = self.certifier.finalize_next(&mut self.log, cx) {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_store::Disk;
+use kestrel_store::{Disk, snapshot};
 use kestrel_types::{Claim, Height, ReplicaId, codec};
 
 use crate::{
@@ -31,8 +31,8 @@ impl Custody {
 }
 
 impl World {
-    /// If a replica's history has a gap at a final block that it signed, that block must be durable
-    /// in some other file. The log does not count: it gives up all that lies below a snapshot.
+    /// If a replica's history has a gap at a final block that it signed, and a snapshot has taken
+    /// the place of the log there, that block must be durable in some other file.
     pub(crate) fn check_custody(&mut self, replica: ReplicaId) -> Checked {
         let machine = &self.machines[replica.index()];
         let Some(process) = machine.process.as_ref().filter(|_| machine.is_intact()) else {
@@ -41,7 +41,10 @@ impl World {
         let gaps = process.node.history.gaps();
         let signed = machine.custody.signed.iter().filter(|(_, it)| self.chain.is_final(it));
         let heights = signed.flat_map(|(after, claim)| after.next().0..=claim.block.height.0);
-        let is_in_gap = |height: &Height| gaps.iter().any(|gap| gap.contains(height));
+        let snapshot = snapshot::heights(&machine.disk).unwrap_or_default().pop();
+        let is_in_gap = |height: &Height| {
+            Some(*height) <= snapshot && gaps.iter().any(|gap| gap.contains(height))
+        };
         let owed: BTreeSet<_> = heights.map(Height).filter(is_in_gap).collect();
         if owed.is_empty() {
             return Ok(());

@@ -14,16 +14,18 @@
 //! history-N.blocks     frame StoredBlock, ...      in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
+//! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
 //! ```
 //!
-//! Nothing here is the only copy of anything: the log keeps a block until [`History::sync`] has
-//! covered it, and the peers have it too. So appending waits for no disk, and whatever fails its
-//! checksum simply becomes a gap. A reader that needs a gap says so; it never guesses.
+//! The log keeps a block until [`History::sync`] has covered it, so appending waits for no disk.
+//! Whatever fails its checksum becomes a gap, which peers fill.
+//! A reader that needs a gap says so; it never guesses.
 
 mod cache;
 mod catalog;
 mod feed;
 mod files;
+mod fill;
 mod find;
 mod index;
 mod mentions;

@@ -12,6 +12,7 @@ use super::{
     HistoryOptions, HistoryReader, StoredBlock,
     catalog::{Segment, Stage},
     files::{Appender, IndexFile, Serial, damaged, is_damage},
+    fill::Tails,
     index::{Head, IndexWriter},
     mentions::BLOCKS_MAX,
     merge::{self, Failure, Merge},
@@ -51,7 +52,8 @@ impl<F> Unsealed<F> {
 
 /// The writing end of the history. After an error it must not be used again.
 pub struct History<D: Disk> {
-    shared: Arc<Shared<D>>,
+    pub(super) shared: Arc<Shared<D>>,
+    pub(super) tails: Tails,
     /// The segments that take blocks, the one that has waited longest first.
     growing: VecDeque<Unsealed<D::File>>,
     /// The segments that take no more, in the order in which they are sealed.
@@ -73,6 +75,7 @@ impl<D: Disk> History<D> {
         let serials: BTreeSet<_> =
             disk.list()?.iter().filter_map(|name| Serial::of_file(name)).collect();
         let mut history = Self {
+            tails: Tails::open(&disk)?,
             shared: Arc::new(Shared::new(disk, options)),
             growing: VecDeque::new(),
             full: VecDeque::new(),
