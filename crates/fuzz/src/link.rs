@@ -68,6 +68,7 @@ fn report(id: u8) -> Report {
         lag_ms: 0,
         usage: Default::default(),
         history_missing_blocks: id.into(),
+        history_copy: Default::default(),
         waiting_for: vec![peer],
         links_down: vec![LinkDown { peer, address: "b:1".into(), why: "refused".into() }],
         counters: Counters::default(),

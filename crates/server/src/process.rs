@@ -216,6 +216,8 @@ fn node_options(config: &Config) -> Options {
             .retention_days
             .map(|days| Duration::from_secs(days.get().saturating_mul(86_400))),
     };
+    // As at the senders, bulk gets half of the link.
+    let copy_bytes_per_second = u64::from(config.link_mbit().max(1)) * 1_000_000 / 8 / 2;
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
@@ -225,7 +227,7 @@ fn node_options(config: &Config) -> Options {
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },
         slowdown: Duration::from_nanos(execution.slowdown_ns),
         schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
-        history: HistoryOptions { retention, ..HistoryOptions::default() },
+        history: HistoryOptions { retention, copy_bytes_per_second, ..HistoryOptions::default() },
         ..Options::default()
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use kestrel_replica::{Standing, Status};
+use kestrel_store::history::CopyProgress;
 use kestrel_types::{
     Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timeline, Timestamp,
 };
@@ -76,6 +77,9 @@ pub struct Report {
     pub usage: Summary,
     /// The blocks that its history still has to fill in from peers.
     pub history_missing_blocks: u64,
+    /// How that is going.
+    #[serde(default)]
+    pub history_copy: CopyProgress,
     /// The replicas that its roll call still needs, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
     /// The peers that it cannot dial.
@@ -84,6 +88,21 @@ pub struct Report {
     pub counters: Counters,
     /// The last few things that happened to it, oldest first.
     pub happenings: VecDeque<Happening>,
+}
+
+impl Report {
+    /// How far it is with copying history, as the end of a sentence.
+    pub(crate) fn copy_outlook(&self) -> String {
+        let CopyProgress { percent, bytes_per_second, seconds_left, .. } = self.history_copy;
+        let left = match seconds_left {
+            None => return format!("{percent}% is here, and none has come lately"),
+            Some(seconds @ ..120) => format!("{seconds} s"),
+            Some(seconds @ ..7200) => format!("{} min", seconds / 60),
+            Some(seconds) => format!("{} h", seconds / 3600),
+        };
+        let rate = bytes_per_second as f64 / 1e6;
+        format!("{percent}% is here, and at {rate:.1} MB/s the rest takes about {left}")
+    }
 }
 
 /// What a replica runs.

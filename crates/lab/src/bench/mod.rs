@@ -21,6 +21,7 @@ mod monitor;
 mod observe;
 mod read_flood;
 mod readers;
+pub mod rebuild;
 mod record;
 mod replay;
 mod report;

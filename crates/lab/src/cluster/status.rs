@@ -10,6 +10,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
+use kestrel_store::history::CopyProgress;
 use kestrel_types::{Height, ReplicaId, Term};
 use serde::Deserialize;
 use tokio::{
@@ -47,13 +48,23 @@ pub struct Status {
 struct HistoryReport {
     id: ReplicaId,
     history_missing_blocks: u64,
+    #[serde(default)]
+    history_copy: CopyProgress,
 }
 
 impl Status {
     /// Whether it serves and has filled in all its history, so that it counts as no failure.
     pub fn is_whole(&self) -> bool {
-        let own = self.reports.iter().flatten().find(|report| report.id == self.replica.id);
-        self.replica.serving && own.is_some_and(|own| own.history_missing_blocks == 0)
+        self.replica.serving && self.own().is_some_and(|own| own.history_missing_blocks == 0)
+    }
+
+    /// How its copying of history is going.
+    pub fn history_copy(&self) -> CopyProgress {
+        self.own().map(|own| own.history_copy).unwrap_or_default()
+    }
+
+    fn own(&self) -> Option<&HistoryReport> {
+        self.reports.iter().flatten().find(|report| report.id == self.replica.id)
     }
 }
 

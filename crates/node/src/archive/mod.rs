@@ -54,7 +54,12 @@ impl<D: Disk> ArchiveWorker<D> {
         Self { history, reader, backfill, snapshot, waiting: Vec::new() }
     }
 
-    fn handle(&mut self, job: ArchiveJob, out: &mut dyn FnMut(Work)) -> io::Result<()> {
+    fn handle(
+        &mut self,
+        job: ArchiveJob,
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) -> io::Result<()> {
         match job {
             ArchiveJob::Append(blocks) => {
                 blocks.iter().try_for_each(|block| self.history.append(block))?;
@@ -73,14 +78,15 @@ impl<D: Disk> ArchiveWorker<D> {
                 out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
             }
             ArchiveJob::Message(route, bytes) => {
-                self.backfill.receive(&mut self.history, route, &bytes, out)?;
+                self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;
                 self.history.fill_from_tails()?;
                 self.history.seal_slice()?;
                 self.history.expire(self.snapshot)?;
-                self.backfill.tick(&self.reader, &tick, out);
+                self.history.finish_filling()?;
+                self.backfill.tick(&self.history, tick.peers, now);
             }
         }
         Ok(())
@@ -119,13 +125,13 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
 
     fn run(
         &mut self,
-        _now: Duration,
+        now: Duration,
         jobs: Vec<ArchiveWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
         for job in jobs {
             match job {
-                ArchiveWork::Job(job) => self.handle(job, out)?,
+                ArchiveWork::Job(job) => self.handle(job, now, out)?,
                 ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
                 ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
             }
@@ -134,6 +140,10 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             self.history.sync()?;
             out(Work::Snapshot(job));
         }
-        Ok(None)
+        if self.backfill.fill(&mut self.history)? {
+            self.history.expire(self.snapshot)?;
+        }
+        let request_due = self.backfill.request(&self.history, now, out);
+        Ok(self.backfill.has_arrived().then_some(now).or(request_due))
     }
 }

@@ -140,6 +140,70 @@ fn blocks_that_the_chain_does_not_commit_to_are_not_taken() {
     assert_eq!(archives[0].gaps(), [60..=60]);
 }
 
+/// An empty archive and two whole ones, which send a block at a time.
+fn one_empty() -> [Archive; 3] {
+    let options = HistoryOptions { message_bytes_max: 4, ..options() };
+    [1..1, 1..100, 1..100].map(|held| Archive::with(options, held))
+}
+
+/// Runs them, and returns the last tick at which replica 0 was sent anything.
+fn ticks_to_copy(mut meddle: impl FnMut(usize, &mut Vec<Envelope>)) -> usize {
+    let (mut archives, mut tick, mut last) = (one_empty(), 0, 0);
+    run(&mut archives, |flying| {
+        tick += 1;
+        meddle(tick, flying);
+        last = if flying.iter().any(|one| is_to(0, one)) { tick } else { last };
+    });
+    archives[0].assert_whole();
+    last
+}
+
+fn is_to(replica: u8, envelope: &Envelope) -> bool {
+    envelope.route.to.replica == ReplicaId(replica)
+}
+
+/// A round trip takes two ticks, and a window that doubles in each covers 99 pieces in seven.
+#[test]
+fn many_pieces_are_fetched_at_once_from_several_peers() {
+    let mut asked = [0; 3];
+    let ticks = ticks_to_copy(|_, flying| {
+        flying.iter().for_each(|one| asked[one.route.to.replica.index()] += 1);
+    });
+    assert!(ticks <= 14, "{ticks}");
+    assert!(asked[2] > 0 && asked[1] > asked[2], "the leader is spared: {asked:?}");
+}
+
+/// One at a time, the pieces would take 198 ticks. The limit allows three timeouts of a second.
+#[test]
+fn a_source_that_dies_or_turns_slow_costs_a_few_timeouts() {
+    for (from_tick, delay_ticks) in (1..12).flat_map(|at| [(at, 30), (at, 1000)]) {
+        let mut held = Vec::new();
+        let ticks = ticks_to_copy(|tick, flying| {
+            let late = flying.extract_if(.., |one| tick >= from_tick && is_to(1, one));
+            held.extend(late.map(|one| (tick + delay_ticks, one)));
+            flying.extend(held.extract_if(.., |(due, _)| *due <= tick).map(|(_, one)| one));
+        });
+        let late_answers = if delay_ticks == 30 { 30 } else { 0 };
+        assert!(ticks <= 14 + 30 + late_answers, "{ticks} from {from_tick} by {delay_ticks}");
+    }
+}
+
+#[test]
+fn the_time_left_is_told_while_copying_and_the_history_is_durable_once_it_counts_as_whole() {
+    let (mut archives, mut told) = (one_empty(), Vec::new());
+    let (reader, disk) = (archives[0].reader.clone(), archives[0].disk.clone());
+    run(&mut archives, |_| {
+        let (progress, missing) = (reader.copy_progress(), reader.extent().missing_blocks);
+        told.extend(progress.seconds_left.map(|_| progress.percent));
+        if missing == 0 {
+            let durable = History::open(disk.durable(), options()).unwrap().reader();
+            assert_eq!((durable.newest(), durable.gaps()), (Height(99), vec![]));
+        }
+    });
+    assert!(told.is_sorted() && told.first() < told.last(), "{told:?}");
+    assert_eq!((reader.copy_progress().seconds_left, reader.extent().missing_blocks), (None, 0));
+}
+
 #[test]
 fn a_damaged_block_is_fetched_again() {
     let mut archives = [(); 3].map(|()| Archive::holding(1..=99));

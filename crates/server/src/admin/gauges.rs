@@ -160,6 +160,11 @@ impl Gauges {
         page.gauge("history_bytes", "The size of the final history.", history.bytes as f64)?;
         let missing = history.missing_blocks as f64;
         page.gauge("history_missing_blocks", "Blocks still to be filled in from peers.", missing)?;
+        let copy = self.history.copy_progress();
+        page.counter("history_copied_bytes", "History filled in from peers.", copy.copied_bytes)?;
+        let left = copy.seconds_left.map_or(if missing > 0.0 { -1.0 } else { 0.0 }, |it| it as f64);
+        let help = "How long the missing blocks will take; -1 if none have come lately.";
+        page.gauge("history_copy_seconds_left", help, left)?;
         if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
             let bytes = |blocks: u64| blocks as f64 * disk.f_frsize as f64;
             page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;

@@ -171,6 +171,7 @@ impl Admin {
             lag_ms: board.metrics.lag.caught_up_to().elapsed().as_millis() as u64,
             usage: board.metrics.usage_summary(),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
+            history_copy: self.gateway.history().copy_progress(),
             waiting_for: status.waiting_for.clone(),
             links_down: links_down.collect(),
             counters: board.metrics.counters(),

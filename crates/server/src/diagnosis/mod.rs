@@ -313,8 +313,9 @@ impl Cluster<'_> {
                 format!("takes {durable_wait_ms:.0} ms to sync a block. Is its disk failing?")
             }
             Standing::Active if history_missing_blocks > 0 => format!(
-                "is still copying {history_missing_blocks} blocks of history. Until it has them, \
-                 count it as failed."
+                "is still copying {history_missing_blocks} blocks of history: {}. Until it has \
+                 them, count it as failed.",
+                report.copy_outlook()
             ),
             Standing::Active => return None,
         })

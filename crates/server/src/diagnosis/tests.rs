@@ -42,6 +42,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             lag_ms: if letter == 'B' { 3000 } else { 0 },
             usage: Default::default(),
             history_missing_blocks: 0,
+            history_copy: Default::default(),
             waiting_for: Vec::new(),
             links_down: Vec::new(),
             counters: Default::default(),

@@ -20,7 +20,8 @@ pub struct Extent {
     pub oldest: Height,
     /// The last height that is known to be final.
     pub newest: Height,
-    /// How many blocks between the two are not here yet.
+    /// How many blocks between the two are not here yet. It reaches zero only once those that filled
+    /// gaps are durable.
     pub missing_blocks: u64,
     /// The disk space taken.
     pub bytes: u64,
@@ -79,6 +80,8 @@ pub(super) struct Catalog {
     pub(super) floor: Height,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
+    /// Whether blocks have been put into a gap since the last sync.
+    pub(super) has_unsynced_fill: bool,
 }
 
 impl Catalog {
@@ -167,7 +170,11 @@ impl Catalog {
         serials
     }
 
-    fn missing_blocks(&self) -> u64 {
+    pub(super) fn held_blocks(&self) -> u64 {
+        self.held_blocks
+    }
+
+    pub(super) fn missing_blocks(&self) -> u64 {
         self.newest().above(self.floor).saturating_sub(self.held_blocks)
     }
 
@@ -188,7 +195,7 @@ impl Catalog {
         Extent {
             oldest: self.floor.next(),
             newest: self.newest(),
-            missing_blocks: self.missing_blocks(),
+            missing_blocks: self.missing_blocks().max(self.has_unsynced_fill.into()),
             bytes: self.segment_bytes + self.skips.bytes(),
         }
     }

@@ -15,12 +15,33 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height};
+use serde::{Deserialize, Serialize};
 
-use super::{History, StoredBlock};
+use super::{History, HistoryReader, StoredBlock};
 use crate::{Disk, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTLTAIL", version: 1 };
 const PREFIX: &str = "tail-";
+
+/// How the copying of history from peers is going. With no gap to fill, only the total is set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    /// The total since the process started.
+    pub copied_bytes: u64,
+    /// How many of the blocks that retention is likely to keep are here.
+    pub percent: u8,
+    /// The rate over the last ten seconds or so.
+    pub bytes_per_second: u64,
+    /// How long the other blocks will take at that rate, unless none have come lately.
+    pub seconds_left: Option<u64>,
+}
+
+impl<D: Disk> HistoryReader<D> {
+    /// What the writer last said of its copying.
+    pub fn copy_progress(&self) -> CopyProgress {
+        *self.shared.copy_progress.lock()
+    }
+}
 
 /// What is remembered of the tails on disk.
 #[derive(Default)]
@@ -85,6 +106,7 @@ impl<D: Disk> History<D> {
         let Some(mut hash) = blocks.first().and_then(|top| self.hash_at(top.header.height)) else {
             return Ok(0);
         };
+        self.shared.catalog.write().has_unsynced_fill = true;
         let mut filled = 0;
         for stored in blocks {
             let Some(block) = stored.check(hash) else { break };
@@ -92,6 +114,20 @@ impl<D: Disk> History<D> {
             (hash, filled) = (stored.header.parent, filled + 1);
         }
         Ok(filled)
+    }
+
+    /// Makes the filled blocks durable once no gap is left. Only then does the history count as
+    /// whole, because no log holds them.
+    pub fn finish_filling(&mut self) -> io::Result<()> {
+        let catalog = self.shared.catalog.read();
+        let is_due = catalog.has_unsynced_fill && catalog.missing_blocks() == 0;
+        drop(catalog);
+        if is_due { self.sync() } else { Ok(()) }
+    }
+
+    /// Tells readers how the copying is going.
+    pub fn set_copy_progress(&self, progress: CopyProgress) {
+        *self.shared.copy_progress.lock() = progress;
     }
 
     /// Fills gaps from the tails as far as they are proven, and removes those that are spent.

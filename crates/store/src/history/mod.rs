@@ -48,6 +48,7 @@ use std::time::Duration;
 
 pub use catalog::Extent;
 pub use feed::{Feed, FeedEntry, Sent};
+pub use fill::CopyProgress;
 pub use find::Finder;
 use kestrel_types::Height;
 pub use piece::Attempt;
@@ -82,6 +83,8 @@ pub struct HistoryOptions {
     pub page_scan_requests_max: usize,
     /// How much one message to a peer holds, give or take a block.
     pub message_bytes_max: usize,
+    /// How fast gaps are filled from peers, at most. It is not zero.
+    pub copy_bytes_per_second: u64,
     /// See [`Retention`].
     pub retention: Retention,
 }
@@ -95,6 +98,7 @@ impl Default for HistoryOptions {
             cache_bytes_max: 48 << 20,
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
+            copy_bytes_per_second: 62_500_000,
             retention: Retention::default(),
         }
     }

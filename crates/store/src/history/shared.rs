@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::{Mutex, RwLock};
 
-use super::{HistoryOptions, cache::Cache, catalog::Catalog, files::Serial};
+use super::{CopyProgress, HistoryOptions, cache::Cache, catalog::Catalog, files::Serial};
 
 pub(super) struct Shared<D> {
     pub(super) disk: D,
@@ -13,11 +13,12 @@ pub(super) struct Shared<D> {
     /// Files in which a reader met something unsound, for the writer to repair.
     pub(super) damaged: Mutex<BTreeSet<Serial>>,
     pub(super) cache: RwLock<Cache>,
+    pub(super) copy_progress: Mutex<CopyProgress>,
 }
 
 impl<D> Shared<D> {
     pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
-        let (catalog, damaged, cache) = Default::default();
-        Self { disk, options, catalog, damaged, cache }
+        let (catalog, damaged, cache, copy_progress) = Default::default();
+        Self { disk, options, catalog, damaged, cache, copy_progress }
     }
 }

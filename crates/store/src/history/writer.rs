@@ -141,7 +141,9 @@ impl<D: Disk> History<D> {
     /// Makes every block so far durable.
     pub fn sync(&mut self) -> io::Result<()> {
         self.growing.iter_mut().chain(&mut self.full).try_for_each(|one| one.blocks.sync())?;
-        self.shared.disk.sync()
+        self.shared.disk.sync()?;
+        self.shared.catalog.write().has_unsynced_fill = false;
+        Ok(())
     }
 
     /// Writes a slice of the index that is most urgent, and says whether any was due.
@@ -258,6 +260,27 @@ impl<D: Disk> History<D> {
         } else {
             Ok(())
         }
+    }
+
+    /// An estimate of the lowest height that retention will keep, once every gap is filled. It takes
+    /// the missing blocks to be like those that are held.
+    pub fn horizon(&self) -> Height {
+        let (retention, catalog) = (self.shared.options.retention, self.shared.catalog.read());
+        let (Some(oldest), Some(tip)) = (catalog.segments_from(Height(0)).next(), catalog.tip)
+        else {
+            return Height(0);
+        };
+        let Summary { first, first_time, .. } = oldest.summary;
+        let scale = |blocks: u64, limit: u128, used: u64| {
+            let kept = limit.saturating_mul(blocks.into()).checked_div(used.into())?;
+            u64::try_from(kept).ok()
+        };
+        let (blocks, span_us) = (tip.height.above(first), tip.time.0.saturating_sub(first_time.0));
+        let by_age = retention.age_max.and_then(|age| scale(blocks, age.as_micros(), span_us));
+        let (blocks, bytes) = (catalog.held_blocks(), catalog.extent().bytes);
+        let by_size = retention.bytes_max.and_then(|max| scale(blocks, max.into(), bytes));
+        let kept = by_age.into_iter().chain(by_size).min();
+        Height(kept.map_or(0, |kept| tip.height.0.saturating_sub(kept)))
     }
 
     /// Puts this height and all below it past retention, for good. It must end a segment or lie in

@@ -1,0 +1,248 @@
+//! Fills the gaps in the history from peers.
+//!
+//! A gap is filled from its top downwards. That way each block is checked against the parent hash
+//! of one that is already believed, the blocks that retries need arrive first, and retention can
+//! call a halt before anything is fetched only to be dropped.
+//!
+//! Only the checking has to be in that order. So the top of the gap is cut into pieces, which are
+//! fetched from several peers at once ([`window`], [`sources`]). Requests are paced, because the
+//! answers share this replica's link with the leader's blocks. Peers keep no state, and an answer is
+//! good whenever it comes, if it fits a piece.
+
+mod meter;
+mod sources;
+mod window;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::RangeInclusive,
+    time::Duration,
+};
+
+use kestrel_replica::{Message, Route};
+use kestrel_store::{
+    Disk, History, HistoryOptions,
+    history::{StoredBlock, Unavailable},
+};
+use kestrel_types::{Height, ReplicaId, codec};
+use serde::{Deserialize, Serialize};
+
+use self::{meter::Meter, sources::Sources, window::Window};
+use crate::Work;
+
+/// Nobody waits for these blocks, so they come in messages this many times smaller than usual.
+const MODESTY: usize = 4;
+/// A request aims at no more than this. Its answer holds up the link, and then the appending of new
+/// blocks, for a few milliseconds.
+const PIECE_BYTES_MAX: usize = 256 << 10;
+/// Requests may go this much ahead of their pace, to make up for a worker that was busy.
+const BURST: Duration = Duration::from_millis(10);
+/// While lower gaps are being filled, one that no peer could fill is tried again this often.
+const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What archive workers say to each other.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// Send the blocks from `last` down towards `first`.
+    Ask { first: Height, last: Height },
+    /// Some of them, highest first.
+    Blocks(Vec<StoredBlock>),
+    /// The sender has given up everything before this height.
+    Expired { oldest: Height },
+    /// The sender has a gap of its own at the highest.
+    Lacking { last: Height },
+}
+
+impl Note {
+    fn send(&self, route: Route) -> Work {
+        Work::Send(route.carry(Message::Archive(codec::encode(self).into())))
+    }
+}
+
+pub(super) struct Backfill {
+    replicas: usize,
+    /// Over the highest gap that is not `postponed`.
+    window: Option<Window>,
+    sources: Sources,
+    /// The tops of the gaps that no peer could fill, and when they are tried again.
+    postponed: (BTreeSet<Height>, Duration),
+    /// The size of recent blocks, once any have come.
+    block_bytes: Option<usize>,
+    /// When all that has been asked for is paid for.
+    paid_at: Duration,
+    meter: Meter,
+    /// The oldest height that each peer said it keeps.
+    peers_oldest: BTreeMap<ReplicaId, Height>,
+    /// The last top of a gap that each peer said it lacks.
+    peers_lacking: BTreeMap<ReplicaId, Height>,
+}
+
+impl Backfill {
+    pub(super) fn new(replicas: usize) -> Self {
+        Self {
+            replicas,
+            window: None,
+            sources: Sources::new(),
+            postponed: Default::default(),
+            block_bytes: None,
+            paid_at: Duration::ZERO,
+            meter: Meter::default(),
+            peers_oldest: BTreeMap::new(),
+            peers_lacking: BTreeMap::new(),
+        }
+    }
+
+    /// Gives up on late answers, chooses the gap to work on, and publishes the progress.
+    pub(super) fn tick<D: Disk>(&mut self, history: &History<D>, peers: Vec<Route>, now: Duration) {
+        self.sources.routes = peers;
+        let (overdue, gaps) = (self.sources.review(now), history.reader().gaps());
+        let (postponed, retry_at) = &mut self.postponed;
+        if let Some(window) = &mut self.window {
+            overdue.into_iter().for_each(|(peer, last)| window.on_failure(peer, last));
+            if window.take_exhausted(self.sources.peers()) {
+                postponed.extend(window.range().map(|gap| *gap.end()));
+            }
+        }
+        if now >= *retry_at || gaps.iter().all(|gap| postponed.contains(gap.end())) {
+            (*postponed, *retry_at) = (BTreeSet::new(), now + RETRY_INTERVAL);
+        }
+        let gap = gaps.iter().rfind(|gap| !postponed.contains(gap.end()));
+        if gap != self.window.as_ref().and_then(Window::range).as_ref() {
+            self.window = gap.map(Window::new);
+        }
+
+        let (extent, horizon) = (history.reader().extent(), history.horizon());
+        let held = extent.newest.next().above(extent.oldest).saturating_sub(extent.missing_blocks);
+        let left = gaps.iter().map(|gap| gap.end().next().above(horizon.max(*gap.start()))).sum();
+        history.set_copy_progress(self.meter.tick(now, held, left));
+    }
+
+    /// Handles a peer's message. `route` leads back to that peer.
+    pub(super) fn receive<D: Disk>(
+        &mut self,
+        history: &mut History<D>,
+        (route, bytes): (Route, &[u8]),
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) -> io::Result<()> {
+        let peer = route.to.replica;
+        let refused = match codec::decode(bytes) {
+            Ok(Note::Ask { first, last }) => {
+                out(answer(history, first..=last).send(route));
+                return Ok(());
+            }
+            Ok(Note::Blocks(blocks)) => {
+                self.on_blocks(peer, blocks, now);
+                return Ok(());
+            }
+            Ok(Note::Expired { oldest }) => {
+                self.peers_oldest.insert(peer, oldest);
+                self.sources.on_refusal(peer, |asked| asked < oldest)
+            }
+            Ok(Note::Lacking { last }) => self.sources.on_refusal(peer, |asked| asked == last),
+            Err(codec::Malformed) => return Ok(()),
+        };
+        let Some(window) = &mut self.window else { return Ok(()) };
+        refused.iter().for_each(|last| window.on_failure(peer, *last));
+        match window.range().filter(|gap| refused.contains(gap.end())) {
+            Some(gap) if *gap.start() == history.reader().extent().oldest => {
+                self.peers_lacking.insert(peer, *gap.end());
+                self.concede(history)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Verifies and stores one piece, if the top one has come. Returns whether it had.
+    pub(super) fn fill<D: Disk>(&mut self, history: &mut History<D>) -> io::Result<bool> {
+        let Some(window) = &mut self.window else { return Ok(false) };
+        let Some((peer, blocks)) = window.take_top() else { return Ok(false) };
+        let filled = history.fill(&blocks)?;
+        self.meter.record(filled, blocks[..filled].iter().map(StoredBlock::size).sum());
+        if filled < blocks.len() {
+            self.sources.penalize(peer);
+        }
+        window.on_filled(peer, filled as u64);
+        Ok(true)
+    }
+
+    /// Whether there is a piece to [fill](Self::fill) in.
+    pub(super) fn has_arrived(&self) -> bool {
+        self.window.as_ref().is_some_and(Window::has_arrived)
+    }
+
+    /// Sends the requests that the window and the pace allow. Returns when the pace allows more.
+    pub(super) fn request<D: Disk>(
+        &mut self,
+        history: &History<D>,
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) -> Option<Duration> {
+        let oldest = history.reader().extent().oldest;
+        let is_kept = |it: &&mut Window| it.range().is_some_and(|gap| *gap.end() >= oldest);
+        let window = self.window.as_mut().filter(is_kept)?;
+        let HistoryOptions { message_bytes_max, copy_bytes_per_second, .. } = *history.options();
+        let piece_bytes = PIECE_BYTES_MAX.min(message_bytes_max / MODESTY).max(1);
+        let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
+        let (horizon, block_bytes) = (history.horizon(), self.block_bytes.unwrap_or_default());
+        while self.paid_at <= now + BURST {
+            let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
+            let (peer, piece) = window.assign(blocks_max, horizon, choose)?;
+            let (first, last) = (piece.first, piece.last);
+            out(Note::Ask { first, last }.send(self.sources.on_request(peer, last, now)));
+            let bytes = (last.above(first) + 1) * block_bytes as u64;
+            let cost = Duration::from_micros(bytes * 1_000_000 / copy_bytes_per_second);
+            self.paid_at = self.paid_at.max(now) + cost;
+        }
+        Some(self.paid_at - BURST)
+    }
+
+    fn on_blocks(&mut self, peer: ReplicaId, blocks: Vec<StoredBlock>, now: Duration) {
+        let Some(top) = blocks.first() else { return };
+        self.sources.on_blocks(peer, top.header.height, now);
+        let average = blocks.iter().map(StoredBlock::size).sum::<usize>() / blocks.len();
+        self.block_bytes = Some(self.block_bytes.map_or(average, |old| old.midpoint(average)));
+        if let Some(window) = &mut self.window {
+            window.on_blocks(peer, blocks);
+        }
+    }
+
+    /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
+    /// While one is silent, the blocks may still come.
+    fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
+        history.fill_from_tails()?;
+        let reader = history.reader();
+        let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
+        let expired = |peer: &ReplicaId| self.peers_oldest.get(peer) > Some(gap.end());
+        let useless = |peer: &_| expired(peer) || self.peers_lacking.get(peer) == Some(gap.end());
+        let peers = || (0..self.replicas as u8).map(ReplicaId);
+        let hopeless = peers().filter(useless).count() + 1 >= self.replicas;
+        let past_retention = peers().any(|peer| expired(&peer));
+        if hopeless && past_retention && *gap.start() == reader.extent().oldest {
+            history.give_up_through(*gap.end())?;
+        }
+        Ok(())
+    }
+}
+
+fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note {
+    let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
+    for stored in reader.stored((wanted.start().0..=wanted.end().0).rev()) {
+        match stored {
+            Ok(stored) => {
+                bytes += stored.size();
+                blocks.push(stored);
+            }
+            Err(Unavailable::Expired { oldest }) if blocks.is_empty() => {
+                return Note::Expired { oldest };
+            }
+            Err(_) if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
+            Err(_) => break,
+        }
+        if bytes >= history.options().message_bytes_max / MODESTY {
+            break;
+        }
+    }
+    Note::Blocks(blocks)
+}
