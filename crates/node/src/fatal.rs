@@ -18,8 +18,10 @@ pub enum Fatal {
     /// The disk is full or failing. A failed sync cannot be tried again: the kernel may have
     /// dropped the pages and will report success.
     #[error(
-        "the disk failed: {0}. Free some space outside the data directory, or mend the \
-         disk, and start the replica again"
+        "the disk failed: {0}. Free some space outside the data directory, or copy that directory \
+         to a larger or sound disk, and start the replica again. As a last resort for a full disk, \
+         set a retention: the next start then deletes the oldest history for good. Delete no file \
+         yourself"
     )]
     Disk(io::Error),
     /// The files are sound but not for this replica, this cluster or this version.

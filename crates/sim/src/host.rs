@@ -53,7 +53,10 @@ impl World {
         let options = self.scenario.options(machine.boot);
         let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
         let genesis = || Ok(self.genesis_ledger());
-        let node = match kestrel_node::boot(config, options, disk, witness, genesis, clock) {
+        let history = self.history_on_disk(replica);
+        let booted = kestrel_node::boot(config, options, disk, witness, genesis, clock);
+        self.check_retention_at_start(replica, history)?;
+        let node = match booted {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),
         };

@@ -10,6 +10,8 @@ mod deploy;
 mod dev;
 mod lost_majority;
 #[cfg(target_os = "linux")]
+mod full_disk;
+#[cfg(target_os = "linux")]
 mod power;
 mod recover;
 mod restore;

@@ -247,6 +247,51 @@ fn a_full_disk_stops_the_node_with_a_clear_message_and_loses_nothing() {
 }
 
 #[test]
+fn a_retention_frees_a_disk_with_no_byte_left_wherever_the_start_is_interrupted() {
+    let mut base = Host::new(0);
+    base.options.history.segment_blocks_max = 8;
+    base.trusted().settle(1..=80).unwrap();
+    let history = base.boot().node.history;
+    base.options.history.retention.bytes_max = Some(history.extent().bytes / 4);
+    for (operations, seed) in (0..).flat_map(|at| (0..4).map(move |seed| (at, seed))) {
+        let mut host = base.fork();
+        let capacity = host.disk.used_bytes() + 300 * seed;
+        host.disk.limit_capacity(capacity);
+        let mut full = host.clone();
+        full.options.history.retention.bytes_max = None;
+        let mut later = (81..=99).map(|height| Record::Block(block(2, height)));
+        let order = |mut rig: Rig| later.try_for_each(|record| rig.write([record]));
+        assert!(full.try_boot().and_then(order).is_err());
+        let capacity = host.disk.used_bytes();
+        host.disk.limit_capacity(capacity);
+
+        host.disk.fail_after(operations);
+        let is_over = host.try_boot().is_ok();
+        host.lose_power(4 * operations + seed);
+        host.disk.limit_capacity(capacity);
+        let mut rig = host.boot();
+        let (status, extent) = (rig.status(), rig.node.history.extent());
+        assert_eq!((status.provenance, extent.missing_blocks), (Unknown, 0), "{operations}");
+        assert!(status.ordered >= Height(80) && (50..=71).contains(&extent.oldest.0), "{extent:?}");
+        rig.settle(status.final_header.height.0 + 1..=87).unwrap();
+        if is_over {
+            return;
+        }
+    }
+}
+
+#[test]
+fn retention_deletes_nothing_from_another_replicas_directory() {
+    let mut host = Host::new(0);
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=40).unwrap();
+    let before = host.files("");
+    (host.id, host.options.history.retention.bytes_max) = (ReplicaId(1), Some(1));
+    assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
+    assert_eq!(host.files(""), before);
+}
+
+#[test]
 fn any_flipped_bit_costs_time_but_never_a_right_answer() {
     let sound = Host::settled(0, 47);
     for seed in 0..500 {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use kestrel_store::{Retention, history::Unavailable};
+use kestrel_store::{
+    History, HistoryOptions, Retention,
+    history::{Extent, Unavailable},
+};
 use kestrel_types::{Height, ReplicaId};
 
 use crate::{
@@ -23,13 +26,36 @@ impl World {
     /// rightly given them up. `baseline` was taken before its worker ran.
     pub(crate) fn check_retention(&mut self, replica: ReplicaId, baseline: i64) -> Checked {
         let given_up = self.process(replica).node.history.extent().oldest.previous();
+        let bytes = baseline + self.machines[replica.index()].disk.bytes_written() as i64;
+        self.check_floor(replica, given_up, bytes)
+    }
+
+    /// What a start would find in a replica's history, if retention can change that.
+    pub(crate) fn history_on_disk(&self, replica: ReplicaId) -> Option<Extent> {
+        let disk =
+            self.scenario.history_expires().then(|| self.machines[replica.index()].disk.copy());
+        Some(History::open(disk?, HistoryOptions::default()).ok()?.reader().extent())
+    }
+
+    /// The same holds of a start, whether or not it got to its end.
+    pub(crate) fn check_retention_at_start(
+        &mut self,
+        replica: ReplicaId,
+        before: Option<Extent>,
+    ) -> Checked {
+        let Some((before, after)) = before.zip(self.history_on_disk(replica)) else {
+            return Ok(());
+        };
+        self.check_floor(replica, after.oldest.previous(), before.bytes as i64)
+    }
+
+    fn check_floor(&mut self, replica: ReplicaId, given_up: Height, bytes: i64) -> Checked {
         if given_up <= self.past_retention {
             return Ok(());
         }
         let Retention { bytes_max, age_max } = self.scenario.retention();
         let time = |height| self.chain.header(height).map(|it| Duration::from_micros(it.time.0));
         let age = time(self.chain.height()).zip(time(given_up)).map(|(now, then)| now - then);
-        let bytes = baseline + self.machines[replica.index()].disk.bytes_written() as i64;
         ensure!(
             age_max.is_some_and(|max| age > Some(max))
                 || bytes_max.is_some_and(|max| bytes > max as i64),

@@ -11,6 +11,7 @@
 //!                                                peers
 //!
 //! history-manifest     frame (version, floor)
+//! history-floor-H      see `retention`             empty
 //! history-N.blocks     frame StoredBlock, ...      in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
@@ -33,6 +34,7 @@ mod merge;
 mod piece;
 mod reader;
 mod results;
+mod retention;
 mod runs;
 mod segment;
 mod shared;

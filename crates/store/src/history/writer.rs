@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{FinalBlock, Header, Height, RulesSet, Timestamp};
+use kestrel_types::{FinalBlock, Header, RulesSet};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -16,18 +16,13 @@ use super::{
     index::{Head, IndexWriter},
     mentions::BLOCKS_MAX,
     merge::{self, Failure, Merge},
+    retention::open_floor,
     segment::{self, Placement, Summary},
     shared::Shared,
     skip::{CHILDREN_MAX, SkipIndex},
 };
-use crate::{
-    Disk, File,
-    version::{Format, unreadable},
-};
+use crate::{Disk, File, version::unreadable};
 
-const MANIFEST: &str = "history-manifest";
-/// The manifest's version is that of all the history's files.
-const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
 /// One segment for new blocks and one for filling a gap.
 const GROWING_MAX: usize = 2;
 /// Leaves room below 4 GiB for the last block, since offsets have 32 bits.
@@ -54,6 +49,8 @@ impl<F> Unsealed<F> {
 pub struct History<D: Disk> {
     pub(super) shared: Arc<Shared<D>>,
     pub(super) tails: Tails,
+    /// The empty file whose name records the floor.
+    pub(super) floor_file: String,
     /// The segments that take blocks, the one that has waited longest first.
     growing: VecDeque<Unsealed<D::File>>,
     /// The segments that take no more, in the order in which they are sealed.
@@ -72,9 +69,21 @@ pub struct History<D: Disk> {
 impl<D: Disk> History<D> {
     /// Opens the history on this disk, or starts one. Whatever is torn or damaged becomes a gap.
     pub fn open(disk: D, options: HistoryOptions) -> io::Result<Self> {
+        Self::open_at(disk, options, None)
+    }
+
+    /// As [`History::open`], but first deletes what was past retention at this snapshot. That takes
+    /// no free space, so it is the way out of a full disk.
+    pub fn open_at(
+        disk: D,
+        options: HistoryOptions,
+        snapshot: Option<&Header>,
+    ) -> io::Result<Self> {
+        let (floor, floor_file) = open_floor(&disk)?;
         let serials: BTreeSet<_> =
             disk.list()?.iter().filter_map(|name| Serial::of_file(name)).collect();
         let mut history = Self {
+            floor_file,
             tails: Tails::open(&disk)?,
             shared: Arc::new(Shared::new(disk, options)),
             growing: VecDeque::new(),
@@ -85,7 +94,7 @@ impl<D: Disk> History<D> {
             next_serial: Serial(serials.last().map_or(0, |last| last.0 + 1)),
             buffer: Vec::new(),
         };
-        history.read_manifest()?;
+        history.shared.catalog.write().floor = floor;
         let mut unsealed = Vec::new();
         for serial in serials {
             match history.open_index(serial) {
@@ -94,7 +103,10 @@ impl<D: Disk> History<D> {
                 Err(error) => return Err(error),
             }
         }
+        // Salvaging may need space, and only afterwards do the unsealed segments count in the size.
+        snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
         unsealed.into_iter().try_for_each(|serial| history.salvage(serial))?;
+        snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
         Ok(history)
     }
 
@@ -239,76 +251,6 @@ impl<D: Disk> History<D> {
         Ok(true)
     }
 
-    /// Gives up the oldest segment, or the gap before it, if that is past retention. Blocks above
-    /// `snapshot` stay regardless: a replica that starts from that snapshot has no other way on.
-    pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
-        let retention = self.shared.options.retention;
-        let catalog = self.shared.catalog.read();
-        let (Some(oldest), Some(tip)) = (catalog.segments_from(Height(0)).next(), catalog.tip)
-        else {
-            return Ok(());
-        };
-        let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
-        let cutoff = Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)));
-        let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
-        let Summary { first, last, first_time, last_time, .. } = oldest.summary;
-        drop(catalog);
-        if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
-            self.give_up_through(last)
-        } else if (too_large || first_time < cutoff) && first.previous() <= snapshot {
-            self.give_up_through(first.previous())
-        } else {
-            Ok(())
-        }
-    }
-
-    /// An estimate of the lowest height that retention will keep, once every gap is filled. It takes
-    /// the missing blocks to be like those that are held.
-    pub fn horizon(&self) -> Height {
-        let (retention, catalog) = (self.shared.options.retention, self.shared.catalog.read());
-        let (Some(oldest), Some(tip)) = (catalog.segments_from(Height(0)).next(), catalog.tip)
-        else {
-            return Height(0);
-        };
-        let Summary { first, first_time, .. } = oldest.summary;
-        let scale = |blocks: u64, limit: u128, used: u64| {
-            let kept = limit.saturating_mul(blocks.into()).checked_div(used.into())?;
-            u64::try_from(kept).ok()
-        };
-        let (blocks, span_us) = (tip.height.above(first), tip.time.0.saturating_sub(first_time.0));
-        let by_age = retention.age_max.and_then(|age| scale(blocks, age.as_micros(), span_us));
-        let (blocks, bytes) = (catalog.held_blocks(), catalog.extent().bytes);
-        let by_size = retention.bytes_max.and_then(|max| scale(blocks, max.into(), bytes));
-        let kept = by_age.into_iter().chain(by_size).min();
-        Height(kept.map_or(0, |kept| tip.height.0.saturating_sub(kept)))
-    }
-
-    /// Puts this height and all below it past retention, for good. It must end a segment or lie in
-    /// a gap.
-    pub fn give_up_through(&mut self, height: Height) -> io::Result<()> {
-        if height <= self.shared.catalog.read().floor {
-            return Ok(());
-        }
-        self.write_manifest(height)?;
-        let serials = self.shared.catalog.write().give_up_through(height);
-        serials.into_iter().try_for_each(|serial| {
-            self.forget_unsealed(serial);
-            self.remove_files(serial)
-        })
-    }
-
-    fn read_manifest(&mut self) -> io::Result<()> {
-        match FORMAT.read(&self.shared.disk, MANIFEST)? {
-            Some(floor) => self.shared.catalog.write().floor = floor,
-            None => self.write_manifest(Height(0))?,
-        }
-        Ok(())
-    }
-
-    fn write_manifest(&self, floor: Height) -> io::Result<()> {
-        self.shared.disk.replace(MANIFEST, &FORMAT.encode(&floor))
-    }
-
     /// Lists a sealed segment or a skip index in the catalog, or removes it if it is of no use.
     fn open_index(&mut self, serial: Serial) -> io::Result<()> {
         let index = IndexFile::open(&self.shared.disk, serial)?;
@@ -427,13 +369,13 @@ impl<D: Disk> History<D> {
         Ok(())
     }
 
-    fn forget_unsealed(&mut self, serial: Serial) {
+    pub(super) fn forget_unsealed(&mut self, serial: Serial) {
         self.growing.retain(|one| one.summary.serial != serial);
         self.full.retain(|one| one.summary.serial != serial);
     }
 
     /// Durably, or a later segment of the same serial might come back with this one's index.
-    fn remove_files(&self, serial: Serial) -> io::Result<()> {
+    pub(super) fn remove_files(&self, serial: Serial) -> io::Result<()> {
         let names = [serial.index_file(), serial.draft_file(), serial.blocks_file()];
         names.iter().try_for_each(|name| self.shared.disk.remove(name))?;
         self.shared.disk.sync()

@@ -17,6 +17,7 @@ use std::{collections::VecDeque, io};
 
 pub use contents::{LogContents, Logged};
 use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId};
+pub use recovery::check_log_owner;
 use segment::{Carried, Entry, Head, Segment};
 use serde::{Deserialize, Serialize};
 pub use witness::Nonce;

@@ -1,0 +1,237 @@
+//! The runbook for a full disk, on volumes that have not one byte left.
+
+use std::{env, io::Write, thread};
+
+use kestrel_types::{Seq, TEXT_BYTES_MAX};
+
+use super::*;
+
+/// Room for the log, and for several of the history's segments of 32 MiB.
+const VOLUME: &str = "size=192m";
+const RETENTION: &str = "storage.retention_mib=48";
+const NO_RETENTION: &str = "storage.retention_mib=1000000";
+const IN_NAMESPACE: &str = "KESTREL_TEST_IN_NAMESPACE";
+
+/// Runs the calling test again in a mount namespace of its own, where it can make small volumes.
+/// Returns whether this is that second run.
+fn enter_namespace() -> Result<bool> {
+    if env::var_os(IN_NAMESPACE).is_some() {
+        return Ok(true);
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this machine allows no private mount namespace");
+        return Ok(false);
+    }
+    let (test, binary) = (thread::current(), env::current_exe()?);
+    let arguments = ["--exact", test.name().expect("a test's thread bears its name")];
+    let output = unshare().arg(binary).args(arguments).env(IN_NAMESPACE, "1").output()?;
+    ensure!(text(&output).contains("ok. 1 passed"), "{}", text(&output));
+    Ok(false)
+}
+
+fn run(program: &str, options: &[&str], paths: &[&Path]) -> Result<()> {
+    let output = Command::new(program).args(options).args(paths).output()?;
+    ensure!(output.status.success(), "{program}: {}", text(&output));
+    Ok(())
+}
+
+/// Seven replicas, of which some keep their data on a small volume.
+struct Site {
+    cluster: Cluster,
+    cramped: Vec<ReplicaId>,
+    /// Outside the cluster's directory, which could not be removed with volumes in it.
+    volumes: tempfile::TempDir,
+    /// How many cents have been paid, under as many numbers of client 1.
+    paid: u64,
+}
+
+impl Site {
+    async fn launch(cramped: impl IntoIterator<Item = u8>) -> Result<Self> {
+        let spec = Spec { is_unlimited: true, ..spec(7) };
+        let cluster = Cluster::init(spec.set("storage.snapshot_interval_blocks=50"))?;
+        let cramped = cramped.into_iter().map(ReplicaId).collect();
+        let site = Self { cluster, cramped, volumes: tempfile::tempdir()?, paid: 0 };
+        for &id in &site.cramped {
+            fs::create_dir(site.volume(id))?;
+            run("mount", &["-t", "tmpfs", "-o", VOLUME, "tmpfs"], &[&site.volume(id)])?;
+            site.cluster.set(id, &format!("data_dir={}", site.volume(id).join("data").display()));
+        }
+        site.cluster.start_all()?;
+        site.cluster.ready().await?;
+        Ok(site)
+    }
+
+    fn volume(&self, id: ReplicaId) -> PathBuf {
+        self.volumes.path().join(id.to_string())
+    }
+
+    /// Sends about half a megabyte of payments. The task ends when all have settled.
+    fn pay(&mut self, client: &Client) -> JoinHandle<Result<()>> {
+        let reference = Some("x".repeat(TEXT_BYTES_MAX).into());
+        let transfer = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(1)) };
+        let numbers = self.paid + 1..=self.paid + (500_000 / TEXT_BYTES_MAX) as u64;
+        self.paid = *numbers.end();
+        let submit = |seq| client.submit(1, Seq(seq), Operation::Transfer(transfer.clone()));
+        let answers: Vec<_> = numbers.map(submit).collect();
+        tokio::spawn(async move {
+            for answer in answers {
+                assert_eq!(answer.await?.outcome, Outcome::Settled);
+            }
+            Ok(())
+        })
+    }
+
+    /// Pays until a replica has stopped, and then takes the last byte of every small volume.
+    /// Returns the payments that were under way.
+    async fn fill(&mut self) -> Result<JoinHandle<Result<()>>> {
+        let client = client(&self.cluster)?;
+        let mut paying = self.pay(&client);
+        while self.cluster.running().len() == 7 {
+            if let Ok(paid) = tokio::time::timeout(Duration::from_millis(50), &mut paying).await {
+                paid??;
+                paying = self.pay(&client);
+            }
+        }
+        for &id in &self.cramped {
+            if self.cluster.pid(id).is_none() {
+                self.assert_stops_for_space(id).await?;
+            }
+            self.cluster.kill(id);
+            self.take_last_byte(id)?;
+        }
+        Ok(paying)
+    }
+
+    /// The file is never removed: the operator has nothing outside `data_dir` to free.
+    fn take_last_byte(&self, id: ReplicaId) -> Result<()> {
+        let path = self.volume(id).join("ballast");
+        let mut file = fs::File::options().create(true).append(true).open(path)?;
+        while file.write_all(&[0; 4096]).is_ok() {}
+        Ok(())
+    }
+
+    async fn assert_stops_for_space(&self, id: ReplicaId) -> Result<()> {
+        assert_eq!(self.cluster.exited(id).await?.code(), Some(74));
+        let log = self.cluster.log(id);
+        let advice = log.rsplit_once("the replica stops").map(|(_, last)| last).unwrap_or_default();
+        assert!(advice.contains("No space left") && advice.contains("retention"), "{log}");
+        Ok(())
+    }
+
+    /// "Set a retention and start it again", with each start but the last one killed.
+    async fn set_a_retention(&self) -> Result<()> {
+        for &id in &self.cramped {
+            self.cluster.set(id, RETENTION);
+            for life_ms in [2, 5, 10, 20] {
+                self.cluster.start(id)?;
+                sleep(Duration::from_millis(life_ms)).await;
+                self.cluster.kill(id);
+            }
+            self.cluster.start(id)?;
+        }
+        Ok(())
+    }
+
+    /// "Copy `data_dir` to a larger disk", of which the first attempt is cut short.
+    fn copy_to_a_larger_disk(&self) -> Result<()> {
+        for &id in &self.cramped {
+            let (old, new) = (self.volume(id).join("data/."), self.cluster.data_dir(id));
+            let mut copy = Command::new("cp").arg("-a").args([&old, &new]).spawn()?;
+            thread::sleep(Duration::from_millis(10));
+            copy.kill().and_then(|()| copy.wait())?;
+            run("cp", &["-a"], &[&old, &new])?;
+            self.cluster.set(id, &format!("data_dir={}", new.display()));
+            self.cluster.start(id)?;
+        }
+        Ok(())
+    }
+
+    /// Every payment has settled once, and every replica is back and says so.
+    async fn assert_recovered(&self, paying: JoinHandle<Result<()>>) -> Result<()> {
+        self.cluster.whole().await?;
+        paying.await??;
+        assert_eq!(status_says(&self.cluster, "is healthy").await, Some(0));
+        for id in self.cluster.ids() {
+            assert_eq!(received(&self.cluster, id).await?, self.paid as i64);
+        }
+        assert_eq!(self.cluster.crashes(), [""; 0]);
+        Ok(())
+    }
+
+    /// Whether this replica still has the record of the first payment.
+    async fn remembers(&self, id: ReplicaId) -> Result<bool> {
+        let client = client(&self.cluster)?.pinned(id);
+        match client.status(1, Seq(1), Freshness::Linearizable).await {
+            Ok(recorded) => Ok(recorded.is_some()),
+            Err(kestrel_client::Error::TooOld) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.cramped.iter().for_each(|id| _ = run("umount", &["--lazy"], &[&self.volume(*id)]));
+    }
+}
+
+async fn free_space_by_retention(cramped: impl IntoIterator<Item = u8>) -> Result<Site> {
+    let mut site = Site::launch(cramped).await?;
+    for _ in 0..2 {
+        let paying = site.fill().await?;
+        site.set_a_retention().await?;
+        site.assert_recovered(paying).await?;
+        site.cramped.iter().for_each(|id| site.cluster.set(*id, NO_RETENTION));
+        restart_in_turn(&site.cluster, site.cramped.clone()).await?;
+    }
+    Ok(site)
+}
+
+async fn move_to_larger_disks(cramped: impl IntoIterator<Item = u8>) -> Result<()> {
+    let mut site = Site::launch(cramped).await?;
+    let paying = site.fill().await?;
+    // A service manager keeps starting it meanwhile, which must do no harm.
+    for &id in site.cramped.iter().chain(&site.cramped) {
+        site.cluster.start(id)?;
+        sleep(Duration::from_millis(200)).await;
+        if site.cluster.pid(id).is_none() {
+            site.assert_stops_for_space(id).await?;
+        }
+        _ = site.cluster.terminate(id).await;
+    }
+    site.copy_to_a_larger_disk()?;
+    site.assert_recovered(paying).await?;
+    for id in site.cluster.ids() {
+        assert!(site.remembers(id).await?, "replica {id}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retention_frees_one_full_disk_and_the_others_keep_the_history() -> Result<()> {
+    if enter_namespace()? {
+        let site = free_space_by_retention([1]).await?;
+        assert!(!site.remembers(ReplicaId(1)).await? && site.remembers(ReplicaId(2)).await?);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retention_frees_seven_full_disks() -> Result<()> {
+    if enter_namespace()? { free_space_by_retention(0..7).await.map(drop) } else { Ok(()) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_full_disk_is_copied_to_a_larger_one_and_nothing_is_lost() -> Result<()> {
+    if enter_namespace()? { move_to_larger_disks([1]).await } else { Ok(()) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seven_full_disks_are_copied_to_larger_ones_and_nothing_is_lost() -> Result<()> {
+    if enter_namespace()? { move_to_larger_disks(0..7).await } else { Ok(()) }
+}

@@ -1,0 +1,124 @@
+//! Giving up the oldest history.
+//!
+//! The *floor* must be durable before anything below it is deleted, or a crash would leave a gap that
+//! nobody can fill. But a full disk has no room to write it. So it is first recorded in the name of an
+//! empty file, which takes no space to change, and in the manifest only once the files are gone.
+
+use std::io;
+
+use kestrel_types::{Header, Height, Timestamp};
+
+use super::{History, Retention, catalog::Catalog, files::Serial, segment::Summary};
+use crate::{Disk, version::Format};
+
+const MANIFEST: &str = "history-manifest";
+/// The manifest's version is that of all the history's files.
+const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
+const FLOOR_PREFIX: &str = "history-floor-";
+
+fn floor_file(floor: Height) -> String {
+    format!("{FLOOR_PREFIX}{floor}")
+}
+
+/// The floor, and the name of the file that the next one is recorded by renaming.
+pub(super) fn open_floor(disk: &impl Disk) -> io::Result<(Height, String)> {
+    let written: Option<Height> = FORMAT.read(disk, MANIFEST)?;
+    let names = disk.list()?;
+    let floors = names.iter().filter_map(|name| name.strip_prefix(FLOOR_PREFIX)?.parse().ok());
+    let named = floors.max().map(Height);
+    let floor = written.max(named).unwrap_or_default();
+    if written.is_none() {
+        disk.replace(MANIFEST, &FORMAT.encode(&floor))?;
+    }
+    if named.is_none() {
+        disk.create(&floor_file(floor))?;
+    }
+    Ok((floor, floor_file(named.unwrap_or(floor))))
+}
+
+/// The end of the oldest segment, or of the gap before it, if that is past retention as of `tip`.
+/// Blocks above `snapshot` stay regardless: a replica that starts from that has no other way on.
+fn expired(
+    catalog: &Catalog,
+    retention: Retention,
+    tip: &Header,
+    snapshot: Height,
+) -> Option<Height> {
+    let oldest = catalog.segments_from(Height(0)).next()?;
+    let Summary { first, last, first_time, last_time, .. } = oldest.summary;
+    let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
+    let cutoff = Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)));
+    let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
+    if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
+        Some(last)
+    } else {
+        let gap = Some(first.previous()).filter(|end| *end > catalog.floor && *end <= snapshot);
+        gap.filter(|_| too_large || first_time < cutoff)
+    }
+}
+
+impl<D: Disk> History<D> {
+    /// Gives up the oldest segment, or the gap before it, if that is past retention and not above
+    /// `snapshot`.
+    pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
+        let (retention, catalog) = (self.shared.options.retention, self.shared.catalog.read());
+        let height = catalog.tip.and_then(|tip| expired(&catalog, retention, &tip, snapshot));
+        drop(catalog);
+        height.map_or(Ok(()), |height| self.give_up_through(height))
+    }
+
+    /// Gives up at once all that was past retention when this snapshot was taken.
+    pub(super) fn expire_all(&mut self, snapshot: &Header) -> io::Result<()> {
+        let (retention, mut catalog) = (self.shared.options.retention, self.shared.catalog.write());
+        let (mut serials, before) = (Vec::new(), catalog.floor);
+        while let Some(height) = expired(&catalog, retention, snapshot, snapshot.height) {
+            serials.extend(catalog.give_up_through(height));
+        }
+        let is_raised = catalog.floor > before;
+        drop(catalog);
+        if is_raised { self.delete_below_floor(serials) } else { Ok(()) }
+    }
+
+    /// Puts this height and all below it past retention, for good. It must end a segment or lie in
+    /// a gap.
+    pub fn give_up_through(&mut self, height: Height) -> io::Result<()> {
+        if height <= self.shared.catalog.read().floor {
+            return Ok(());
+        }
+        let serials = self.shared.catalog.write().give_up_through(height);
+        self.delete_below_floor(serials)
+    }
+
+    fn delete_below_floor(&mut self, serials: Vec<Serial>) -> io::Result<()> {
+        let (disk, floor) = (self.shared.disk.clone(), self.shared.catalog.read().floor);
+        disk.rename(&self.floor_file, &floor_file(floor))?;
+        self.floor_file = floor_file(floor);
+        disk.sync()?;
+        for serial in serials {
+            self.forget_unsealed(serial);
+            self.remove_files(serial)?;
+        }
+        disk.replace(MANIFEST, &FORMAT.encode(&floor))
+    }
+
+    /// An estimate of the lowest height that retention will keep, once every gap is filled. It takes
+    /// the missing blocks to be like those that are held.
+    pub fn horizon(&self) -> Height {
+        let (retention, catalog) = (self.shared.options.retention, self.shared.catalog.read());
+        let (Some(oldest), Some(tip)) = (catalog.segments_from(Height(0)).next(), catalog.tip)
+        else {
+            return Height(0);
+        };
+        let Summary { first, first_time, .. } = oldest.summary;
+        let scale = |blocks: u64, limit: u128, used: u64| {
+            let kept = limit.saturating_mul(blocks.into()).checked_div(used.into())?;
+            u64::try_from(kept).ok()
+        };
+        let (blocks, span_us) = (tip.height.above(first), tip.time.0.saturating_sub(first_time.0));
+        let by_age = retention.age_max.and_then(|age| scale(blocks, age.as_micros(), span_us));
+        let (blocks, bytes) = (catalog.held_blocks(), catalog.extent().bytes);
+        let by_size = retention.bytes_max.and_then(|max| scale(blocks, max.into(), bytes));
+        let kept = by_age.into_iter().chain(by_size).min();
+        Height(kept.map_or(0, |kept| tip.height.0.saturating_sub(kept)))
+    }
+}
