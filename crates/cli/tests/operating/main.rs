@@ -8,9 +8,9 @@ mod bootstrap;
 mod certificates;
 mod deploy;
 mod dev;
-mod lost_majority;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod lost_majority;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

@@ -141,10 +141,11 @@ impl Chain {
         last.require_rules(self.supported_rules).err()
     }
 
-    /// The results of all its blocks, once there are none left to execute.
+    /// The results of its blocks, once none is left that it can execute. It has signed no others.
     pub(crate) fn results(&self) -> Option<Vec<Arc<Executed>>> {
         let results = self.slots.iter().flat_map(|slot| &slot.result);
-        (self.executed == self.end().height).then(|| results.map(|it| it.0.clone()).collect())
+        let is_done = self.executed == self.end().height || self.missing_rules().is_some();
+        is_done.then(|| results.map(|it| it.0.clone()).collect())
     }
 
     /// When execution was given the block that it is working on.
