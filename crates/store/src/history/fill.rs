@@ -12,7 +12,12 @@
 //! tail-HEIGHT-HASH     frame (version, StoredBlock, ...)     named for its last block
 //! ```
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height};
 use serde::{Deserialize, Serialize};
@@ -107,13 +112,18 @@ impl<D: Disk> History<D> {
             return Ok(0);
         };
         self.shared.catalog.write().has_unsynced_fill = true;
-        let mut filled = 0;
-        for stored in blocks {
-            let Some(block) = stored.check(hash) else { break };
-            self.append(&block)?;
-            (hash, filled) = (stored.header.parent, filled + 1);
-        }
-        Ok(filled)
+        let mut proven = blocks
+            .iter()
+            .map_while(move |stored| stored.check(mem::replace(&mut hash, stored.header.parent)));
+        // Checking costs as much as indexing, and one core for both would limit the copy. The
+        // thread only computes, in order, so a simulation still repeats.
+        thread::scope(|scope| {
+            let (sender, receiver) = mpsc::channel();
+            scope.spawn(move || proven.try_for_each(|block| sender.send(block).ok()));
+            blocks.iter().zip(receiver).try_fold(0, |filled, (stored, block)| {
+                self.append_stored(stored, &block.executed).map(|()| filled + 1)
+            })
+        })
     }
 
     /// Makes the filled blocks durable once no gap is left. Only then does the history count as

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{FinalBlock, Header, RulesSet};
+use kestrel_types::{Executed, FinalBlock, Header, RulesSet};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -123,9 +123,18 @@ impl<D: Disk> History<D> {
     /// Adds a block of any height, unless it is held already or past retention. It can be read at
     /// once, and is durable after the next [`History::sync`].
     pub fn append(&mut self, block: &FinalBlock) -> io::Result<()> {
-        let header = block.executed.header;
+        self.append_stored(&StoredBlock::new(block), &block.executed)
+    }
+
+    /// As [`History::append`], for a block that is at hand in both forms.
+    pub(super) fn append_stored(
+        &mut self,
+        stored: &StoredBlock,
+        block: &Executed,
+    ) -> io::Result<()> {
+        let header = block.header;
         if self.shared.catalog.read().lacks(header.height, header.height) {
-            let at = segment::encode_block(&StoredBlock::new(block), &mut self.buffer);
+            let at = segment::encode_block(stored, &mut self.buffer);
             let adjoining = self.growing.iter().position(|one| one.summary.adjoins(header.height));
             let unsealed = match adjoining.and_then(|position| self.growing.remove(position)) {
                 Some(unsealed) => self.extend_segment(unsealed, block, at)?,
@@ -325,15 +334,11 @@ impl<D: Disk> History<D> {
         self.sync()
     }
 
-    fn start_segment(
-        &mut self,
-        block: &FinalBlock,
-        at: Placement,
-    ) -> io::Result<Unsealed<D::File>> {
+    fn start_segment(&mut self, block: &Executed, at: Placement) -> io::Result<Unsealed<D::File>> {
         let serial = self.take_serial();
         let mut blocks = Appender::new(self.shared.disk.create(&serial.blocks_file())?, 0);
         blocks.append(&self.buffer)?;
-        let segment = Segment::new(serial, &block.executed, at);
+        let segment = Segment::new(serial, block, at);
         let unsealed = Unsealed::new(segment.summary, blocks);
         self.shared.catalog.write().insert(segment);
         Ok(unsealed)
@@ -342,12 +347,12 @@ impl<D: Disk> History<D> {
     fn extend_segment(
         &mut self,
         mut unsealed: Unsealed<D::File>,
-        block: &FinalBlock,
+        block: &Executed,
         at: Placement,
     ) -> io::Result<Unsealed<D::File>> {
         unsealed.blocks.append(&self.buffer)?;
         unsealed.summary = self.shared.catalog.write().change(unsealed.summary.first, |segment| {
-            segment.extend(&block.executed, at);
+            segment.extend(block, at);
             segment.summary
         });
         Ok(unsealed)
