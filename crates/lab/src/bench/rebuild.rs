@@ -43,7 +43,7 @@ pub struct Report {
     copy_mb_per_s: f64,
     /// The error of the time left that it gave half way, in seconds. Positive if it took longer.
     estimate_error_s: Option<f64>,
-    /// In the five seconds before the disk was emptied.
+    /// Over five seconds, which end early enough for their transfers to have escaped the outage.
     worst_site_p99_before_ms: f64,
     /// From then until its members were back.
     worst_site_p99_down_ms: f64,
@@ -75,6 +75,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let Episode { wiped_us, serving_us, copying_us, copied_bytes, expected_us } = episode;
     let (back_us, whole_us) = (serving_us + RETURN_US, copying_us.end);
     let p99_ms = |due_us| findings.worst_site_p99_ms(due_us, |_| true);
+    let before_us = |seconds: u64| wiped_us.saturating_sub(seconds * 1_000_000);
     let between_s = |from_us: u64, to_us: u64| (to_us as f64 - from_us as f64) / 1e6;
     let (bench, copied_mb) = (findings.report()?, copied_bytes as f64 / 1e6);
     Ok(Report {
@@ -83,7 +84,7 @@ pub fn run(args: &Args) -> Result<Report> {
         copied_mb,
         copy_mb_per_s: copied_mb / between_s(copying_us.start, whole_us),
         estimate_error_s: expected_us.map(|expected_us| between_s(expected_us, whole_us)),
-        worst_site_p99_before_ms: p99_ms(wiped_us.saturating_sub(5_000_000)..wiped_us),
+        worst_site_p99_before_ms: p99_ms(before_us(6)..before_us(1)),
         worst_site_p99_down_ms: p99_ms(wiped_us..back_us),
         worst_site_p99_ms: (back_us < whole_us).then(|| p99_ms(back_us..whole_us)),
         wrong: bench.waits.wrong,

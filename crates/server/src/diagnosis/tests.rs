@@ -53,6 +53,25 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
 }
 
 #[test]
+fn a_replica_that_copies_history_shows_its_progress_and_the_time_left() {
+    for (seconds_left, says) in [
+        (Some(90), "25% is here, and at 48.0 MB/s the rest takes about 90 s"),
+        (Some(3000), "takes about 50 min"),
+        (Some(200_000), "takes about 55 h"),
+        (None, "25% is here, and none has come lately"),
+    ] {
+        let mut reports = cluster("FFFLFFF");
+        let report = reports[1].as_mut().unwrap();
+        report.history_missing_blocks = 750;
+        let copy = &mut report.history_copy;
+        (copy.percent, copy.bytes_per_second, copy.seconds_left) = (25, 48_000_000, seconds_left);
+        let diagnosis = Diagnosis::of(&reports);
+        assert_eq!(diagnosis.health, Health::Degraded);
+        assert!(format!("{diagnosis:?}").contains(says), "{diagnosis:#?}");
+    }
+}
+
+#[test]
 fn each_state_of_a_cluster_is_put_into_words() {
     for (sketch, health, says) in [
         ("FFFLFFF", Health::Healthy, "Replica 3 leads, 7 of 7 vote, and 3 more may fail"),
