@@ -214,3 +214,5 @@ that failed first.
 | **An old copy of a retired logbook paid an invoice twice.** | A name that the file lacked was reported as retired, which means never paid. | [It is unknown](client-errors.md). Found by an audit. |
 | Reads, backups and repeats failed for as long as a client's nearest replicas lacked history. | Reads asked only two replicas, and repeats came back to the nearest after a second. | [Both go on to the farther ones](client-errors.md#reads-never-left-the-two-nearest-replicas). Found by an audit. |
 | At 1% loss, the p99.9 was up to 101 ms above the floor on other seeds than the test's own. | A fragment and its one repeat were both lost twice a second, and the relay is a long way round. | [A second repeat](packet-loss.md#a-second-repeat). Found by an audit. |
+| **Outcomes and receipts were lost with one disk of three.** | A snapshot replaced a log that held the last copy of blocks which the replica had signed. | [It stores them first](kept-tails.md). |
+| A full disk could not be freed by a retention, as the runbook said. | The start wrote before retention ran, and retention wrote before it deleted. | [Retention runs first, and needs no space](full-disk.md). |

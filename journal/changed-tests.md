@@ -186,3 +186,7 @@ bounded, a refusal of any other member fails the test too.
 | The timed scenarios take their seed from `SCENARIO_SEED`, and those of flow control moved to `flow.rs`. Two `loss::` scenarios run all their networks before they assert | They ran on one seed only | Seed 0 is the default and the old schedule. No limit, time or workload moved | Not yet reviewed |
 | A third of the fault seeds run the transport, and so have a new schedule | It was not simulated under faults | The other seeds draw what they drew before. No check was eased, and there are ten times as many seeds in CI | Not yet reviewed |
 | The transport's `under_loss_three_copies_…` became `under_loss_four_copies_…`, and demands 4.0 to 4.6 bytes of datagrams for each byte sent, not 3.0 to 3.6 | It counts the copies, and there is [one more on purpose](packet-loss.md#a-second-repeat) | The range is as wide as before, and so allows less for each copy's headers. The load, the seed and the other demands are the same | Not yet reviewed |
+| The simulator has the plot `LastCopy`, so every seed's schedule moves. At an acknowledgement a snapshot no longer counts as a copy of a block, but a block that retention has rightly taken is excused | [A snapshot holds no outcomes](kept-tails.md) | No fault was removed. New: a replica keeps the final blocks that it signed, and a start obeys the same rule of retention as a running replica | not yet reviewed |
+| That new check of signed blocks was narrowed with its fix, to gaps at or below the newest snapshot on the disk | It ignores the log, which is right only where a snapshot has taken the log's place | The bug is still caught: see `history/tail-not-kept` among the planted bugs | not yet reviewed |
+| `the_log_is_compacted_only_once_the_history_is_durable_that_far` became `a_snapshot_is_begun_only_once_…`, and `no_checkpoints_pile_up_…` takes its saves from the archive's queue | The history is now synced before the snapshot, and so before the compaction that follows it | The same blocks and the same demands, one step earlier | not yet reviewed |
+| The new `a_retention_frees_a_disk_with_no_byte_left_…`, corrected before it first passed | It filled the disk by writing block 79 again, which itself cuts block 80 off the log, before any retention ran | It fills the disk with blocks from 81 on. Every assertion and seed is the same | not yet reviewed |

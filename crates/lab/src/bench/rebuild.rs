@@ -41,6 +41,8 @@ pub struct Report {
     copied_mb: f64,
     /// From the first piece until then.
     copy_mb_per_s: f64,
+    /// From when it served until then. Before that the copy shares the replica with its catching up.
+    serving_copy_mb_per_s: Option<f64>,
     /// The error of the time left that it gave half way, in seconds. Positive if it took longer.
     estimate_error_s: Option<f64>,
     /// Over five seconds, which end early enough for their transfers to have escaped the outage.
@@ -56,7 +58,8 @@ pub struct Report {
 #[derive(Default)]
 struct Episode {
     wiped_us: u64,
-    serving_us: u64,
+    /// When it first served, and the bytes that it had copied by then.
+    serving: (u64, u64),
     copying_us: Range<u64>,
     copied_bytes: u64,
     /// When it was at least half way, the time at which it expected to be done.
@@ -72,7 +75,8 @@ pub fn run(args: &Args) -> Result<Report> {
     bench.cluster.prepare_network()?;
     let script = async |cluster: &Cluster, tally: &Tally| rebuild(args, cluster, tally).await;
     let (findings, episode) = crate::block_on(measure(&bench, script))?;
-    let Episode { wiped_us, serving_us, copying_us, copied_bytes, expected_us } = episode;
+    let Episode { wiped_us, serving, copying_us, copied_bytes, expected_us } = episode;
+    let (serving_us, later_mb) = (serving.0, (copied_bytes - serving.1) as f64 / 1e6);
     let (back_us, whole_us) = (serving_us + RETURN_US, copying_us.end);
     let p99_ms = |due_us| findings.worst_site_p99_ms(due_us, |_| true);
     let before_us = |seconds: u64| wiped_us.saturating_sub(seconds * 1_000_000);
@@ -83,6 +87,8 @@ pub fn run(args: &Args) -> Result<Report> {
         whole_s: between_s(wiped_us, whole_us),
         copied_mb,
         copy_mb_per_s: copied_mb / between_s(copying_us.start, whole_us),
+        serving_copy_mb_per_s: (serving_us < whole_us)
+            .then(|| later_mb / between_s(serving_us, whole_us)),
         estimate_error_s: expected_us.map(|expected_us| between_s(expected_us, whole_us)),
         worst_site_p99_before_ms: p99_ms(before_us(6)..before_us(1)),
         worst_site_p99_down_ms: p99_ms(wiped_us..back_us),
@@ -97,25 +103,25 @@ async fn rebuild(args: &Args, cluster: &Cluster, tally: &Tally) -> Result<Episod
     let wiped_us = tally.now_us();
     cluster.wipe(args.replica)?;
     cluster.start(args.replica)?;
-    let (mut serving_us, mut began_us, mut expected_us) = (None, wiped_us, None);
+    let (mut serving, mut began_us, mut expected_us) = (None, wiped_us, None);
     loop {
         ensure!(tally.now_us() < tally.end_us(), "the load ended first: give it more --seconds");
         sleep(STEP).await;
         let Some(status) = cluster.status(args.replica).await else { continue };
         let (now_us, copy) = (tally.now_us(), status.history_copy());
-        serving_us = serving_us.or(status.replica.serving.then_some(now_us));
+        serving = serving.or(status.replica.serving.then_some((now_us, copy.copied_bytes)));
         if copy.copied_bytes == 0 {
             // The replica's figures are up to a step old.
             began_us = now_us - STEP.as_micros() as u64;
         }
         let left_s = copy.seconds_left.filter(|_| copy.percent >= 50);
         expected_us = expected_us.or(left_s.map(|left_s| now_us + left_s * 1_000_000));
-        if let Some(serving_us) = serving_us.filter(|_| status.is_whole()) {
+        if let Some(serving) = serving.filter(|_| status.is_whole()) {
             let copied_bytes = copy.copied_bytes;
             ensure!(copied_bytes > 0, "it needed no snapshot: give it a later --wipe-at");
             tally.end_soon();
             let copying_us = began_us..now_us;
-            return Ok(Episode { wiped_us, serving_us, copying_us, copied_bytes, expected_us });
+            return Ok(Episode { wiped_us, serving, copying_us, copied_bytes, expected_us });
         }
     }
 }
@@ -128,6 +134,9 @@ impl fmt::Display for Report {
             "{bench}\nIt served after {serving_s:.1} s, and was whole after {whole_s:.1} s."
         )?;
         writeln!(f, "It copied {copied_mb:.0} MB of history at {copy_mb_per_s:.1} MB/s.")?;
+        if let Some(rate) = self.serving_copy_mb_per_s {
+            writeln!(f, "Once it served, the rate was {rate:.1} MB/s.")?;
+        }
         if let Some(error_s) = self.estimate_error_s {
             writeln!(f, "Half way, its estimate of the time left was {error_s:+.1} s off.")?;
         }
