@@ -216,3 +216,4 @@ that failed first.
 | At 1% loss, the p99.9 was up to 101 ms above the floor on other seeds than the test's own. | A fragment and its one repeat were both lost twice a second, and the relay is a long way round. | [A second repeat](packet-loss.md#a-second-repeat). Found by an audit. |
 | **Outcomes and receipts were lost with one disk of three.** | A snapshot replaced a log that held the last copy of blocks which the replica had signed. | [It stores them first](kept-tails.md). |
 | A full disk could not be freed by a retention, as the runbook said. | The start wrote before retention ran, and retention wrote before it deleted. | [Retention runs first, and needs no space](full-disk.md). |
+| An idle cluster stayed *degraded* for good, with a replica that "takes 257 ms to sync a block". Found by the test of seven full disks, on a busy machine. | The average over recent blocks changed only with the next block. | It is not reported once no block has come for 10 s. |

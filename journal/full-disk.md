@@ -14,7 +14,8 @@ Only the last was built. The floor must be durable before anything below it is d
 for ever. So the floor is first recorded by renaming an empty file, `history-floor-HEIGHT`, and the manifest is written once the segments are gone. A start
 judges age by its newest snapshot, and deletes nothing above that.
 
-Since deleting now comes first, so must the checks that the directory is this replica's: the snapshots' cluster and rules, and the log's owner.
+Since deleting now comes first, so must the checks that the directory is this replica's: the snapshots' cluster and rules, and a reading of the whole log. Checking only
+the log's first frame was not enough: a build that could not read the rest had already renamed a file of the history.
 
 **The tests.** `crates/cli/tests/operating/full_disk.rs` fills small tmpfs volumes to the last byte, under one replica and under all seven. It follows the runbook's
 retention twice over, with four killed starts each time, and its copy to a larger disk, with an interrupted copy. The volumes need a private mount namespace,

@@ -54,12 +54,13 @@ pub fn boot<D: Disk>(
     // A build that can read no file at all must not go on to take the log for damaged.
     let first_state = Cell::new(store.kept().next().is_none().then(&genesis).transpose()?);
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
-    // Retention comes before all that takes space, so that it can free a full disk.
     let life = life(&config, &options);
-    kestrel_store::check_log_owner(&disk, life.owner)?;
+    let scanned = Log::scan(&disk, life.owner)?;
+    // Retention comes after all that may refuse the disk, and before all that takes space on it.
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let mut history = History::open_at(disk.clone(), options.history, newest)?;
-    let (mut log, mut contents) = Log::open(disk.clone(), witness, life, options.log)?;
+    let (mut log, mut contents) =
+        Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     let (ledger, finality) =

@@ -10,5 +10,5 @@ mod version;
 
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
 pub use history::{History, HistoryOptions, HistoryReader, Retention};
-pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner, check_log_owner};
+pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner, ScannedLog};
 pub use version::FOREIGN_DATA;

@@ -99,3 +99,19 @@ fn a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks() {
         }
     }
 }
+
+/// The execution worker can be quicker than the replica is to hand the same blocks to the archive.
+#[test]
+fn a_snapshot_waits_for_blocks_that_have_not_reached_the_history() {
+    let host = Host::new(0);
+    let mut rig = host.trusted();
+    rig.settle(1..=9).unwrap();
+    let blocks: Arc<[FinalBlock]> = (10..=12).map(chain).cloned().collect();
+    for height in 10..=12 {
+        rig.command(Command::Execute(ExecutionJob::Execute(block(2, height)))).unwrap();
+    }
+    rig.command(Command::Execute(ExecutionJob::Finalize(blocks.clone()))).unwrap();
+    assert_eq!(host.files("snapshot-"), [""; 0]);
+    rig.command(Command::Archive(ArchiveJob::Append(blocks))).unwrap();
+    assert_eq!(host.files("snapshot-"), [snapshot::name(Height(10))]);
+}

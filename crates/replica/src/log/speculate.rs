@@ -15,6 +15,8 @@ use crate::{
     interface::{WriteId, transfers_in},
 };
 
+const LATENCIES_AGE_MAX: Duration = Duration::from_secs(10);
+
 /// The blocks that are ordered but not final. Its heights keep this order:
 /// final <= offered <= durable <= executed <= dispatched <= end.
 pub(crate) struct Chain {
@@ -111,8 +113,10 @@ impl Chain {
         self.grown_at
     }
 
-    pub(crate) fn latencies(&self) -> Latencies {
-        self.latencies
+    /// Zero once the chain has long been idle, or one slow block would be reported until the next.
+    pub(crate) fn latencies(&self, now: Duration) -> Latencies {
+        let is_stale = self.slots.is_empty() && now - self.grown_at > LATENCIES_AGE_MAX;
+        if is_stale { Latencies::default() } else { self.latencies }
     }
 
     /// The block at `height`, if that is the final header's or above.

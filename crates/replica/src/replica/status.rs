@@ -29,7 +29,7 @@ impl Replica {
             None => gateway == id && serving,
         };
         let floors = peers.all().zip(&self.floors);
-        let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies());
+        let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies(now));
         let is_irreplaceable = peers.trusted(now) < quorum(peers.replicas());
         let is_succeeded = leader.is_some_and(|leader| leader != id);
         let disk = Some(self.disks.provenance()).filter(|_| self.mode.is_recovering());

@@ -17,7 +17,6 @@ use std::{collections::VecDeque, io};
 
 pub use contents::{LogContents, Logged};
 use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId};
-pub use recovery::check_log_owner;
 use segment::{Carried, Entry, Head, Segment};
 use serde::{Deserialize, Serialize};
 pub use witness::Nonce;
@@ -63,6 +62,9 @@ pub struct Life {
     pub nonce: Nonce,
 }
 
+/// A log that has been read, and not yet changed.
+pub struct ScannedLog(recovery::Scan);
+
 /// An open log. After any error it must be dropped.
 pub struct Log<D: Disk> {
     disk: D,
@@ -88,8 +90,24 @@ impl<D: Disk> Log<D> {
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
+        Self::open_scanned(Self::scan(&disk, life.owner)?, disk, witness, life, options)
+    }
+
+    /// The half of [`Log::open`] that only reads. It fails on a log that is another replica's, or that
+    /// this build cannot read.
+    pub fn scan(disk: &D, owner: Owner) -> io::Result<ScannedLog> {
+        recovery::scan(disk, owner).map(ScannedLog)
+    }
+
+    /// The half that writes.
+    pub fn open_scanned(
+        ScannedLog(mut scan): ScannedLog,
+        disk: D,
+        witness: D,
+        life: Life,
+        options: LogOptions,
+    ) -> io::Result<(Self, LogContents)> {
         let mut witness = Witness::new(witness, &life);
-        let mut scan = recovery::scan(&disk, life.owner)?;
         let mark = witness.read()?;
         let verdict = mark.map(|mark| mark.judge(&scan.carried, life.owner.replica));
         let is_behind = verdict == Some(Provenance::WentBack);

@@ -58,31 +58,17 @@ pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
     Ok(scan)
 }
 
-/// Fails if the disk holds another replica's log, or one of an unknown version. It writes nothing.
-pub fn check_log_owner(disk: &impl Disk, owner: Owner) -> io::Result<()> {
-    let Some(name) = disk.list()?.into_iter().find(|name| Segment::is_name(name)) else {
-        return Ok(());
-    };
-    let Some(payload) = frame::read(&disk.open(&name)?, 0, 0)? else { return Ok(()) };
-    read_head(&name, &payload, owner).map(drop)
-}
-
-fn read_head(name: &str, payload: &[u8], owner: Owner) -> io::Result<Head> {
-    let head: Head = FORMAT.decode(name, payload)?;
-    if head.owner != owner {
-        return Err(unsupported(format!(
-            "{name} belongs to replica {} of cluster {}. {FOREIGN_DATA}",
-            head.owner.replica, head.owner.cluster.0
-        )));
-    }
-    Ok(head)
-}
-
 impl Scan {
     /// Returns whether the segment continues the log.
     fn read_segment(&mut self, name: &str, bytes: &[u8], owner: Owner) -> io::Result<bool> {
         let Some((payload, rest)) = frame::split(bytes, 0) else { return Ok(false) };
-        let head = read_head(name, payload, owner)?;
+        let head: Head = FORMAT.decode(name, payload)?;
+        if head.owner != owner {
+            return Err(unsupported(format!(
+                "{name} belongs to replica {} of cluster {}. {FOREIGN_DATA}",
+                head.owner.replica, head.owner.cluster.0
+            )));
+        }
         let follows = self.segments.is_empty() || head.carried == self.carried;
         if !follows || head.carried.writes > WRITES_MAX {
             return Ok(false);
