@@ -115,3 +115,25 @@ fn a_snapshot_waits_for_blocks_that_have_not_reached_the_history() {
     rig.command(Command::Archive(ArchiveJob::Append(blocks))).unwrap();
     assert_eq!(host.files("snapshot-"), [snapshot::name(Height(10))]);
 }
+
+/// The blocks above the tail can be fetched again, but it may be the last copy of its own.
+#[test]
+fn a_crash_while_a_tail_enters_the_history_loses_none_of_it() {
+    let above = || ArchiveJob::Append((18..=30).map(chain).cloned().collect());
+    let base = after_a_fetch(executed(10..=17), 0);
+    for (operations, seed) in (0..).flat_map(|at| (0..8).map(move |seed| (at, seed))) {
+        let mut host = base.fork();
+        let mut rig = host.boot();
+        rig.command(Command::Archive(above())).unwrap();
+        host.disk.fail_after(operations);
+        let tick = Tick { now: Duration::ZERO, peers: Vec::new() };
+        let is_over = rig.command(Command::Archive(ArchiveJob::Tick(tick))).is_ok();
+        host.lose_power(8 * operations + seed);
+        let mut rig = host.boot();
+        archive(&mut rig, above());
+        assert_eq!(gaps(&rig), [], "{operations} operations, seed {seed}");
+        if is_over {
+            return;
+        }
+    }
+}

@@ -309,3 +309,17 @@ impl Chain {
         self.slots.get(height.0.checked_sub(self.final_height().next().0)? as usize)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_chain_stops_reporting_the_latency_of_its_last_blocks() {
+        let second = Duration::from_secs(1);
+        let mut chain = Chain::new(Header::default(), Vec::new(), RulesSet::default(), second);
+        chain.latencies.durable.add(8 * second);
+        assert_eq!(chain.latencies(11 * second).durable.get(), second);
+        assert_eq!(chain.latencies(12 * second).durable.get(), Duration::ZERO);
+    }
+}
