@@ -171,14 +171,14 @@ bounded, a refusal of any other member fails the test too.
 | Python's `test_pace.py` became `test_rules.py`, and the batch that is too large has references of 200 bytes, not 64 | The client uses the stream, whose messages hold 2 MiB and not 512 KiB, and it no longer merges calls | The pause, what gathers in it, and a malformed request that fails only its own call are all still demanded. The tests of failover are as they were | A second engineer: obsolete by the stream, but **not as strict.** Nothing demanded that the sound call beside a malformed one be answered, or that calls in one pause keep their client numbers and their own answers. `test_rules.py` now demands both, and passes. The large batch is still over its limit, with the same assertions. |
 | The new `test_a_member_that_ignores_its_credit_…`, corrected twice before it first passed | Its flood never outran the cluster, and then met the member's own limit before its credit | The majority is paused until the flood is in, and the limit is lifted. It demands 40 refusals for the credit and none of the bystander | A second engineer, by the test as it stands: both drafts were wrong, since neither reached the credit. A timeout or a member's own limit fails it, and both balances must be exact. It cannot tell the credit from the member's share of memory, which is refused in the same words. |
 | When a swamped run of the simulator ends, a replica may lack the block after its newest, if a peer proves that newest block by later ones | Seeds 542330 and 577547, of 100,000, ended while a replica had filled in its history up to a block whose certificate is a later block's. Its answer, *try again*, was true. Swamped runs do not wait for archiving | Other runs are unchanged, and a swamped one was already excused its gaps | A second engineer: the cause is confirmed in both traces, and no promise breaks. The first form would have excused lost certificates too, so a peer must now prove that height, as the review proposed |
-| `a_replica_that_diverged_stays_down` became `…_for_as_long_as_it_cannot_reproduce_the_certificate`, and `a_replica_that_diverges_stays_down_until_it_is_rebuilt` became `…_until_the_cause_is_gone` | They demanded a mark that outlives its cause, which [is the defect](verdicts.md) | A build that cannot reproduce a certificate must still stay down, over power cuts and with the report deleted. It no longer must with its log deleted, with the right genesis, or for a wrong header that no certificate backs. The rebuild is still followed | not yet reviewed |
-| `a_wrong_state_anywhere_in_a_certified_run_is_caught` expects a start when the certificate is for the right chain | Those wrong headers are what a faulty release leaves | A certificate for the wrong chain must still stop it. Otherwise the history must hold exactly the right blocks | not yet reviewed |
-| The simulator's replica that miscomputed keeps its disk at seven starts in ten, and its wrong headers now form a chain. Those seeds' schedules move | It was always rebuilt, because it refused to start | Only a process that miscomputes may now stop as diverged, and never a start. New: no replica signs a second header for a block while the first could be certified | not yet reviewed |
-| The simulator lets an old release execute the block that activates newer rules | That block runs under the old rules, and may be replaced | It must still execute no block under them, and boot or fetch no state past them. New: each stop must be at an activation that became final | not yet reviewed |
-| `seven_are_upgraded_in_turn…` reads `supported_rules` from `rules show`, and the ledger's tests of versions pass sets | Support became a set | They demand the same | not yet reviewed |
-| `a_copy_cannot_pass_by_holding_writes_that_the_original_lost` expects `Unknown`, and not `WentBack` | The same evidence arises when a disk has moved away and back, and convicting on it [was a defect](boot-marker.md) | The copy is still not believed. It can now be vouched for, and does not count towards a lost majority. A new test demands `WentBack` for an older generation | not yet reviewed |
-| The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | not yet reviewed |
-| The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | not yet reviewed |
+| `a_replica_that_diverged_stays_down` became `…_for_as_long_as_it_cannot_reproduce_the_certificate`, and `a_replica_that_diverges_stays_down_until_it_is_rebuilt` became `…_until_the_cause_is_gone` | They demanded a mark that outlives its cause, which [is the defect](verdicts.md) | A build that cannot reproduce a certificate must still stay down, over power cuts and with the report deleted. It no longer must with its log deleted, with the right genesis, or for a wrong header that no certificate backs. The rebuild is still followed | A second engineer: rightly replaced. A mark that outlives its cause is the defect. The new tests still demand exit 65 at every start while the certificate cannot be reproduced, and add power cuts and a deleted report |
+| `a_wrong_state_anywhere_in_a_certified_run_is_caught` expects a start when the certificate is for the right chain | Those wrong headers are what a faulty release leaves | A certificate for the wrong chain must still stop it. Otherwise the history must hold exactly the right blocks | A second engineer: right, and as strict. A wrong header that no certificate backs proves nothing against the build. The certified case must still stop, and the other now compares every archived block |
+| The simulator's replica that miscomputed keeps its disk at seven starts in ten, and its wrong headers now form a chain. Those seeds' schedules move | It was always rebuilt, because it refused to start | Only a process that miscomputes may now stop as diverged, and never a start. New: no replica signs a second header for a block while the first could be certified | A second engineer: right, and stricter, since a start may no longer stop as diverged. The new check covers a right header after a wrong one, and not the reverse. No seed has a majority miscompute, or runs `kestrel recover` |
+| The simulator lets an old release execute the block that activates newer rules | That block runs under the old rules, and may be replaced | It must still execute no block under them, and boot or fetch no state past them. New: each stop must be at an activation that became final | A second engineer: right, and as strict. The bound on execution moves by exactly the activating block, boots and fetches keep the old bound, and `check_stops` is new |
+| `seven_are_upgraded_in_turn…` reads `supported_rules` from `rules show`, and the ledger's tests of versions pass sets | Support became a set | They demand the same | A second engineer: the same demands, in the new type |
+| `a_copy_cannot_pass_by_holding_writes_that_the_original_lost` expects `Unknown`, and not `WentBack` | The same evidence arises when a disk has moved away and back, and convicting on it [was a defect](boot-marker.md) | The copy is still not believed. It can now be vouched for, and does not count towards a lost majority. A new test demands `WentBack` for an older generation | A second engineer: rightly replaced, and weaker by necessity: a disk that moved away and back leaves the same evidence, so no test can demand both. It still demands that the copy is not `Witnessed`, and the case that can be told has a test |
+| The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | A second engineer: as strict. But `an_interrupted_bootstrap_does_not_go_on_with_other_disks` is of a cluster that has served, and now expects "It is new" too. Its replicas cannot tell, and it still demands that `bootstrap` refuses and that none serves. The test of `status`'s words likewise expects `recover`, and not `bootstrap`, for wiped disks |
+| The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | A second engineer: **not as strict.** All five are caught, but three by a lesser property than before: `marker-alone` and `announce-to-few` by the marker's, and `empty-majority` by one leader a term. The tests demanded a fork of each, which showed that the bounds reach one. `stale-heartbeat` is demanded of one test where it was of two, though both still catch it. Each patch should name its property and all its tests |
 | `a_ballot_passes_a_link_that_is_jammed` waits for the first message, and not for the first event | The news that the receiver's own link is up is an event too, and on a busy machine it once came first | The first messages to arrive must still be the ballot alone, and a ballot that never comes still fails it | not yet reviewed |
 | **Undone:** 991835a doubled a newcomer's limit of 5 s after each timeout in the attack tests | It did not have to. The change was not declared, and an audit found it | The code is as it was before 991835a: 5 s for every attempt | Not yet reviewed |
 | **Undone:** 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` | The unit that it tested was replaced, but the promise was not. The change was not declared | It is now a scenario on whole replicas, with the same three steps, for the bound on bytes and for that on transfers. It [failed, and the system was fixed](many-seeds.md#a-restored-test-found-a-defect). `a_repeat_counts…` catches `guards/repeat-released-early` | Not yet reviewed |

@@ -9,7 +9,7 @@ use kestrel_types::{Incarnation, Seq, Term, Timeline};
 use super::*;
 
 /// Takes these replicas' disks away, and starts every replica.
-async fn lose_disks(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
+pub(super) async fn lose_disks(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
     for &id in ids {
         cluster.kill(id);
         fs::rename(cluster.data_dir(id), cluster.replica_dir(id).join("data.lost"))?;
@@ -17,7 +17,7 @@ async fn lose_disks(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
     restart(cluster).await
 }
 
-async fn put_back(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
+pub(super) async fn put_back(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
     for &id in ids {
         cluster.wipe(id)?;
         fs::rename(cluster.replica_dir(id).join("data.lost"), cluster.data_dir(id))?;
@@ -25,7 +25,7 @@ async fn put_back(cluster: &Cluster, ids: &[ReplicaId]) -> Result<()> {
     restart(cluster).await
 }
 
-async fn restart(cluster: &Cluster) -> Result<()> {
+pub(super) async fn restart(cluster: &Cluster) -> Result<()> {
     cluster.start_all()?;
     for id in cluster.ids() {
         cluster.status_until(id, |_| true).await?;
@@ -34,13 +34,13 @@ async fn restart(cluster: &Cluster) -> Result<()> {
 }
 
 /// Runs the command, and returns whether it succeeded and what it said.
-fn recover(cluster: &Cluster, options: &str) -> Result<(bool, String)> {
+pub(super) fn recover(cluster: &Cluster, options: &str) -> Result<(bool, String)> {
     let output = kestrel(&cluster.dir(), &format!("recover --dir .{options}"))?;
     Ok((output.status.success(), text(&output)))
 }
 
 /// Runs the command, and then the one that it prints.
-fn recover_as_advised(cluster: &Cluster) -> Result<()> {
+pub(super) fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     let (is_done, said) = recover(cluster, "")?;
     ensure!(!is_done && said.contains("Nothing was changed"), "{said}");
     let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;

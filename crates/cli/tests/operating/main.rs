@@ -8,9 +8,11 @@ mod bootstrap;
 mod certificates;
 mod deploy;
 mod dev;
+mod disputes;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod lost_majority;
+mod lost_majority_mishaps;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

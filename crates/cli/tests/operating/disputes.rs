@@ -1,0 +1,41 @@
+//! A release whose results differ from replica to replica, so that nothing is certified.
+
+use tokio::time::timeout;
+
+use super::{lost_majority::recover, *};
+
+/// Each of three replicas has logged another header for one payment, and all are rolled back.
+async fn rolled_back_from_three_results() -> Result<Cluster> {
+    let cluster = launch(3).await?;
+    for (id, label) in cluster.ids().zip(["request", "seal"]) {
+        cluster.install(id, Some(&bad_release::build(&cluster, label)?));
+        restart_in_turn(&cluster, [id]).await?;
+    }
+    let payment = client(&cluster)?.sender().await?.number(one_cent()).send();
+    ensure!(timeout(Duration::from_secs(3), payment).await.is_err(), "the payment settled");
+    for id in cluster.ids() {
+        cluster.kill(id);
+        cluster.install(id, None);
+    }
+    cluster.start_all()?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn status_blames_no_disk_for_a_dispute() -> Result<()> {
+    let cluster = rolled_back_from_three_results().await?;
+    sleep(Duration::from_secs(8)).await;
+    let said = text(&kestrel(&cluster.dir(), "status --dir .")?);
+    let is_explained = said.contains("healthy") || said.contains("release");
+    ensure!(is_explained && !said.contains("disk"), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn intact_disks_have_a_way_out_of_a_dispute_that_nobody_can_certify() -> Result<()> {
+    let cluster = rolled_back_from_three_results().await?;
+    let served = timeout(Duration::from_secs(15), received(&cluster, ReplicaId(0))).await;
+    let said = recover(&cluster, "")?.1;
+    ensure!(served.is_ok() || !said.contains("nothing to recover"), "it is stalled, and {said}");
+    Ok(())
+}
