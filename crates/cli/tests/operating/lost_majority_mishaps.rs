@@ -259,3 +259,20 @@ async fn an_empty_disk_joins_the_timeline_that_serves_and_not_the_first_that_it_
     ensure!(served.is_some(), "{}", text(&kestrel(&cluster.dir(), "status --dir .")?));
     Ok(())
 }
+
+/// Every disk has its whole history and its log, and lacks only its snapshots.
+#[tokio::test]
+async fn disks_that_hold_the_whole_history_are_not_recovered_to_the_genesis() -> Result<()> {
+    let cluster = Cluster::launch(spec(7).set("storage.snapshot_interval_blocks=100")).await?;
+    let paid = outgrow_the_log(&cluster).await?;
+    cluster.ids().for_each(|id| cluster.kill(id));
+    cluster.ids().try_for_each(|id| sh(&cluster.data_dir(id), "rm snapshot-*"))?;
+    restart(&cluster).await?;
+    let proposal = recover(&cluster, "")?.1;
+    if proposal.contains("--continue-from 0") {
+        recover_as_advised(&cluster)?;
+        let kept = received(&cluster, FIRST).await?;
+        ensure!(kept == paid, "{kept} of {paid} are kept, after:\n{proposal}");
+    }
+    Ok(())
+}
