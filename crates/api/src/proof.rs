@@ -84,13 +84,13 @@ impl TryFrom<pb::Finality> for Finality {
 }
 
 impl From<Timeline> for pb::Timeline {
-    fn from(Timeline { first_term, id }: Timeline) -> Self {
-        Self { first_term: first_term.0, id }
+    fn from(Timeline { first_term, id, parent }: Timeline) -> Self {
+        Self { first_term: first_term.0, id, parent }
     }
 }
 
 impl From<pb::Timeline> for Timeline {
-    fn from(pb::Timeline { first_term, id }: pb::Timeline) -> Self {
-        Self { first_term: Term(first_term), id }
+    fn from(pb::Timeline { first_term, id, parent }: pb::Timeline) -> Self {
+        Self { first_term: Term(first_term), id, parent }
     }
 }

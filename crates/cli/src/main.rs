@@ -12,6 +12,7 @@ mod logging;
 mod member;
 mod output;
 mod recover;
+mod salvage;
 mod start;
 mod status;
 mod vouch;
@@ -54,6 +55,8 @@ enum Command {
     Status(status::Args),
     /// Tell a suspect replica on this machine that its disk never went back in time.
     Vouch(vouch::Args),
+    /// Make a snapshot out of a stopped replica's history, when its log cannot reach that
+    Salvage(salvage::Args),
     /// Go on from the best disk that is left, when a majority of the disks are lost.
     Recover(recover::Args),
     /// Issue TLS certificates to replicas and members, or replace the authority that signs them.
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Start(args) => start::run(&args, json),
         Command::Bootstrap(args) => block_on(bootstrap::run(args, json)),
         Command::Status(args) => status::run(&args, json),
+        Command::Salvage(args) => salvage::run(&args, json),
         Command::Vouch(args) => vouch::run(&args, json),
         Command::Recover(args) => block_on(recover::run(args, json)),
         Command::Certificate(args) => certificate::run(&args, json),

@@ -63,6 +63,8 @@ pub fn boot<D: Disk>(
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
+    let archived = reader.header(reader.newest()).ok();
+    require_one_timeline(&contents, &store, archived.as_ref())?;
     let (ledger, finality) =
         load(&mut store, &mut contents, &reader, &options, (&*verifier, &reporter), genesis)?;
     let start = *ledger.final_header();
@@ -73,10 +75,12 @@ pub fn boot<D: Disk>(
         return Err(Fatal::Unusable(message));
     }
     // Only the blocks from before a restore name another cluster.
-    let newest = reader.header(reader.newest()).ok().filter(|it| it.height >= start.height);
+    let newest = archived.filter(|it| it.height >= start.height);
     newest.map_or(Ok(()), |header| require_own(&header, &options, "the history"))?;
     start.require_rules(supported_rules)?;
     let is_cut_off = begins_above(&contents, start.height);
+    let cut_off = contents.end().filter(|_| is_cut_off);
+    let last_block = newest.map(|it| it.id()).max(cut_off).unwrap_or_default();
     let blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
@@ -130,6 +134,7 @@ pub fn boot<D: Disk>(
         certificate,
         blocks,
         headers,
+        last_block,
     };
     Ok(Node {
         replica: Replica::new(config, recovered, clock),
@@ -149,6 +154,23 @@ fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fat
     }
     let cluster = header.cluster.0;
     Err(Fatal::Unusable(format!("{what} belongs to cluster {cluster}. {FOREIGN_DATA}")))
+}
+
+/// Files that were put back after `kestrel recover` may hold other final blocks than the log does.
+fn require_one_timeline<D: Disk>(
+    log: &LogContents,
+    store: &SnapshotStore<D>,
+    archived: Option<&Header>,
+) -> Result<(), Fatal> {
+    let mut headers = store.kept().map(|file| file.summary().anchor.header()).chain(archived);
+    headers.find(|header| log.contradicts(header.id())).map_or(Ok(()), |header| {
+        Err(Fatal::Unusable(format!(
+            "a snapshot or the history holds another block at height {} than its log leads to, as \
+             files do that were left out of a `kestrel recover`. Take out the files that were put \
+             back. Or, if the other replicas settle transfers, rename the whole directory",
+            header.height
+        )))
+    })
 }
 
 /// Whether the log needs a later state than the one at this height.

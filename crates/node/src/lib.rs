@@ -21,6 +21,7 @@ mod execution;
 mod fatal;
 mod log;
 mod replay;
+mod salvage;
 mod snapshots;
 
 use std::time::Duration;
@@ -35,6 +36,7 @@ use kestrel_replica::{
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
 pub use log::{LogWork, LogWorker};
+pub use salvage::salvage;
 pub use snapshots::{
     Schedule, SnapshotOptions, SnapshotReader, SnapshotWork, SnapshotWorker, load_snapshot,
     save_snapshot,

@@ -22,6 +22,20 @@ pub enum LogWork {
     Halt(Halt),
 }
 
+impl LogWork {
+    /// Whether it writes blocks, or declares that the replica has all that it needs of them.
+    fn replaces_blocks(&self) -> bool {
+        let is_hard_state = |record: &Record| {
+            matches!(record, Record::Promise(_) | Record::Generations(_) | Record::Timeline(_))
+        };
+        match self {
+            Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
+            Self::Job(LogJob::Superseded) => false,
+            _ => true,
+        }
+    }
+}
+
 /// Makes a replica's promises durable.
 pub struct LogWorker<D: Disk> {
     reporter: Reporter<D>,
@@ -29,8 +43,8 @@ pub struct LogWorker<D: Disk> {
     /// The newest snapshot that the log is known to pass through. Compaction lags by one, so that
     /// the log still follows the older snapshot if the newer is found damaged.
     snapshot: Height,
-    /// The state that the replica booted to, if the log begins above it. The log is given up only at
-    /// the first write, so until then it is enough to put the missing snapshot back.
+    /// The state that the replica booted to, if the log begins above it. The log is given up only when
+    /// something takes its place, so until then it is enough to put the missing snapshot back.
     restart_at: Option<BlockId>,
 }
 
@@ -64,7 +78,9 @@ impl<D: Disk> Worker for LogWorker<D> {
     ) -> Result<Option<Duration>, Fatal> {
         let mut awaited = None;
         for job in jobs {
-            self.restart_if_due()?;
+            if job.replaces_blocks() {
+                self.restart_if_due()?;
+            }
             match job {
                 LogWork::Job(LogJob::Write(id, records)) => {
                     records.into_iter().for_each(|record| self.log.append(record));

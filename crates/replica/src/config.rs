@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance, ReplicaId,
-    RulesSet, Signature, Timeline, Verifier,
+    Block, BlockId, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance,
+    ReplicaId, RulesSet, Signature, Timeline, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,9 @@ pub struct Recovered {
     pub blocks: Vec<Block>,
     /// The headers that the log holds for the first of them.
     pub headers: Vec<Header>,
+    /// The last block anywhere on the disk. Without a snapshot or a part of its log, the replica
+    /// may be unable to reach it.
+    pub last_block: BlockId,
 }
 
 /// How much the stages overlap. Only `Speculative` is meant for production: the other two show

@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_types::{
     Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
-    Height, MemberId, Place, Record, ReplicaId, RulesVersion, Term, Timeline, Timestamp,
-    UpgradeNeeded, codec,
+    Height, MemberId, Place, Record, RecoveryOrder, ReplicaId, RulesVersion, Term, Timeline,
+    Timestamp, UpgradeNeeded, codec,
 };
 
 use crate::message::{Envelope, Message, Route};
@@ -109,7 +109,7 @@ pub enum Event {
     Bootstrap,
     /// The operator says to go on in this timeline, without whatever this disk has lost. A replica
     /// that is in touch with a trusted majority does not.
-    Recover(Timeline),
+    Recover(Box<RecoveryOrder>),
     /// The process is about to stop: hand over leadership, take no new work, finish what is held.
     Drain,
 }

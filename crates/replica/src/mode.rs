@@ -34,7 +34,7 @@ impl Mode {
         if let Self::Recovering(recovery, catch_up) = self {
             if recovery.advance(disks, log, cx) {
                 *self = Self::CatchingUp(mem::take(catch_up));
-            } else {
+            } else if recovery.may_copy(disks, cx) {
                 catch_up.advance(false, log, cx);
             }
         }

@@ -49,7 +49,7 @@ pub(crate) enum Screened {
     /// Both of its ends are current.
     Current(Envelope),
     /// They are, but it belongs to this other timeline.
-    Foreign(Timeline),
+    Foreign(Envelope),
     /// It proves that this peer has started again.
     NewIncarnation(ReplicaId),
     Dropped,
@@ -106,7 +106,7 @@ impl Peers {
         }
         match is_known && to == me {
             true if timeline == self.timeline => Screened::Current(envelope),
-            true => Screened::Foreign(timeline),
+            true => Screened::Foreign(envelope),
             false => Screened::Dropped,
         }
     }
@@ -158,6 +158,15 @@ impl Peers {
 
     pub(crate) fn me(&self) -> Endpoint {
         self.me
+    }
+
+    /// Whether these are the lives of all the replicas, as far as this one knows.
+    pub(crate) fn are_current(&self, incarnations: &[Incarnation]) -> bool {
+        let known = |id: ReplicaId| match self.peers[id.index()].incarnation {
+            _ if id == self.me.replica => Some(self.me.incarnation),
+            theirs => theirs,
+        };
+        self.all().map(known).eq(incarnations.iter().copied().map(Some))
     }
 
     pub(crate) fn timeline(&self) -> Timeline {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Header, Height, Incarnation, Provenance, ReplicaId, Support, Term, Timeline};
+use kestrel_types::{
+    BlockId, Header, Height, Incarnation, Provenance, ReplicaId, Support, Term, Timeline,
+};
 use serde::Serialize;
 
 use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing};
@@ -80,6 +82,12 @@ pub struct Status {
     /// Whether it knows that some replica has joined the cluster. An empty disk learns that from
     /// the first peer that does.
     pub bootstrapped: bool,
+    /// Whether its disk was empty, and still holds no block.
+    pub is_blank: bool,
+    /// The last block on its disk, if its log does not reach that.
+    pub stranded: Option<BlockId>,
+    /// The first block for which an earlier life logged another header.
+    pub disputed: Option<Height>,
     /// Whether a majority of the disks are known to be empty or to have gone back.
     pub majority_lost: bool,
     /// The other replicas.

@@ -128,8 +128,8 @@ impl Gateway {
         bootstrap::answer(&self.board, request)
     }
 
-    pub(crate) fn recover(&self, timeline: kestrel_types::Timeline) {
-        self.board.tell_replica(Event::Recover(timeline));
+    pub(crate) fn recover(&self, order: kestrel_types::RecoveryOrder) {
+        self.board.tell_replica(Event::Recover(Box::new(order)));
     }
 
     pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {

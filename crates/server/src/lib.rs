@@ -47,7 +47,7 @@ pub use failure::Failure;
 pub use gateway::{Gateway, Submitted};
 pub use host::{DirectoryLock, write_secret};
 pub use peers::Transcript;
-pub use process::{embed, run};
+pub use process::{embed, run, salvage};
 pub use report::{Counters, Happening, LinkDown, Report, Versions};
 pub use restored::restored_history_dir;
 pub use tls::{Authority, Credentials, is_certified_by};

@@ -126,6 +126,14 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     Ok(stopped?)
 }
 
+/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`].
+pub fn salvage(config: &Config) -> Result<Option<kestrel_types::Header>, Failure> {
+    let (disk, options) = (RealDisk::new(&config.data_dir)?, node_options(config));
+    let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
+    let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
+    Ok(kestrel_node::salvage(&disk, &options, &config.keys(), genesis)?)
+}
+
 /// Bootstraps the only replica of a new cluster with no ports, and returns its API once it serves. That is
 /// how the API is fuzzed.
 pub async fn embed(config: &Config) -> Result<Router, Failure> {

@@ -37,6 +37,9 @@ pub struct Report {
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,
+    /// The first block for which an earlier start computed another header.
+    #[serde(default)]
+    pub disputed: Option<Height>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.

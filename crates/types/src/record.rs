@@ -59,13 +59,23 @@ pub struct Timeline {
     pub first_term: Term,
     /// Random, because two sets of disks may each branch off at the same term.
     pub id: u64,
+    /// The id of the timeline in which the last inherited block was made.
+    pub parent: u64,
 }
 
-impl Timeline {
-    /// What the holder of a replica's key signs in order to move that life of it to this timeline.
-    pub fn order(&self, cluster: ClusterId, incarnation: Incarnation) -> Vec<u8> {
-        let numbers = [incarnation.0, self.first_term.0, self.id].map(u64::to_le_bytes);
-        [&b"kestrel recover v1"[..], &cluster.0.0, numbers.as_flattened()].concat()
+/// The operator's order to go on in a timeline, without whatever these disks lack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RecoveryOrder {
+    /// The timeline.
+    pub timeline: Timeline,
+    /// By replica, the lives whose disks the operator was shown. A later one may have another disk.
+    pub incarnations: Vec<Incarnation>,
+}
+
+impl RecoveryOrder {
+    /// What the holder of a replica's key signs in order to give it this order.
+    pub fn message(&self, cluster: ClusterId) -> Vec<u8> {
+        [&b"kestrel recover v1"[..], &crate::codec::encode(&(cluster, self))].concat()
     }
 }
 

@@ -1,9 +1,9 @@
 //! `kestrel recover`: the way out when a majority of the disks are lost.
 //!
 //! It asks every replica what its disk holds, and shows that with what could be lost. Once the
-//! operator confirms, it moves them all to a new timeline, in which no disk counts as lost. An
-//! ordinary recovery round then copies the best log. Nothing is deleted, and no block is made until
-//! every replica has moved, so the command can be interrupted and run again.
+//! operator confirms, it moves them all to a new timeline, and allows them an ordinary recovery round,
+//! which copies the best log. Nothing is deleted, and a lost disk counts as lost until it has that
+//! log, so the command can be interrupted and run again.
 
 mod plan;
 
@@ -14,9 +14,10 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Profile, recover_replica};
-use kestrel_server::{Config, name_replicas};
+use kestrel_server::Config;
 use kestrel_types::{
-    BlockId, Header, Height, Incarnation, MemberId, ReplicaId, SigningKey, Term, Timeline, quorum,
+    BlockId, Header, Height, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey, Term,
+    Timeline, quorum,
 };
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
@@ -54,16 +55,10 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let plan = Plan::of(&disks).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let text = match plan {
-        Plan::Nothing => "No majority of the disks is lost, so there is nothing to recover. If \
+        Plan::Nothing => "A majority of the disks are sound, so there is nothing to recover. If \
                           transfers do not settle, `kestrel status` says why."
             .into(),
-        Plan::Return { strays, to } => {
-            let disks = Vec::from_iter(strays.iter().map(|id| disks[id.index()].clone()));
-            replicas.enter(&disks, to, deadline).await?;
-            let strays = name_replicas(&strays);
-            format!("The interrupted recovery of {strays} is undone, and nothing is lost.")
-        }
-        Plan::Branch { best, first_term } => {
+        Plan::Branch { best, first_term, parent } => {
             let height = disks[best.index()].log_end.height;
             summary["continue_from"] = height.0.into();
             let Some(confirmed) = args.continue_from else {
@@ -75,7 +70,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 "the best log ends at height {height}, and not at {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
-            replicas.enter(&disks, Timeline { first_term, id: rand::random() }, deadline).await?;
+            let timeline = Timeline { first_term, id: rand::random(), parent };
+            replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
             aftermath(height)
         }
@@ -86,19 +82,28 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
 fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
     let height = disks[best.index()].log_end.height;
     let certified = disks.iter().map(|disk| disk.certified).max().unwrap_or_default();
+    let disputed = disks.iter().filter_map(|disk| disk.disputed).min();
+    let lost = disks.iter().filter(|disk| disk.is_lost).count();
     let loss = match certified.above(height) {
-        0 => "No disk knows of a later block, but the lost disks may have certified some by \
-              themselves. Their transfers would be lost, although members were told that they had \
-              settled."
+        0 if lost < quorum(disks.len()) => "A majority of the disks are kept, so no block is lost.".into(),
+        0 => "A majority of the disks are lost. No disk knows of a later block, but the lost disks may \
+              have certified some by themselves. Their transfers would be lost, although members \
+              were told that they had settled."
             .into(),
         blocks => format!(
             "At least {blocks} later blocks were certified, and are on none of these disks. Their \
              transfers would be lost, although members may have been told that they had settled."
         ),
     };
+    let dispute = disputed.map_or(String::new(), |height| {
+        format!(
+            " From height {height} on, an earlier start computed other results than this release \
+             does, and members may have been told those. They would be replaced."
+        )
+    });
     format!(
-        "A majority of the disks are lost. The best log is that of replica {best}, and all that it \
-         holds up to height {height} would be kept. {loss}\n\n\
+        "The best log is that of replica {best}, and all that it holds up to height {height} would \
+         be kept. {loss}{dispute}\n\n\
          Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
          a backup goes beyond height {height}, restore that instead. Otherwise run:\n\n    \
          kestrel recover --dir {} --continue-from {height}",
@@ -116,16 +121,16 @@ fn aftermath(height: Height) -> String {
 }
 
 fn table(disks: &[Disk]) -> String {
-    let heading =
-        "replica  disk       timeline    term    log ends       final  history lacks  final at";
+    let heading = "replica  disk       timeline      term    log ends   disk ends       final  history lacks  final at";
     let row = |disk: &Disk| {
         let Disk { replica, log_end, final_height, history_missing_blocks, .. } = disk;
         format!(
-            "\n{replica:>7}  {:<9}{:>10}{:>8}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
+            "\n{replica:>7}  {:<9}{:>10}{:>10}{:>12}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
             condition(disk),
             disk.timeline.first_term,
             log_end.term,
             log_end.height,
+            disk.stranded.unwrap_or(*log_end).height,
             time(disk.final_time)
         )
     };
@@ -138,15 +143,21 @@ fn describe(disk: &Disk) -> Value {
         "disk": condition(disk),
         "timeline": disk.timeline.first_term,
         "log_end": disk.log_end,
+        "stranded": disk.stranded,
+        "disputed": disk.disputed,
         "final_height": disk.final_height,
         "final_time": time(disk.final_time),
         "history_missing_blocks": disk.history_missing_blocks,
     })
 }
 
-/// A replica with a lost disk copies what it can from the others, so it need not be empty still.
 fn condition(disk: &Disk) -> &'static str {
-    if disk.is_lost { "lost" } else { "kept" }
+    match disk {
+        Disk { is_blank: true, .. } => "empty",
+        Disk { is_lost: true, .. } => "lost",
+        Disk { disputed: Some(_), .. } => "disputed",
+        _ => "kept",
+    }
 }
 
 struct Replicas {
@@ -169,8 +180,8 @@ impl Replicas {
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
         let ids = (0..self.keys.len() as u8).map(ReplicaId);
-        let answers =
-            join_all(ids.map(|id| self.call(id, Incarnation(0), Timeline::default()))).await;
+        let nothing = RecoveryOrder::default();
+        let answers = join_all(ids.map(|id| self.call(id, &nothing))).await;
         let why = String::from_iter(
             answers
                 .iter()
@@ -184,25 +195,25 @@ impl Replicas {
         answers.into_iter().collect()
     }
 
-    /// Moves the replicas of these disks to a timeline, and waits until the cluster serves there.
+    /// Repeats the order to go on in a timeline, until the cluster serves there.
     async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<()> {
+        let incarnations = disks.iter().map(|disk| disk.incarnation).collect();
+        let order = RecoveryOrder { timeline, incarnations };
         loop {
-            let call = |disk: &Disk| self.call(disk.replica, disk.incarnation, timeline);
-            let answers = join_all(disks.iter().map(call)).await;
+            let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, &order))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
-            let needed = quorum(self.keys.len()).min(disks.len());
-            if entered().filter(|disk| disk.is_serving).count() >= needed {
+            let serving = entered().filter(|disk| disk.is_serving).count();
+            if entered().count() == disks.len() && serving >= quorum(disks.len()) {
                 return Ok(());
             }
             // A replica that has started again may be on another disk than the one that was shown.
-            let has_missed_it = answers.iter().zip(disks).any(|(now, then)| {
-                now.as_ref()
-                    .is_ok_and(|it| it.incarnation != then.incarnation && it.timeline != timeline)
-            });
-            if has_missed_it || Instant::now() >= deadline {
+            let mut lives = answers.iter().zip(&order.incarnations);
+            let is_void =
+                lives.any(|(now, then)| now.as_ref().is_ok_and(|it| it.incarnation != *then));
+            if is_void || Instant::now() >= deadline {
                 bail!(
-                    "the cluster does not serve yet. {} of {} replicas have been told, and they go on \
-                     by themselves once all have. See `kestrel status`, and run this command again",
+                    "the cluster does not serve yet, and {} of {} replicas have been told. See \
+                     `kestrel status`, and run this command again",
                     entered().count(),
                     disks.len()
                 );
@@ -211,11 +222,11 @@ impl Replicas {
         }
     }
 
-    async fn call(&self, id: ReplicaId, life: Incarnation, timeline: Timeline) -> Result<Disk> {
-        let signature = self.keys[id.index()].sign(&timeline.order(self.profile.cluster, life));
+    async fn call(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<Disk> {
+        let signature = self.keys[id.index()].sign(&order.message(self.profile.cluster));
         let request = pb::RecoverRequest {
-            incarnation: life.0,
-            timeline: Some(timeline.into()),
+            incarnations: order.incarnations.iter().map(|life| life.0).collect(),
+            timeline: Some(order.timeline.into()),
             signature: signature.to_bytes().into(),
         };
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
@@ -231,12 +242,16 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
     let is_lost = status.standing() == pb::Standing::Suspect
         && status.provenance() == pb::Provenance::WentBack;
     let header = Header::try_from(status.final_header.context("its answer lacks its header")?)?;
+    let stranded =
+        BlockId { term: Term(response.stranded_term), height: Height(response.stranded_height) };
     Ok(Disk {
         replica,
         incarnation: Incarnation(response.incarnation),
         is_serving: status.serving,
         is_lost,
-        is_blank: !response.bootstrapped,
+        is_blank: response.blank,
+        stranded: Some(stranded).filter(|_| response.stranded_height > 0),
+        disputed: Some(Height(response.disputed_height)).filter(|_| response.disputed_height > 0),
         timeline: response.timeline.unwrap_or_default().into(),
         term_max: Term(response.term_max),
         log_end: BlockId { term: Term(response.ordered_term), height: Height(status.ordered) },

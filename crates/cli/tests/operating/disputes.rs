@@ -2,7 +2,10 @@
 
 use tokio::time::timeout;
 
-use super::{lost_majority::recover, *};
+use super::{
+    lost_majority::{recover, recover_as_advised},
+    *,
+};
 
 /// Each of three replicas has logged another header for one payment, and all are rolled back.
 async fn rolled_back_from_three_results() -> Result<Cluster> {
@@ -34,8 +37,9 @@ async fn status_blames_no_disk_for_a_dispute() -> Result<()> {
 #[tokio::test]
 async fn intact_disks_have_a_way_out_of_a_dispute_that_nobody_can_certify() -> Result<()> {
     let cluster = rolled_back_from_three_results().await?;
-    let served = timeout(Duration::from_secs(15), received(&cluster, ReplicaId(0))).await;
-    let said = recover(&cluster, "")?.1;
-    ensure!(served.is_ok() || !said.contains("nothing to recover"), "it is stalled, and {said}");
+    status_says(&cluster, "run `kestrel recover --dir DIR`").await;
+    assert!(recover(&cluster, "")?.1.contains("They would be replaced"));
+    recover_as_advised(&cluster).await?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1);
     Ok(())
 }

@@ -4,7 +4,7 @@ use ed25519_dalek::Signer;
 use kestrel_api::pb::RecoverRequest;
 use kestrel_client::recover_replica;
 use kestrel_server::Config;
-use kestrel_types::{Incarnation, Seq, Term, Timeline};
+use kestrel_types::{Incarnation, RecoveryOrder, Seq, Term, Timeline};
 
 use super::*;
 
@@ -39,9 +39,21 @@ pub(super) fn recover(cluster: &Cluster, options: &str) -> Result<(bool, String)
     Ok((output.status.success(), text(&output)))
 }
 
-/// Runs the command, and then the one that it prints.
-pub(super) fn recover_as_advised(cluster: &Cluster) -> Result<()> {
-    let (is_done, said) = recover(cluster, "")?;
+/// Runs the command, salvages the disks that it names, and then runs the command that it prints.
+pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
+    let (mut is_done, mut said) = recover(cluster, "")?;
+    if let Some((named, _)) = said.split_once("hold blocks that no replica can reach") {
+        for id in cluster.ids().filter(|id| named.contains(&id.to_string())) {
+            cluster.kill(id);
+            let salvage = cluster.command("salvage", id)?.output()?;
+            ensure!(text(&salvage).contains("Saved a snapshot"), "{}", text(&salvage));
+        }
+        restart(cluster).await?;
+        (is_done, said) = recover(cluster, "")?;
+        if said.contains("nothing to recover") {
+            return Ok(());
+        }
+    }
     ensure!(!is_done && said.contains("Nothing was changed"), "{said}");
     let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
     let (is_done, said) = recover(cluster, advised)?;
@@ -53,12 +65,13 @@ pub(super) fn recover_as_advised(cluster: &Cluster) -> Result<()> {
 async fn begin_to_recover(cluster: &Cluster, id: ReplicaId, signer: ReplicaId) -> Result<()> {
     let settings = cluster.replica_dir(signer).join("replica.toml");
     let key = Config::load(&settings, &[])?.read_signing_key()?;
-    let (profile, timeline) = (cluster.profile(), Timeline { first_term: Term(1000), id: 7 });
-    let mut incarnation = 0;
+    let timeline = Timeline { first_term: Term(1000), id: 7, parent: 0 };
+    let (profile, mut incarnation) = (cluster.profile(), 0);
     loop {
-        let signature = key.sign(&timeline.order(profile.cluster, Incarnation(incarnation)));
-        let (timeline, signature) = (Some(timeline.into()), signature.to_bytes().into());
-        let request = RecoverRequest { incarnation, timeline, signature };
+        let order = RecoveryOrder { timeline, incarnations: vec![Incarnation(incarnation); 3] };
+        let signature = key.sign(&order.message(profile.cluster)).to_bytes().into();
+        let (incarnations, timeline) = (vec![incarnation; 3], Some(timeline.into()));
+        let request = RecoverRequest { incarnations, timeline, signature };
         let response = recover_replica(profile, None, id, request).await?;
         if response.timeline == timeline {
             return Ok(());
@@ -86,7 +99,7 @@ async fn three_of_seven_disks_keep_all_that_they_held_and_the_members_carry_on()
     lose_disks(&cluster, &lost).await?;
     assert_eq!(status_says(&cluster, "Run `kestrel recover --dir DIR`").await, Some(1));
     assert!(recover(&cluster, " --continue-from 1")?.1.contains("so nothing was changed"));
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
 
     let paid = paid + load.finish().await?;
     assert_eq!(received(&cluster, lost[0]).await?, paid);
@@ -107,7 +120,7 @@ async fn disks_that_turn_up_after_the_others_went_on_are_ignored_and_kept() -> R
     cluster.kill(first);
     cluster.kill(second);
     lose_disks(&cluster, &[first, second]).await?;
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
     assert_eq!(received(&cluster, first).await?, paid);
 
     put_back(&cluster, &[first]).await?;
@@ -121,13 +134,13 @@ async fn disks_that_turn_up_after_the_others_went_on_are_ignored_and_kept() -> R
     // Their transfers are still there, for an operator who would rather have those.
     put_back(&cluster, &[first, second]).await?;
     lose_disks(&cluster, &[survivor]).await?;
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
     assert_eq!(received(&cluster, survivor).await?, with_the_lost);
     Ok(())
 }
 
 #[tokio::test]
-async fn an_interrupted_recovery_is_finished_or_undone_by_the_next() -> Result<()> {
+async fn an_interrupted_recovery_is_finished_by_the_next() -> Result<()> {
     for is_found in [false, true] {
         let cluster = launch(3).await?;
         let (lost, survivor) = ([0, 1].map(ReplicaId), ReplicaId(2));
@@ -140,12 +153,16 @@ async fn an_interrupted_recovery_is_finished_or_undone_by_the_next() -> Result<(
         assert_eq!(status_says(&cluster, "different timelines").await, Some(1));
         if is_found {
             put_back(&cluster, &lost).await?;
-            let (is_done, said) = recover(&cluster, "")?;
-            assert!(is_done && said.contains("is undone"), "{said}");
+            let said = recover(&cluster, "")?.1;
+            assert!(
+                said.contains("rename their data") || said.contains("no block is lost"),
+                "{said}"
+            );
+            lose_disks(&cluster, &[survivor]).await?;
         } else {
             cluster.ids().try_for_each(|id| cluster.reboot(id))?;
             restart(&cluster).await?;
-            recover_as_advised(&cluster)?;
+            recover_as_advised(&cluster).await?;
         }
         assert_eq!(received(&cluster, survivor).await?, paid);
     }

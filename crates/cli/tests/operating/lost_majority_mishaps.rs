@@ -58,32 +58,30 @@ async fn with_a_damaged_log_whose_history_is_the_longest() -> Result<(Cluster, i
     cluster.kill(SECOND);
     let damage = "printf damage | dd of=$(ls log-* | head -1) bs=1 seek=2000 conv=notrunc";
     sh(&cluster.data_dir(SECOND), damage)?;
-    // The new disk is filled first. A pull from the damaged one would save those blocks by chance.
     cluster.wipe(FIRST)?;
-    cluster.start(SURVIVOR)?;
-    cluster.start(FIRST)?;
-    let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.final_height();
-    cluster.status_until(FIRST, |it| it.replica.final_height() >= end).await?;
     restart(&cluster).await?;
     status_says(&cluster, "It refuses to serve").await;
     Ok((cluster, paid))
 }
 
 #[tokio::test]
-async fn certified_blocks_in_a_damaged_disks_history_are_kept_or_named() -> Result<()> {
+async fn certified_blocks_in_a_damaged_disks_history_are_kept() -> Result<()> {
     let (cluster, paid) = with_a_damaged_log_whose_history_is_the_longest().await?;
     let proposal = recover(&cluster, "")?.1;
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
     let kept = received(&cluster, SURVIVOR).await?;
-    let denies = proposal.contains("No disk knows of a later block");
-    ensure!(kept == paid || !denies, "{kept} of {paid} are kept, after:\n{proposal}");
+    ensure!(kept == paid, "{kept} of {paid} are kept, after:\n{proposal}");
     Ok(())
 }
 
 #[tokio::test]
 async fn no_replica_shows_blocks_of_the_timeline_that_was_given_up() -> Result<()> {
     let (cluster, _) = with_a_damaged_log_whose_history_is_the_longest().await?;
-    recover_as_advised(&cluster)?;
+    let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.ordered;
+    let (is_done, said) = recover(&cluster, &format!(" --continue-from {end}"))?;
+    ensure!(!is_done && said.contains("To give those blocks up instead"), "{said}");
+    lose_disks(&cluster, &[SECOND]).await?;
+    recover_as_advised(&cluster).await?;
     pay_singly(&cluster, 100, 7).await?;
     cluster.whole().await?;
     let [one, other] = [SECOND, SURVIVOR].map(|id| client(&cluster).map(|it| it.pinned(id)));
@@ -159,7 +157,7 @@ async fn an_interrupted_second_recovery_does_not_merge_two_histories() -> Result
     pay_singly(&cluster, 20, 1000).await?;
     lost.into_iter().for_each(|id| cluster.kill(id));
     lose_disks(&cluster, &lost).await?;
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
     let paid = paid + pay_singly(&cluster, 50, 7).await?;
     assert_eq!(received(&cluster, SURVIVOR).await?, paid);
 
@@ -192,9 +190,8 @@ async fn with_two_unfinished_copies(missed: i64) -> Result<(Cluster, i64)> {
     }
     restart(&cluster).await?;
     status_says(&cluster, "It refuses to serve").await;
-    for id in [FIRST, SECOND] {
-        cluster.status_until(id, |it| it.replica.final_height() > Height(0)).await?;
-    }
+    // Time enough to copy the third replica's blocks, if they were going to.
+    sleep(Duration::from_secs(5)).await;
     Ok((cluster, paid))
 }
 
@@ -211,7 +208,7 @@ async fn a_log_is_not_given_up_for_a_peer_that_holds_less() -> Result<()> {
     let mut proposal = String::new();
     if received_if_served(&cluster, FIRST).await.is_none() {
         proposal = recover(&cluster, "")?.1;
-        recover_as_advised(&cluster)?;
+        recover_as_advised(&cluster).await?;
     }
     let kept = received(&cluster, FIRST).await?;
     ensure!(kept == paid, "every file is back, and {kept} of {paid} are kept:\n{proposal}");
@@ -221,7 +218,8 @@ async fn a_log_is_not_given_up_for_a_peer_that_holds_less() -> Result<()> {
 #[tokio::test]
 async fn a_snapshot_of_the_timeline_that_was_given_up_is_not_trusted() -> Result<()> {
     let (cluster, _) = with_two_unfinished_copies(300).await?;
-    recover_as_advised(&cluster)?;
+    lose_disks(&cluster, &[FIRST, SECOND]).await?;
+    recover_as_advised(&cluster).await?;
     pay_singly(&cluster, 5, 7).await?;
     let paid = received(&cluster, SURVIVOR).await?;
     finish_the_copy(&cluster, FIRST)?;
@@ -246,7 +244,7 @@ async fn an_empty_disk_joins_the_timeline_that_serves_and_not_the_first_that_it_
     pay_a_while(&cluster).await?;
     ids[..3].iter().for_each(|id| cluster.kill(*id));
     lose_disks(&cluster, &ids[..3]).await?;
-    recover_as_advised(&cluster)?;
+    recover_as_advised(&cluster).await?;
     pay_a_while(&cluster).await?;
     put_back(&cluster, &ids[..2]).await?;
 
@@ -268,11 +266,7 @@ async fn disks_that_hold_the_whole_history_are_not_recovered_to_the_genesis() ->
     cluster.ids().for_each(|id| cluster.kill(id));
     cluster.ids().try_for_each(|id| sh(&cluster.data_dir(id), "rm snapshot-*"))?;
     restart(&cluster).await?;
-    let proposal = recover(&cluster, "")?.1;
-    if proposal.contains("--continue-from 0") {
-        recover_as_advised(&cluster)?;
-        let kept = received(&cluster, FIRST).await?;
-        ensure!(kept == paid, "{kept} of {paid} are kept, after:\n{proposal}");
-    }
+    recover_as_advised(&cluster).await?;
+    assert_eq!(received(&cluster, FIRST).await?, paid);
     Ok(())
 }

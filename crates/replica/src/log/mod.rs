@@ -11,8 +11,8 @@ mod speculate;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, Certificate, Executed, FinalBlock, Finality, Header, Height, Promise, Record, ReplicaId,
-    Term, Timeline,
+    Block, BlockId, Certificate, Executed, FinalBlock, Finality, Header, Height, Promise, Record,
+    ReplicaId, Term, Timeline,
 };
 
 pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
@@ -32,6 +32,8 @@ pub(crate) struct Log {
     hard_state: Promise,
     chain: Chain,
     earlier: EarlierHeaders,
+    /// Set if the replica started from it, and not from a certified state.
+    genesis: Option<BlockId>,
     pub(crate) writer: Writer,
     /// The final blocks that the archive has yet to take, with their sizes.
     unarchived: VecDeque<(Height, usize)>,
@@ -39,10 +41,16 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(hard_state: Promise, chain: Chain, earlier: EarlierHeaders) -> Self {
+    pub(crate) fn new(
+        hard_state: Promise,
+        chain: Chain,
+        earlier: EarlierHeaders,
+        is_certified: bool,
+    ) -> Self {
         assert!(chain.end().term <= hard_state.term, "a term is recorded before its blocks");
         let (writer, unarchived) = Default::default();
-        Self { hard_state, chain, earlier, writer, unarchived, unarchived_bytes: 0 }
+        let genesis = Some(chain.final_header().id()).filter(|_| !is_certified);
+        Self { hard_state, chain, earlier, genesis, writer, unarchived, unarchived_bytes: 0 }
     }
 
     pub(crate) fn hard_state(&self) -> Promise {
@@ -106,6 +114,24 @@ impl Log {
     pub(crate) fn enter(&mut self, timeline: Timeline, me: ReplicaId) {
         self.writer.write(Record::Timeline(timeline));
         self.enter_decided_term(timeline.first_term, me);
+    }
+
+    /// The first block for which an earlier life logged another header.
+    pub(crate) fn disputed(&self) -> Option<Height> {
+        self.earlier.disputed()
+    }
+
+    /// Lets this life's headers stand, whatever an earlier one signed.
+    pub(crate) fn end_dispute(&mut self) {
+        if let Some(disputed) = self.earlier.disputed() {
+            self.earlier = EarlierHeaders::default();
+            self.chain.write_headers(disputed, |header| self.writer.write(Record::Header(header)));
+        }
+    }
+
+    /// Whether it has never held a block.
+    pub(crate) fn is_at_genesis(&self) -> bool {
+        self.genesis == Some(self.chain.end())
     }
 
     /// Hands the blocks up to `height` to the execution worker.

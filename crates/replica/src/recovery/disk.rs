@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{Generations, Provenance, Record};
+use kestrel_types::{BlockId, Generations, Provenance, Record};
 
 use super::protocol::Local;
 use crate::{
@@ -20,12 +20,23 @@ pub(crate) struct Disks {
     durable: Generations,
     unsynced: VecDeque<(WriteId, Generations)>,
     has_generation: bool,
+    /// The last block that was anywhere on the disk at the start.
+    last_block: BlockId,
 }
 
 impl Disks {
-    pub(crate) fn new(provenance: Provenance, on_disk: Generations) -> Self {
-        let unsynced = VecDeque::new();
-        Self { provenance, generations: on_disk, durable: on_disk, unsynced, has_generation: false }
+    pub(crate) fn new(
+        provenance: Provenance,
+        generations: Generations,
+        last_block: BlockId,
+    ) -> Self {
+        let (durable, unsynced) = (generations, VecDeque::new());
+        Self { provenance, generations, durable, unsynced, has_generation: false, last_block }
+    }
+
+    /// The last block on the disk, if the log does not reach it.
+    pub(crate) fn stranded(&self, log: &Log) -> Option<BlockId> {
+        Some(self.last_block).filter(|last| *last > log.chain().end())
     }
 
     pub(crate) fn provenance(&self) -> Provenance {
@@ -93,8 +104,8 @@ impl Disks {
         }
     }
 
-    /// The operator says that whatever this disk has lost is not to be waited for: the cluster is
-    /// new, or goes on without it. All that was written before is synced first.
+    /// The operator says that this disk has lost nothing, because the cluster is new. All that was
+    /// written before is synced first.
     pub(crate) fn accept(&mut self, log: &mut Log, cx: &mut Context<'_>) {
         if self.provenance == Provenance::WentBack {
             self.provenance = Provenance::Unknown;

@@ -65,6 +65,15 @@ impl Recovery {
         self.protocol.is_fencing()
     }
 
+    /// Whether it may take blocks from its peers. A disk that has lost something may still hold the
+    /// last copy of others, which those would replace. So it is left as it is until a trusted majority
+    /// or a recovery round shows that the peers have them too.
+    pub(crate) fn may_copy(&self, disks: &Disks, cx: &Context<'_>) -> bool {
+        disks.provenance() != Provenance::WentBack
+            || self.protocol.stage != Stage::Waiting
+            || cx.peers.trusted(cx.now) >= cx.quorum()
+    }
+
     /// Takes the next steps. Returns whether the replica is now trusted.
     pub(crate) fn advance(
         &mut self,
@@ -210,11 +219,23 @@ impl Recovery {
             && peers.absent(now).next().is_none()
             && disks.apply(log, cx, |local| self.protocol.begin_round(peers_disks, local))
         {
-            self.round += 1;
-            (self.way, self.ask_due, self.copied) = (TrustedBy::RollCall, now, Height(0));
-            self.progress.1 = now;
-            cx.notice(Notice::RollCall);
+            self.on_round_begun(cx);
         }
+    }
+
+    /// Begins a round although a majority of the disks may be lost, if every replica can answer it.
+    pub(crate) fn force_round(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
+        if self.protocol.stage == Stage::Waiting && cx.peers.absent(cx.now).next().is_none() {
+            disks.apply(log, cx, |local| self.protocol.force_round(local));
+            self.on_round_begun(cx);
+        }
+    }
+
+    fn on_round_begun(&mut self, cx: &mut Context<'_>) {
+        self.round += 1;
+        (self.way, self.ask_due, self.copied) = (TrustedBy::RollCall, cx.now, Height(0));
+        self.progress.1 = cx.now;
+        cx.notice(Notice::RollCall);
     }
 
     /// Puts the question of the round's present phase to those who have not answered it.

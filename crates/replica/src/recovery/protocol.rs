@@ -178,12 +178,17 @@ impl Protocol {
     /// Begins a recovery round, unless the best log may lack a block. `peers` is what each of the
     /// peers that are recovering knows of its disk. Returns whether it began.
     pub fn begin_round(&mut self, peers: impl Iterator<Item = Provenance>, local: &Local) -> bool {
-        assert_eq!(self.stage, Stage::Waiting, "there is one round at a time");
         let is_safe = !is_majority_lost(peers.chain([local.provenance]), local.replicas);
         if is_safe {
-            *self = Self::at(Stage::Asking { above: local.hard_state.term });
+            self.force_round(local);
         }
         is_safe
+    }
+
+    /// Begins a recovery round whatever the disks have lost. Only the operator can allow that.
+    pub fn force_round(&mut self, local: &Local) {
+        assert_eq!(self.stage, Stage::Waiting, "there is one round at a time");
+        *self = Self::at(Stage::Asking { above: local.hard_state.term });
     }
 
     /// A peer's answer in the first phase of the present round.

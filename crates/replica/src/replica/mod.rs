@@ -81,17 +81,22 @@ impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
         let Config { id, incarnation, entropy, signer, verifier, supported_rules, tuning } = config;
-        let Recovered { provenance, promise, generations, timeline, .. } = recovered;
+        let Recovered { provenance, promise, generations, timeline, last_block, .. } = recovered;
         let Recovered { final_header, certificate, blocks, headers, .. } = recovered;
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
         Self {
-            log: Log::new(promise, Chain::new(final_header, blocks, supported_rules, now), earlier),
+            log: Log::new(
+                promise,
+                Chain::new(final_header, blocks, supported_rules, now),
+                earlier,
+                certificate.is_some(),
+            ),
             mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
-            disks: Disks::new(provenance, generations),
+            disks: Disks::new(provenance, generations, last_block),
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
@@ -157,7 +162,7 @@ impl Replica {
             }
             Event::Bootstrap if self.disks.is_bootstrapped() => {}
             Event::Bootstrap => self.disks.accept(&mut self.log, cx),
-            Event::Recover(timeline) => self.on_recover(timeline),
+            Event::Recover(order) => self.on_recover(&order),
             Event::Drain => self.health.drain(),
         }
     }
@@ -252,7 +257,7 @@ impl Replica {
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
                 Screened::Current(envelope) => envelope,
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
-                Screened::Foreign(timeline) => return self.on_foreign_timeline(timeline),
+                Screened::Foreign(envelope) => return self.on_foreign_message(&envelope),
                 Screened::Dropped => return,
             };
         let (from, back, cx) = (route.from.replica, route.reversed(), &mut self.shell.context());

@@ -1,9 +1,14 @@
 //! Wires recovery to the other stages, and moves the replica from one timeline to another.
 
-use kestrel_types::{Provenance, ReplicaId, Timeline};
+use kestrel_types::{Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
 
 use super::Replica;
-use crate::{interface::Notice, message::RollCall, mode::Mode, recovery};
+use crate::{
+    interface::Notice,
+    message::{Envelope, Message, RollCall},
+    mode::Mode,
+    recovery,
+};
 
 impl Replica {
     /// A replica that was trusted without a barrier sends one too, for the sake of a new generation:
@@ -28,26 +33,42 @@ impl Replica {
         }
     }
 
-    /// Once every replica has done this, no majority of disks counts as lost, and so an ordinary
-    /// recovery round goes on from the best log.
-    pub(super) fn on_recover(&mut self, timeline: Timeline) {
-        let cx = self.shell.context();
-        let trusted = cx.peers.trusted(cx.now) + usize::from(!self.mode.is_recovering());
-        if trusted < cx.quorum() {
-            self.enter(timeline);
-            self.disks.accept(&mut self.log, &mut self.shell.context());
+    /// An order allows one recovery round, among the very lives that it names, and is then forgotten.
+    /// A lost disk counts as lost until such a round has given it the best log.
+    pub(super) fn on_recover(&mut self, order: &RecoveryOrder) {
+        let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
+        let me = peers.me();
+        let trusted = peers.trusted(now) + usize::from(!self.mode.is_recovering());
+        let is_stuck = trusted < quorum(peers.replicas()) || self.log.disputed().is_some();
+        if !is_stuck || order.incarnations.get(me.replica.index()) != Some(&me.incarnation) {
+            return;
+        }
+        self.enter(order.timeline);
+        self.log.end_dispute();
+        if let Some(recovery) = self.mode.recovery_mut()
+            && self.shell.peers.are_current(&order.incarnations)
+        {
+            recovery.force_round(&mut self.disks, &mut self.log, &mut self.shell.context());
         }
     }
 
-    /// An empty disk belongs to the timeline of the first peer that it hears of. Any other disk
-    /// stays where it is, until the operator decides.
-    pub(super) fn on_foreign_timeline(&mut self, timeline: Timeline) {
-        let is_blank = self.disks.provenance() == Provenance::WentBack
-            && !self.disks.is_bootstrapped()
-            && self.shell.peers.timeline() == Timeline::default();
-        if is_blank {
-            self.enter(timeline);
+    /// A blank disk belongs to the timeline that serves, or else to the latest. Any other disk stays
+    /// where it is, until the operator decides.
+    pub(super) fn on_foreign_message(&mut self, Envelope { route, message }: &Envelope) {
+        let Message::Pulse(heartbeat) = message else { return };
+        let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
+        let own = (peers.live(now).any(|(_, it)| it.is_serving), peers.timeline().first_term);
+        if self.is_blank() && (heartbeat.is_serving, route.timeline.first_term) > own {
+            self.enter(route.timeline);
         }
+    }
+
+    /// Whether its disk was empty, and still holds no block.
+    pub(super) fn is_blank(&self) -> bool {
+        self.disks.provenance() == Provenance::WentBack
+            && self.mode.is_recovering()
+            && self.log.is_at_genesis()
+            && self.disks.stranded(&self.log).is_none()
     }
 
     fn enter(&mut self, timeline: Timeline) {

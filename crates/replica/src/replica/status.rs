@@ -72,6 +72,9 @@ impl Replica {
             waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
             support: peers.support(now),
             bootstrapped: self.disks.is_bootstrapped(),
+            is_blank: self.is_blank(),
+            stranded: self.disks.stranded(&self.log),
+            disputed: self.log.disputed(),
             majority_lost: is_majority_lost(disk, peers, now),
             peers: peers.others().map(peer).collect(),
         }

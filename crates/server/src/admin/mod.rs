@@ -153,6 +153,7 @@ impl Admin {
             timeline: status.timeline,
             awaits_bootstrap: board.awaits_bootstrap(),
             lacks_boot_marker: !self.keeps_boot_marker,
+            disputed: status.disputed,
             serving: status.serving,
             term: status.term,
             leader: status.leader,

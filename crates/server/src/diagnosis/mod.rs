@@ -164,6 +164,10 @@ impl Cluster<'_> {
             );
             return (why, way_out);
         }
+        let disputing = self.those(|report| report.disputed.is_some());
+        if !disputing.is_empty() && reached < needed + disputing.len() {
+            return Self::dispute(&disputing);
+        }
         let held_up = self.those(|report| is_stuck(report) && report.durable < report.ordered);
         if trusted >= needed && trusted < needed + held_up.len() {
             let why = "Blocks are ordered, but too few replicas finish them.".into();
@@ -234,6 +238,17 @@ impl Cluster<'_> {
         (why, way_out)
     }
 
+    fn dispute(disputing: &[ReplicaId]) -> (String, String) {
+        let why = format!(
+            "Too few replicas can sign: {} computed other results before, perhaps on another release.",
+            name_replicas(disputing)
+        );
+        let way_out = "Start every replica. If that does not end it, put back the release that last \
+                       ran, on all of them. If that settles nothing either, install a sound release \
+                       and run `kestrel recover --dir DIR`.";
+        (why, way_out.into())
+    }
+
     /// What is wrong with single replicas and links.
     fn troubles(&self) -> Vec<String> {
         let mut troubles = self.broken_links();
@@ -284,8 +299,8 @@ impl Cluster<'_> {
                 report.sync_wait_ms / 1000
             ),
             Standing::Suspect if report.provenance == Provenance::WentBack => {
-                "has an empty disk, or one that is out of date. It votes once it has copied what \
-                 it lacks from the others."
+                "has an empty disk, or one that is out of date. Once enough others are up, it \
+                 copies what it lacks from them, and then votes."
                     .into()
             }
             Standing::Suspect if report.provenance == Provenance::Witnessed => {
@@ -300,6 +315,10 @@ impl Cluster<'_> {
                 format!("is catching up: {} blocks to go.", newest.above(report.final_height))
             }
             Standing::Draining => "is shutting down.".into(),
+            Standing::Active if report.disputed.is_some() => {
+                "has logged another result for a block that is not final, and signs nothing for now."
+                    .into()
+            }
             Standing::Active if is_stuck(report) && report.executed < report.ordered => {
                 "has blocks that it does not execute. Is it short of CPU or memory?".into()
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
-use kestrel_types::{Incarnation, MemberKey, Provenance, Signature, Support, Timeline};
+use kestrel_types::{Incarnation, MemberKey, Provenance, RecoveryOrder, Signature, Support};
 use tokio::sync::watch;
 
 use super::Service;
@@ -33,28 +33,32 @@ impl Service {
         self.gateway.bootstrap(request)
     }
 
-    /// Says what the disk holds, and passes on an order that names this life of the replica.
+    /// Says what the disk holds, and passes on an order that bears its own signature.
     pub(crate) fn recover(
         &self,
         request: &pb::RecoverRequest,
     ) -> Result<pb::RecoverResponse, Problem> {
         let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
-        let timeline = Timeline::from(request.timeline.unwrap_or_default());
-        let incarnation = Incarnation(request.incarnation);
-        let order = timeline.order(keys.cluster, incarnation);
+        let order = RecoveryOrder {
+            timeline: request.timeline.unwrap_or_default().into(),
+            incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
+        };
+        let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
-            .and_then(|signature| keys.keys[status.id.index()].verify_strict(&order, &signature))
+            .and_then(|signature| keys.keys[status.id.index()].verify_strict(&message, &signature))
             .map_err(|_| {
                 Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
             })?;
-        if incarnation == status.incarnation {
-            self.gateway.recover(timeline);
-        }
+        self.gateway.recover(order);
+        let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
             incarnation: status.incarnation.0,
             timeline: Some(status.timeline.into()),
             status: Some(describe(&status)),
-            bootstrapped: status.bootstrapped,
+            blank: status.is_blank,
+            stranded_term: stranded.term.0,
+            stranded_height: stranded.height.0,
+            disputed_height: status.disputed.unwrap_or_default().0,
             ordered_term: status.ordered_term.0,
             term_max: status.term_max.0,
             history_missing_blocks: self.gateway.history().extent().missing_blocks,

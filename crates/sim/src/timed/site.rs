@@ -84,6 +84,7 @@ impl Site {
             certificate: None,
             blocks: Vec::new(),
             headers: Vec::new(),
+            last_block: Default::default(),
         };
         Self {
             cut_off: false,

@@ -137,9 +137,15 @@ impl Cluster {
     }
 }
 
+fn order(timeline: Timeline) -> Event {
+    Event::Recover(
+        RecoveryOrder { timeline, incarnations: [1, 2, 3].map(Incarnation).into() }.into(),
+    )
+}
+
 fn disk(provenance: Provenance) -> Recovered {
     let (promise, generations, timeline, final_header, certificate, blocks) = Default::default();
-    let headers = Vec::new();
+    let (headers, last_block) = Default::default();
     Recovered {
         provenance,
         promise,
@@ -149,6 +155,7 @@ fn disk(provenance: Provenance) -> Recovered {
         certificate,
         blocks,
         headers,
+        last_block,
     }
 }
 
@@ -190,28 +197,33 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let signatures = [1, 2].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
     let survivor =
         Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
-    // An empty disk would follow the others untold, so one of the two has kept something.
-    let mut damaged = disk(WentBack);
-    damaged.generations[ReplicaId(2)] = super::block(1, 1);
-    let mut cluster = Cluster::new([survivor, disk(WentBack), damaged]);
-    let timeline = Timeline { first_term: Term(2), id: 9 };
+    let damaged = Recovered { provenance: WentBack, ..disk_with(1) };
+    let mut cluster = Cluster::new([survivor, damaged.clone(), damaged]);
+    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0 };
     for id in 0..3 {
         cluster.run(5 * SECOND);
         assert_eq!(cluster.serving(), [false; 3]);
-        cluster.tell(id, Event::Recover(timeline));
+        cluster.tell(id, order(timeline));
     }
+    cluster.run(5 * SECOND);
+    let of_other_lives =
+        RecoveryOrder { timeline, incarnations: [9, 2, 3].map(Incarnation).into() };
+    (0..3).for_each(|id| cluster.tell(id, Event::Recover(of_other_lives.clone().into())));
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.serving(), [false; 3]);
+    (0..3).for_each(|id| cluster.tell(id, order(timeline)));
     cluster.run(3 * SECOND);
     assert_eq!(cluster.serving(), [true; 3]);
     let inherited = cluster.machines.each_ref().map(|machine| machine.headers[5].term);
     assert_eq!(inherited, [Term(1); 3]);
 
-    cluster.tell(0, Event::Recover(Timeline { id: 10, ..timeline }));
+    cluster.tell(0, order(Timeline { id: 10, ..timeline }));
     assert_eq!(cluster.statuses()[0].timeline, timeline, "a cluster that serves stays where it is");
 }
 
 #[test]
 fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
-    let timeline = Timeline { first_term: Term(2), id: 9 };
+    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0 };
     for (third, joins) in [(disk(WentBack), true), (disk_with(9), false)] {
         let promise = Promise { term: timeline.first_term, voted_for: None };
         let went_on = Recovered { timeline, promise, ..disk(Witnessed) };

@@ -1,0 +1,73 @@
+//! Making a snapshot out of the history, for a disk whose log cannot reach the blocks that it holds.
+//!
+//! A replica would rather fetch a peer's snapshot, which takes seconds where this may take days. So it
+//! is done only at the operator's command, when no peer has those blocks.
+
+use kestrel_ledger::Ledger;
+use kestrel_store::{Disk, History, history::StoredBlock, snapshot};
+use kestrel_types::{Finality, Header, RulesSet, Verifier};
+
+use crate::{
+    Fatal, Options,
+    snapshots::{SnapshotStore, restore, save_snapshot},
+};
+
+/// About how much of the history is executed at once.
+const RUN_BYTES: usize = 4 << 20;
+
+/// Executes the history from the newest sound snapshot, or else from the genesis, as far as it is
+/// whole and certified. Saves the state there as one more snapshot, and returns its header. Returns
+/// `None` if the history leads no further.
+pub fn salvage<D: Disk>(
+    disk: &D,
+    options: &Options,
+    verifier: &dyn Verifier,
+    genesis: impl FnOnce() -> Result<Ledger, Fatal>,
+) -> Result<Option<Header>, Fatal> {
+    let store = SnapshotStore::open(disk.clone())?;
+    let mut sound = store.kept().rev().map(|file| restore(file, options.ledger_at_boot));
+    let newest = sound.find_map(|restored| restored.map(Result::ok).transpose()).transpose()?;
+    let mut ledger = newest.map_or_else(genesis, Ok)?;
+
+    let history = History::open(disk.clone(), options.history)?.reader();
+    let heights = ledger.final_header().height.next().0..u64::MAX;
+    let (mut run, mut certified, mut bytes, mut finality) = (Vec::new(), 0, 0, None);
+    for block in history.stored(heights).map_while(Result::ok) {
+        bytes += block.size();
+        certified = if block.certificate.is_some() { run.len() + 1 } else { certified };
+        run.push(block);
+        if bytes >= RUN_BYTES && certified == run.len() {
+            finality = redo(&mut ledger, &run, verifier)?;
+            (run, certified, bytes) = (Vec::new(), 0, 0);
+        }
+    }
+    let Some(finality) = redo(&mut ledger, &run[..certified], verifier)?.or(finality) else {
+        return Ok(None);
+    };
+    let header = finality.header;
+    save_snapshot(disk, &snapshot::name(header.height), &ledger.checkpoint(), Some(finality))?;
+    Ok(Some(header))
+}
+
+/// Executes blocks of which the last has a certificate, and returns that as the proof of the state.
+fn redo(
+    ledger: &mut Ledger,
+    run: &[StoredBlock],
+    verifier: &dyn Verifier,
+) -> Result<Option<Finality>, Fatal> {
+    let Some((last, earlier)) = run.split_last() else { return Ok(None) };
+    let blocks = Vec::from_iter(run.iter().map(StoredBlock::block));
+    let states = Vec::from_iter(earlier.iter().map(|block| block.header.state));
+    ledger.redo(&blocks, &states, RulesSet::KNOWN)?;
+    let certificate = last.certificate.clone().expect("a run ends at a certificate");
+    let finality =
+        Finality { header: *ledger.final_header(), descendants: Vec::new(), certificate };
+    match finality.verify(verifier) {
+        Ok(()) => Ok(Some(finality)),
+        Err(why) => Err(Fatal::Unusable(format!(
+            "this build does not reproduce the history up to height {} ({why}), so nothing was \
+             saved. Check the program, the genesis and `public_keys`",
+            last.header.height
+        ))),
+    }
+}
