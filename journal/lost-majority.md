@@ -7,16 +7,15 @@ held everything up to the last second. etcd has `--force-new-cluster` for this, 
 |---|---|
 | Make a backup out of a stopped replica's disk, and restore it | It reuses `restore`, but gives new keys and a new profile to 900 members, signs the whole history again, and copies it six times before anybody is served. |
 | Let the operator clear the verdict on the lost disks, and jump to a much higher term | No new concept. But a lost disk that turns up holds certified blocks at heights that have been used again. It would win an election or stop the others as diverged, and no jump is sure to be high enough. |
-| **Clear the verdicts, in a new timeline** | A term and a random id in the log and in each message, as PostgreSQL numbers its timelines. Replicas of different timelines ignore each other. |
+| **Allow a round, in a new timeline** | A term and a random id in the log and in each message, as PostgreSQL numbers its timelines. Replicas of different timelines ignore each other. |
 
-**Chosen.** `kestrel recover` decides nothing about the data. It tells each replica that no disk counts as lost any more, and the ordinary recovery round, which the
-model checker covers, copies the best log. The round needs every replica, so no block is made until all have moved, and an interrupted run can be finished or,
-if the disks turn up meanwhile, undone. The first run only shows the disks. The second must repeat the height that the first printed, so a script cannot accept
-a loss that nobody has seen.
+**Chosen.** `kestrel recover` decides nothing about the data. It allows each replica one ordinary recovery round, which the model checker covers, and that
+copies the best log. The round needs every replica, so no block is made until all have moved, and an interrupted run can be repeated. The first run only shows the
+disks. The second must repeat the height that the first printed, so a script cannot accept a loss that nobody has seen.
 
 All seven must be running, with empty disks where need be. That is the price of reusing the round, and it also makes the operator account for every disk.
 
-**Authority.** Each order is signed with that replica's own key, and names its present incarnation, so it cannot be replayed. The operator's key would not do: an empty
+**Authority.** Each order is signed with that replica's own key, and names the incarnations of all seven, so it cannot be replayed or applied to other disks. The operator's key would not do: an empty
 disk knows only the genesis, where a key that has since been revoked is still good. A replica that is in touch with a trusted majority ignores the order.
 
 **What had to change.** A survivor may hold a certificate for a block that no remaining disk has. It used to wait for that block, and to sign nothing at or below its
@@ -24,8 +23,28 @@ height. Certificates now rank by term first, as logs do.
 
 **Wrong guesses.**
 
-- We expected to have to tell every replica. An empty disk must follow the first peer that it hears of, or no machine could be replaced afterwards, and so it needs no telling.
+- We expected to have to tell every replica. An empty disk must follow its peers, or no machine could be replaced afterwards, and so it needs no telling.
 - We expected four disks that were left out to serve again as they are, once put back. On the same hosts, their boot markers show that they have gone back, and it takes
   `kestrel recover` again. That is the better behaviour, and the test follows it.
 
 **What it cannot do.** A receipt for a lost transfer still verifies, since four replicas did sign it. Only new keys would void it, and that is a restore.
+
+## What a review found
+
+The first version passed its own tests, and a review found nine defects in it, five of which lost money. They had three causes.
+
+| Cause | What happened | Now |
+|---|---|---|
+| We took a disk's log for all that it holds | With a damaged log, or no snapshots, the history held final blocks that `recover` neither kept nor named. Seven whole histories were "recovered" to the genesis. Those blocks then stayed on the disk, and were served beside the new ones at the same heights | A replica reports the last block anywhere on its disk, and `recover` refuses to pass over it. `kestrel salvage` makes a snapshot out of the history. A start refuses files that contradict its log |
+| A disk that had lost something began to copy at once | It gave up a log that was newer than what it copied | It copies nothing until a trusted majority or a recovery round shows that to be safe |
+| The order was a lasting change to each disk | After an unfinished run, empty disks counted as sound. They could be vouched for, or start again from the genesis | The order allows one round and is forgotten. A disk is lost until that has ended |
+
+For the stranded blocks we weighed three ways. A start could replay the history by itself, but one replica that has lost its snapshots would then spend days on
+what a peer sends in seconds. `recover` could name the blocks and cut them off, but the history has no way to be cut, and should have none. An offline command needs
+neither.
+
+Undoing an interrupted run had a case of its own, which merged two histories when a disk's timeline was later than its blocks. We deleted it: a second run does the same.
+A timeline now names its parent, and begins at the next millionth term, so that no block of a lost disk can share its id with a new one. An empty disk follows the timeline that serves, and not the
+first that it hears of. And `recover` now ends a dispute that nobody can certify, for which the only exit had been a backup.
+
+Neither the simulator nor the model runs `recover`. Its tests are on real processes, and on three replicas in `recovery/tests`.

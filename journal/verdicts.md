@@ -38,8 +38,8 @@ height. Refusing to start is safe, but strands three replicas whose wrong tail n
 So the replica starts and takes part in Raft, but logs and signs no header from that block on, until the block is replaced or four others certify it.
 It must not log its own, or a faulty build would overwrite the sound one's headers and leave the rollback in dispute too. Boot no longer executes the tail.
 
-What remains: if four or more logged headers that no build reproduces, as a build that is not deterministic would, all stay in dispute. They could
-prove that no header has a majority by exchanging what they signed. We did not build that, since a new cluster is a way out.
+If four or more logged headers that no build reproduces, as a build that is not deterministic would, all stay in dispute. They could
+prove that no header has a majority by exchanging what they signed. We did not build that: [`kestrel recover`](lost-majority.md) lets the operator end it.
 
 ## Activations
 

@@ -13,8 +13,11 @@ fn bounds(replicas: u8, terms: u8, blocks: u8, faults: &[Fault], faults_max: u8)
     Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching: false }
 }
 
+/// With a bug planted, `ONLY_PROPERTY` shows that the bounds reach the harm that it names.
 fn assert_holds(bounds: &Bounds) {
-    let verdict = Protocol { bounds: bounds.clone(), bug: None }.check(&PROPERTIES, THREADS);
+    let is_wanted = |it: &&str| std::env::var("ONLY_PROPERTY").map_or(true, |only| only == *it);
+    let properties = Vec::from_iter(PROPERTIES.into_iter().filter(is_wanted));
+    let verdict = Protocol { bounds: bounds.clone(), bug: None }.check(&properties, THREADS);
     assert!(verdict.violation.is_none(), "{verdict:#?}");
 }
 
