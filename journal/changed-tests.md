@@ -190,4 +190,4 @@ bounded, a refusal of any other member fails the test too.
 | That new check of signed blocks was narrowed with its fix, to gaps at or below the newest snapshot on the disk | It ignores the log, which is right only where a snapshot has taken the log's place | The bug is still caught: see `history/tail-not-kept` among the planted bugs | not yet reviewed |
 | `the_log_is_compacted_only_once_the_history_is_durable_that_far` became `a_snapshot_is_begun_only_once_…`, and `no_checkpoints_pile_up_…` takes its saves from the archive's queue | The history is now synced before the snapshot, and so before the compaction that follows it | The same blocks and the same demands, one step earlier | not yet reviewed |
 | The new `a_retention_frees_a_disk_with_no_byte_left_…`, corrected before it first passed | It filled the disk by writing block 79 again, which itself cuts block 80 off the log, before any retention ran | It fills the disk with blocks from 81 on. Every assertion and seed is the same | not yet reviewed |
-| The tests that a review of `recover` left were changed with their fixes: `recover_as_advised` follows the advice to salvage; two helpers no longer wait for a lost disk to copy; the two tests of an abandoned timeline give its blocks up by moving the directories aside; `an_interrupted_recovery…` no longer expects an undo | A lost disk now copies nothing while a majority is lost, `recover` refuses to pass over a block, and [the undo is gone](lost-majority.md#what-a-review-found) | Three of them allowed a loss that was named, and now allow none. The dispute's test demands the payment, and not only another message | not yet reviewed |
+| The tests that a review of `recover` left were changed with their fixes: `recover_as_advised` follows the advice to salvage; two helpers no longer wait for a lost disk to copy; the two tests of an abandoned timeline give its blocks up by moving the directories aside; `an_interrupted_recovery…` no longer expects an undo, nor that the empty disks stay behind; `a_snapshot_that_was_missing…` gives the log up by a block, and demands that generations do not | A lost disk now copies nothing while a majority is lost, `recover` refuses to pass over a block, and [the undo is gone](lost-majority.md#what-a-review-found) | Three of them allowed a loss that was named, and now allow none. The dispute's test demands the payment, and not only another message | not yet reviewed |

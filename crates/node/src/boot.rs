@@ -117,9 +117,9 @@ pub fn boot<D: Disk>(
     let provenance = if is_cut_off { Provenance::WentBack } else { log.provenance() };
     if !is_cut_off {
         store.set_aside()?;
-        // The boot marker must follow every write, also while the peers have yet to confirm it.
-        if provenance == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     }
+    // The boot marker must follow every write, also while the peers have yet to confirm it.
+    if log.provenance() == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;

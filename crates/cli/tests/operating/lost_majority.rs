@@ -150,7 +150,7 @@ async fn an_interrupted_recovery_is_finished_by_the_next() -> Result<()> {
         assert_eq!(status_says(&cluster, "It refuses to serve").await, Some(1));
         assert!(begin_to_recover(&cluster, survivor, lost[0]).await.is_err());
         begin_to_recover(&cluster, survivor, survivor).await?;
-        assert_eq!(status_says(&cluster, "different timelines").await, Some(1));
+        assert_eq!(status_says(&cluster, "Run `kestrel recover").await, Some(1));
         if is_found {
             put_back(&cluster, &lost).await?;
             let said = recover(&cluster, "")?.1;

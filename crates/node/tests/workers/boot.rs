@@ -198,7 +198,7 @@ fn a_snapshot_with_another_digest_is_set_aside_only_after_a_replay_past_it() {
 }
 
 #[test]
-fn a_snapshot_that_was_missing_can_be_put_back_until_the_log_is_written_to() {
+fn a_snapshot_that_was_missing_can_be_put_back_until_a_block_is_written() {
     let host = Host::settled(0, 47);
     let names = host.files("snapshot-");
     let away = |name: &String| format!("away-{name}");
@@ -207,7 +207,10 @@ fn a_snapshot_that_was_missing_can_be_put_back_until_the_log_is_written_to() {
         assert_eq!(host.boot().status().provenance, WentBack);
     }
     let written = host.fork();
-    written.boot().write([Record::Generations(Generations::default())]).unwrap();
+    host.boot().write([Record::Generations(Generations::default())]).unwrap();
+    let id = kestrel_types::BlockId { height: Height(1), ..Default::default() };
+    let block = kestrel_types::Block { id, bytes: Default::default() };
+    written.boot().write([Record::Block(block)]).unwrap();
     for (host, provenance) in [(&host, Witnessed), (&written, WentBack)] {
         names.iter().for_each(|name| host.disk.rename(&away(name), name).unwrap());
         assert_eq!(host.boot().status().provenance, provenance);
