@@ -17,7 +17,7 @@ const SURVIVOR: ReplicaId = ReplicaId(2);
 const SETTLING: Duration = Duration::from_secs(15);
 
 /// Pays in as many blocks, and returns the sum.
-async fn pay_singly(cluster: &Cluster, count: i64, cents: i64) -> Result<i64> {
+pub(super) async fn pay_singly(cluster: &Cluster, count: i64, cents: i64) -> Result<i64> {
     let mut sender = client(cluster)?.sender().await?;
     for _ in 0..count {
         let payment = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(cents as _)));
@@ -27,7 +27,7 @@ async fn pay_singly(cluster: &Cluster, count: i64, cents: i64) -> Result<i64> {
 }
 
 /// Fills more than two segments of the log, so that its beginning is compacted away.
-async fn outgrow_the_log(cluster: &Cluster) -> Result<i64> {
+pub(super) async fn outgrow_the_log(cluster: &Cluster) -> Result<i64> {
     let (mut sender, mut paid) = (client(cluster)?.sender().await?, 0);
     let reference = Some("x".repeat(kestrel_types::TEXT_BYTES_MAX).into());
     let payment = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(1)) };
@@ -40,7 +40,7 @@ async fn outgrow_the_log(cluster: &Cluster) -> Result<i64> {
 }
 
 /// What the payee has received by this replica's account, if it serves.
-async fn received_if_served(cluster: &Cluster, id: ReplicaId) -> Option<i64> {
+pub(super) async fn received_if_served(cluster: &Cluster, id: ReplicaId) -> Option<i64> {
     timeout(SETTLING, received(cluster, id)).await.ok()?.ok()
 }
 

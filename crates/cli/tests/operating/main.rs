@@ -21,6 +21,8 @@ mod rotate;
 mod runbooks;
 mod upgrade;
 mod watch;
+#[cfg(target_os = "linux")]
+mod ways_out;
 
 use std::{
     collections::BTreeMap,
