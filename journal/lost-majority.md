@@ -48,3 +48,17 @@ A timeline now names its parent, and begins at the next millionth term, so that 
 first that it hears of. And `recover` now ends a dispute that nobody can certify, for which the only exit had been a backup.
 
 Neither the simulator nor the model runs `recover`. Its tests are on real processes, and on three replicas in `recovery/tests`.
+
+## What a second review found
+
+Each finding but the last has a failing test in `crates/cli/tests/operating/ways_out.rs`.
+
+| Cause | What happened |
+|---|---|
+| A start does not hold the history's certified headers against its own results | `recover` ended a dispute over a block that was final in the history. The old header stayed there, a rebuilt replica showed the new one, and a whole backup no longer verified |
+| The log is cut at its first break, and nothing reads what was cut off | After a power cut, acknowledged blocks were only in `cut-log-*`. `recover` said that no disk knew of them, and went on without them. A damaged write does this, and so does copying a directory back over an empty start |
+| Only the log names the timeline | A disk that lost the beginning of its log was taken for one that had been left out. It did not mend itself, and `recover` advised giving up its blocks |
+| The plan ignores an empty disk's timeline | Two empty disks held each other in an abandoned timeline. `status` and `recover` each referred to the other |
+| The first start moves a restored history, and nothing checks that it is there | A `data_dir` that was carried over after that start left it behind, and the cluster served without it |
+| A backup writes its manifest before it is verified | The next increment was built on one that had failed |
+| The guide does not say to run `salvage` as the replica's owner | Run as root, it left a snapshot that the replica could not open, and the error advised a retention |
