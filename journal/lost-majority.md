@@ -51,7 +51,7 @@ Neither the simulator nor the model runs `recover`. Its tests are on real proces
 
 ## What a second review found
 
-Each finding but the last has a failing test in `crates/cli/tests/operating/ways_out.rs`.
+Seven more, of which three lost money. Each but the last is a test in `crates/cli/tests/operating/ways_out.rs`.
 
 | Cause | What happened |
 |---|---|
@@ -62,3 +62,9 @@ Each finding but the last has a failing test in `crates/cli/tests/operating/ways
 | The first start moves a restored history, and nothing checks that it is there | A `data_dir` that was carried over after that start left it behind, and the cluster served without it |
 | A backup writes its manifest before it is verified | The next increment was built on one that had failed |
 | The guide does not say to run `salvage` as the replica's owner | Run as root, it left a snapshot that the replica could not open, and the error advised a retention |
+
+A start now takes the history's last certificate as its log's. A log that breaks below the snapshot goes on at its next sound segment, and whatever else is
+cut off counts as blocks that `recover` must not pass over. The timeline has a second copy. An empty disk prefers a timeline that has a sound one. A restored
+history leaves a note of where it went, a backup that fails loses its manifest, and `salvage` runs only as the directory's owner.
+
+**Left as it is.** Blocks behind damage that lies above the newest snapshot are named, but cannot be salvaged: the damaged write may have replaced earlier blocks.

@@ -54,10 +54,10 @@ pub fn boot<D: Disk>(
     // A build that can read no file at all must not go on to take the log for damaged.
     let first_state = Cell::new(store.kept().next().is_none().then(&genesis).transpose()?);
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
-    let life = life(&config, &options);
-    let scanned = Log::scan(&disk, life.owner)?;
-    // Retention comes after all that may refuse the disk, and before all that takes space on it.
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
+    let life = life(&config, &options, newest);
+    let scanned = Log::scan(&disk, &life)?;
+    // Retention comes after all that may refuse the disk, and before all that takes space on it.
     let mut history = History::open_at(disk.clone(), options.history, newest)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
@@ -65,6 +65,10 @@ pub fn boot<D: Disk>(
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     let archived = reader.header(reader.newest()).ok();
     require_one_timeline(&contents, &store, archived.as_ref())?;
+    // A certificate reaches the history before the log, and binds this build just the same.
+    if let Ok(finality) = reader.finality(reader.newest()) {
+        contents.apply(Record::Certificate(finality.certificate));
+    }
     let (ledger, finality) =
         load(&mut store, &mut contents, &reader, &options, (&*verifier, &reporter), genesis)?;
     let start = *ledger.final_header();
@@ -80,7 +84,8 @@ pub fn boot<D: Disk>(
     start.require_rules(supported_rules)?;
     let is_cut_off = begins_above(&contents, start.height);
     let cut_off = contents.end().filter(|_| is_cut_off);
-    let last_block = newest.map(|it| it.id()).max(cut_off).unwrap_or_default();
+    let last_block =
+        newest.map(|it| it.id()).max(cut_off).max(contents.cut_end).unwrap_or_default();
     let blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
@@ -178,11 +183,12 @@ fn begins_above(log: &LogContents, height: Height) -> bool {
     log.start().is_some_and(|needed| needed > height)
 }
 
-fn life(config: &Config, options: &Options) -> Life {
+fn life(config: &Config, options: &Options, snapshot: Option<&Header>) -> Life {
     let key = blake3::derive_key("kestrel log nonce v1", &config.entropy);
     let nonce = blake3::keyed_hash(&key, &config.incarnation.0.to_le_bytes());
     Life {
         owner: Owner { cluster: options.cluster, replica: config.id },
+        snapshot: snapshot.map_or(Height(0), |header| header.height),
         boot_id: options.boot_id.clone(),
         nonce: Nonce(u128::from_le_bytes(nonce.as_bytes().as_chunks().0[0])),
     }

@@ -3,6 +3,7 @@
 use std::{
     io,
     num::NonZero,
+    os::unix::fs::MetadataExt,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -129,6 +130,11 @@ pub fn run(config: &Config) -> Result<(), Failure> {
 /// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`].
 pub fn salvage(config: &Config) -> Result<Option<kestrel_types::Header>, Failure> {
     let (disk, options) = (RealDisk::new(&config.data_dir)?, node_options(config));
+    if std::fs::metadata(disk.path())?.uid() != rustix::process::geteuid().as_raw() {
+        let message =
+            "run this as the owner of `data_dir`, or the replica could not read the result";
+        return Err(kestrel_node::Fatal::Unusable(message.into()).into());
+    }
     let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
     Ok(kestrel_node::salvage(&disk, &options, &config.keys(), genesis)?)

@@ -23,10 +23,27 @@ pub(crate) fn adopt(from: &Path, data: &RealDisk) -> Result<(), Fatal> {
     let names = data.list()?;
     let has = |prefix| names.iter().any(|name| name.starts_with(prefix));
     // A log says whose the directory is, and booting checks that.
-    if !from.is_dir() || has("log-") {
+    if has("log-") {
         return Ok(());
     }
-    let receipt = from.file_name().unwrap_or_default().to_string_lossy();
+    let (receipt, pointer) =
+        (from.file_name().unwrap_or_default().to_string_lossy(), from.with_extension("moved-to"));
+    if !from.is_dir() {
+        let moved_to = fs::read_to_string(&pointer).map(PathBuf::from);
+        return match moved_to {
+            Ok(other)
+                if other != fs::canonicalize(data.path())? && other.join(&*receipt).exists() =>
+            {
+                Err(Fatal::Unusable(format!(
+                    "an earlier start moved the restored history into {}. Move all that is there \
+                     into the new `data_dir`, or delete {} if the other replicas have the history",
+                    other.display(),
+                    pointer.display()
+                )))
+            }
+            _ => Ok(()),
+        };
+    }
     if !names.iter().any(|name| *name == receipt) {
         if has("history-") || has("snapshot-") {
             let path = data.path().display();
@@ -35,6 +52,8 @@ pub(crate) fn adopt(from: &Path, data: &RealDisk) -> Result<(), Fatal> {
         // By this file a start that was interrupted knows the history here for its own.
         data.replace(&receipt, &[])?;
     }
+    // The settings' directory may be read-only. The history is then copied, and stays there too.
+    _ = fs::write(pointer, fs::canonicalize(data.path())?.as_os_str().as_encoded_bytes());
     for name in RealDisk::new(from)?.list()? {
         move_or_copy(&from.join(&name), &data.path().join(&name))?;
     }

@@ -46,6 +46,12 @@ impl Manifest {
         disk.replace(MANIFEST, &FORMAT.encode(self))
     }
 
+    /// Makes a backup unfinished again.
+    pub fn remove(disk: &impl Disk) -> io::Result<()> {
+        disk.remove(MANIFEST)?;
+        disk.sync()
+    }
+
     /// The backup's blocks. After an error they mean nothing.
     pub fn blocks<D: Disk>(
         &self,

@@ -73,9 +73,13 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     Manifest { snapshots, first, end }.write(&disk)?;
 
-    let mut backup = Backup::open(&[&args.out], keys()?)?;
-    earlier.map(|end| backup.follow(end)).transpose()?;
-    let height = backup.verify(backup.newest_snapshot(), |_| Ok(()))?.ledger.final_header().height;
+    let verified = Backup::open(&[&args.out], keys()?).and_then(|mut backup| {
+        earlier.map(|end| backup.follow(end)).transpose()?;
+        Ok(backup.verify(backup.newest_snapshot(), |_| Ok(()))?.ledger.final_header().height)
+    });
+    // Without its manifest it counts as unfinished, and nothing is built upon it.
+    let height =
+        verified.or_else(|error| Manifest::remove(&disk).map_err(Into::into).and(Err(error)))?;
     let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest });
     let text = format!(
         "Backed up and verified the ledger at height {height}, with its history from height \

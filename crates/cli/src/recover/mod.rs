@@ -73,7 +73,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             let timeline = Timeline { first_term, id: rand::random(), parent };
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
-            aftermath(height)
+            let disputed = disks.iter().filter_map(|disk| disk.disputed);
+            aftermath(disputed.map(Height::previous).fold(height, Ord::min))
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))

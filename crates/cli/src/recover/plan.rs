@@ -98,7 +98,8 @@ impl Plan {
             "the disks of {} hold blocks that no replica can reach, so nothing was changed. Stop \
              those replicas, and put back any snapshots that they lack. If those are gone, or the \
              log is damaged, run `kestrel salvage --config replica.toml` on each. Start them, and \
-             run this again. To give those blocks up instead, rename those data directories",
+             run this again. To give those blocks up instead, rename those data directories. Blocks that salvage \
+             does not reach either are in the files `cut-log-*`: moving those away gives up no others",
             name_replicas(&stranded)
         );
         let term_max = disks.iter().map(|disk| disk.term_max).max().unwrap_or_default();

@@ -153,12 +153,14 @@ async fn an_interrupted_recovery_is_finished_by_the_next() -> Result<()> {
         assert_eq!(status_says(&cluster, "Run `kestrel recover").await, Some(1));
         if is_found {
             put_back(&cluster, &lost).await?;
-            let said = recover(&cluster, "")?.1;
-            assert!(
-                said.contains("rename their data") || said.contains("no block is lost"),
-                "{said}"
-            );
-            lose_disks(&cluster, &[survivor]).await?;
+            // The two are a majority, and go on by themselves if their boot markers let them.
+            sleep(Duration::from_secs(3)).await;
+            if recover(&cluster, "")?.1.contains("parted the disks that are now at replica 2 ") {
+                lose_disks(&cluster, &[survivor]).await?;
+            } else {
+                assert!(recover(&cluster, "")?.1.contains("no block is lost"));
+                recover_as_advised(&cluster).await?;
+            }
         } else {
             cluster.ids().try_for_each(|id| cluster.reboot(id))?;
             restart(&cluster).await?;

@@ -5,7 +5,7 @@ use kestrel_types::{Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
 use super::Replica;
 use crate::{
     interface::Notice,
-    message::{Envelope, Message, RollCall},
+    message::{Envelope, Message, Pulse, RollCall, Standing},
     mode::Mode,
     recovery,
 };
@@ -52,13 +52,21 @@ impl Replica {
         }
     }
 
-    /// A blank disk belongs to the timeline that serves, or else to the latest. Any other disk stays
-    /// where it is, until the operator decides.
+    /// A blank disk belongs to the timeline that serves, or else to one that has a sound disk, and
+    /// then to the latest. Any other disk stays where it is, until the operator decides.
     pub(super) fn on_foreign_message(&mut self, Envelope { route, message }: &Envelope) {
         let Message::Pulse(heartbeat) = message else { return };
         let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
-        let own = (peers.live(now).any(|(_, it)| it.is_serving), peers.timeline().first_term);
-        if self.is_blank() && (heartbeat.is_serving, route.timeline.first_term) > own {
+        let weight = |it: &Pulse| {
+            (
+                it.is_serving,
+                it.standing != Standing::Suspect || it.provenance != Provenance::WentBack,
+            )
+        };
+        let own = peers.live(now).map(|(_, it)| weight(it)).max().unwrap_or_default();
+        if self.is_blank()
+            && (weight(heartbeat), route.timeline.first_term) > (own, peers.timeline().first_term)
+        {
             self.enter(route.timeline);
         }
     }

@@ -13,6 +13,8 @@ pub struct LogContents {
     pub generations: Generations,
     /// The last timeline.
     pub timeline: Timeline,
+    /// The last block among all that was ever cut off for damage, while those files are kept.
+    pub cut_end: Option<BlockId>,
     /// The block before the first, if a [`Record::Restart`] names it.
     pub base: Option<BlockId>,
     /// Blocks of consecutive heights.

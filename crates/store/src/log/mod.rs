@@ -16,16 +16,19 @@ mod witness;
 use std::{collections::VecDeque, io};
 
 pub use contents::{LogContents, Logged};
-use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId};
+use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId, Timeline};
 use segment::{Carried, Entry, Head, Segment};
 use serde::{Deserialize, Serialize};
 pub use witness::Nonce;
 use witness::{Mark, Stamp, Witness};
 
-use crate::{Disk, File};
+use crate::{Disk, File, version::Format};
 
 /// Present from the moment that the disk is known to have gone back until it is trusted again.
 const WENT_BACK: &str = "went-back";
+/// A second copy of the timeline. A damaged log that forgot it would pass for one that was left out.
+const TIMELINE: &str = "timeline";
+const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 1 };
 /// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
 const STRIDES_A_SEGMENT: u64 = 256;
 
@@ -60,6 +63,8 @@ pub struct Life {
     pub boot_id: String,
     /// Fresh, random and secret.
     pub nonce: Nonce,
+    /// The height of the newest snapshot. The log is needed only from there on.
+    pub snapshot: Height,
 }
 
 /// A log that has been read, and not yet changed.
@@ -79,6 +84,8 @@ pub struct Log<D: Disk> {
     carried: Carried,
     /// The entries of the next write.
     pending: Vec<u8>,
+    /// The timeline that the next write enters.
+    entered: Option<Timeline>,
 }
 
 impl<D: Disk> Log<D> {
@@ -90,13 +97,13 @@ impl<D: Disk> Log<D> {
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
-        Self::open_scanned(Self::scan(&disk, life.owner)?, disk, witness, life, options)
+        Self::open_scanned(Self::scan(&disk, &life)?, disk, witness, life, options)
     }
 
     /// The half of [`Log::open`] that only reads. It fails on a log that is another replica's, or that
     /// this build cannot read.
-    pub fn scan(disk: &D, owner: Owner) -> io::Result<ScannedLog> {
-        recovery::scan(disk, owner).map(ScannedLog)
+    pub fn scan(disk: &D, life: &Life) -> io::Result<ScannedLog> {
+        recovery::scan(disk, life).map(ScannedLog)
     }
 
     /// The half that writes.
@@ -130,11 +137,25 @@ impl<D: Disk> Log<D> {
                 file
             }
         };
-        let recovery::Scan { segments, carried, contents, .. } = scan;
+        let recovery::Scan { segments, carried, mut contents, is_broken, .. } = scan;
         let (stamp, pending) = (Stamp { nonce: life.nonce, inherited }, Vec::new());
-        let mut log =
-            Self { disk, options, life, witness, provenance, segments, file, carried, pending };
+        let mut log = Self {
+            disk,
+            options,
+            life,
+            witness,
+            provenance,
+            segments,
+            file,
+            carried,
+            pending,
+            entered: None,
+        };
         log.push(&Entry::Stamp(stamp));
+        if is_broken && let Some(timeline) = TIMELINE_FORMAT.read(&log.disk, TIMELINE)? {
+            contents.timeline = timeline;
+            log.append(Record::Timeline(timeline));
+        }
         Ok((log, contents))
     }
 
@@ -163,6 +184,9 @@ impl<D: Disk> Log<D> {
 
     /// Adds a record to the next write.
     pub fn append(&mut self, record: Record) {
+        if let Record::Timeline(timeline) = record {
+            self.entered = Some(timeline);
+        }
         self.push(&Entry::Record(record));
     }
 
@@ -175,6 +199,9 @@ impl<D: Disk> Log<D> {
     pub fn sync(&mut self) -> io::Result<()> {
         if self.pending.is_empty() {
             return Ok(());
+        }
+        if let Some(timeline) = self.entered.take() {
+            self.disk.replace(TIMELINE, &TIMELINE_FORMAT.encode(&timeline))?;
         }
         self.carried.writes += 1;
         let segment = self.segments.back_mut().expect("there is always a segment");

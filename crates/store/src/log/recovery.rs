@@ -2,17 +2,26 @@
 //!
 //! A torn last write and a damaged one look alike, so the scan blames neither: that is left to the
 //! boot marker. What is cut off is kept in files named `cut-*`, for the operator to study or delete.
+//!
+//! If the log breaks before it reaches the snapshot, that part is of no use, and the scan begins again
+//! at the next sound segment.
 
 use std::{collections::VecDeque, io};
 
+use kestrel_types::{BlockId, Record};
+
 use super::{
-    LogContents, Owner,
+    Life, LogContents, Owner,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
 use crate::{
     Disk, File, frame,
-    version::{FOREIGN_DATA, unreadable, unsupported},
+    version::{FOREIGN_DATA, Format, unreadable, unsupported},
 };
+
+/// Names the last block among all that has been cut off.
+const CUT_END: &str = "cut-log-end";
+const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 1 };
 
 /// No log comes near this many writes, so counting them cannot overflow.
 const WRITES_MAX: u64 = u64::MAX / 2;
@@ -29,21 +38,30 @@ pub(super) struct Scan {
     headless: bool,
     /// Where the last sound write of the last sound segment begins.
     last_write: Option<u64>,
-    /// The segments that follow the cut.
+    /// Whether later writes had to be cut off.
+    pub(super) is_broken: bool,
+    /// The segments that are cut off.
     orphans: Vec<String>,
 }
 
-pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
+pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
+    const DAMAGED: Option<&str> = Some("a part of its log is damaged or missing");
     let mut scan = Scan::default();
     for name in disk.list()?.into_iter().filter(|name| Segment::is_name(name)) {
-        if scan.loss.is_none() {
-            let bytes = disk.read(&name)?.unwrap_or_default();
-            if scan.read_segment(&name, &bytes, owner)? {
-                continue;
-            }
-            scan.loss = Some("a part of its log is damaged or missing");
+        let bytes = disk.read(&name)?.unwrap_or_default();
+        if !scan.is_broken && scan.read_segment(&name, &bytes, life.owner)? {
+            continue;
         }
-        scan.orphans.push(name);
+        let mut afresh = Scan { loss: DAMAGED, ..Scan::default() };
+        let is_needless = scan.contents.end().is_none_or(|end| end.height < life.snapshot);
+        if is_needless && afresh.read_segment(&name, &bytes, life.owner)? {
+            afresh.orphans = scan.orphans;
+            afresh.orphans.extend(scan.segments.into_iter().map(|segment| segment.name));
+            scan = afresh;
+        } else {
+            (scan.loss, scan.is_broken) = (scan.loss.or(DAMAGED), true);
+            scan.orphans.push(name);
+        }
     }
     if scan.segments.is_empty() {
         scan.loss.get_or_insert("it was empty");
@@ -55,7 +73,35 @@ pub(super) fn scan(disk: &impl Disk, owner: Owner) -> io::Result<Scan> {
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
     scan.contents.timeline = scan.carried.timeline;
+    scan.contents.cut_end = CUT_END_FORMAT.read(disk, CUT_END)?;
+    if scan.is_broken {
+        for name in scan.orphans.iter().chain(scan.segments.back().map(|last| &last.name)) {
+            let last = last_block(name, &disk.read(name)?.unwrap_or_default());
+            scan.contents.cut_end = scan.contents.cut_end.max(last);
+        }
+    }
     Ok(scan)
+}
+
+/// The last block in any sound write of a segment, whatever lies between them.
+fn last_block(name: &str, bytes: &[u8]) -> Option<BlockId> {
+    let head: Head = FORMAT.decode(name, frame::split(bytes, 0)?.0).ok()?;
+    let (segment, mut offset, mut last) = (Segment::new(name.into(), &head, 0), 0, None);
+    let is_plausible = |number: u64| {
+        number
+            .checked_sub(head.carried.writes)
+            .is_some_and(|nth| (1..bytes.len() as u64).contains(&nth))
+    };
+    while offset < bytes.len() {
+        let (entries, end) = segment.read(bytes, offset, is_plausible).unwrap_or((&[], offset + 1));
+        for entry in Entry::decode_all(entries).unwrap_or_default() {
+            if let Entry::Record(Record::Block(block)) = entry {
+                last = last.max(Some(block.id));
+            }
+        }
+        offset = end;
+    }
+    last
 }
 
 impl Scan {
@@ -95,7 +141,7 @@ impl Scan {
         let is_later =
             |start| segment.read(bytes, start, |number| later.contains(&number)).is_some();
         if (offset..bytes.len()).any(is_later) {
-            self.loss = Some("a synced write of its log is damaged");
+            (self.loss, self.is_broken) = (Some("a synced write of its log is damaged"), true);
         }
         self.segments.push_back(segment);
         Ok(true)
@@ -103,6 +149,9 @@ impl Scan {
 
     /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.
     pub(super) fn repair<D: Disk>(&self, disk: &D) -> io::Result<Option<D::File>> {
+        if let Some(end) = self.contents.cut_end.filter(|_| self.is_broken) {
+            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&end))?;
+        }
         for name in &self.orphans {
             disk.rename(name, &unused_name(disk, format!("cut-{name}"))?)?;
         }

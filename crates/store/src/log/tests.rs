@@ -22,7 +22,7 @@ impl Machine {
     fn try_open(&mut self) -> io::Result<(Log<SimDisk>, LogContents)> {
         self.lives += 1;
         let (boot_id, nonce) = (self.boots.to_string(), Nonce(self.lives * 0x9e37_79b9_7f4a_7c15));
-        let life = Life { owner: Owner::default(), boot_id, nonce };
+        let life = Life { owner: Owner::default(), boot_id, nonce, ..Life::default() };
         let segment_bytes = if self.roomy { 500 * STRIDES_A_SEGMENT } else { 300 };
         Log::open(self.disk.clone(), self.witness.clone(), life, LogOptions { segment_bytes })
     }
