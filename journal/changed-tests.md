@@ -193,3 +193,4 @@ bounded, a refusal of any other member fails the test too.
 | The tests that a review of `recover` left were changed with their fixes: `recover_as_advised` follows the advice to salvage; two helpers no longer wait for a lost disk to copy; the two tests of an abandoned timeline give its blocks up by moving the directories aside; `an_interrupted_recovery…` no longer expects an undo, nor that the empty disks stay behind; `a_snapshot_that_was_missing…` gives the log up by a block, and demands that generations do not | A lost disk now copies nothing while a majority is lost, `recover` refuses to pass over a block, and [the undo is gone](lost-majority.md#what-a-review-found) | Three of them allowed a loss that was named, and now allow none. The dispute's test demands the payment, and not only another message | A second engineer: right, and stricter, **but for one.** The helpers waited for the very copying that was the defect. Three tests that allowed a named loss now demand every payment, the tests of an abandoned timeline add the refusal, and the test of a missing snapshot adds a case. `an_interrupted_recovery…` is **not as strict** where the disks are found: it accepts either of two answers, follows neither, and renames the survivor's disk in any case. It passes if `recover` names the wrong disks, or prints a command that fails. It should follow what is printed, and then demand every payment |
 | The simulator no longer counts a snapshot as holding an acknowledged block, and excuses a block that retention has rightly taken. It has a new plot, `LastCopy`, so seeds' schedules move | A snapshot holds no outcome or receipt | Only retention excuses a disk | A second engineer, who found it unrecorded: stricter. The excuse is the highest floor of any replica, and not that of the disk in question, which matters only in seeds with retention |
 | In `a_lost_majority_goes_on_once_all_are_told_…`, both lost disks hold a block, where one was empty and one held a generation. The order is given again | An empty disk follows a timeline untold, and an order now allows only one round | Nothing may serve before all are told. New: an order for other lives does nothing | A second engineer, who found it unrecorded: as strict in what it demands. It no longer has an empty disk, which only the tests on real processes now cover |
+| `the_loss_of_any_one_layer…` expects height 66 and not 63, and `the_newest_snapshot_comes_from…` goes on from 25 and not 22. `an_interrupted_recovery…` follows whichever advice it is given | A start now finds the last certificate in the history, where it had only the log's, which is written lazily. The third answers its review | The first demands more. The second has the same snapshots and assertions | not yet reviewed |

@@ -87,8 +87,8 @@ fn is_chunk(envelope: &Envelope) -> bool {
 #[test]
 fn the_newest_snapshot_comes_from_all_followers_that_hold_it_and_not_from_the_leader() {
     let (mut network, mut sources) = (Network::new(&[5, 15, 24, 33, 24]), BTreeSet::new());
-    network.rigs[2].settle(22..=33).unwrap();
-    network.rigs[4].settle(22..=33).unwrap();
+    network.rigs[2].settle(25..=33).unwrap();
+    network.rigs[4].settle(25..=33).unwrap();
     let found = network.fetch(3, |_, flying| {
         sources.extend(flying.iter().filter(|it| is_chunk(it)).map(|it| it.route.from.replica.0));
     });

@@ -70,7 +70,7 @@ fn the_loss_of_any_one_layer_or_bit_costs_nothing_and_is_mended() {
             }
             let status = host.boot().status();
             let found = (status.provenance, status.final_header);
-            assert_eq!(found, (Provenance::Witnessed, header(63)), "{name}, byte {byte:?}");
+            assert_eq!(found, (Provenance::Witnessed, header(66)), "{name}, byte {byte:?}");
             restart_and_settle(&host, 84);
             host.disk.remove("snapshot-damaged").unwrap();
             assert_no_file_is_shared_or_left_over(&host);

@@ -53,7 +53,7 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
             continue;
         }
         let mut afresh = Scan { loss: DAMAGED, ..Scan::default() };
-        let is_needless = scan.contents.end().is_none_or(|end| end.height < life.snapshot);
+        let is_needless = scan.contents.end().unwrap_or_default().height < life.snapshot;
         if is_needless && afresh.read_segment(&name, &bytes, life.owner)? {
             afresh.orphans = scan.orphans;
             afresh.orphans.extend(scan.segments.into_iter().map(|segment| segment.name));
