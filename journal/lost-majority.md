@@ -67,4 +67,4 @@ A start now takes the history's last certificate as its log's. A log that breaks
 cut off counts as blocks that `recover` must not pass over. The timeline has a second copy. An empty disk prefers a timeline that has a sound one. A restored
 history leaves a note of where it went, a backup that fails loses its manifest, and `salvage` runs only as the directory's owner.
 
-**Left as it is.** Blocks behind damage that lies above the newest snapshot are named, but cannot be salvaged: the damaged write may have replaced earlier blocks.
+**Left as it is.** What was cut off joins the log again once a snapshot reaches one of its blocks, and so after a salvage. If the history ends before the damage, the blocks behind it are named but not kept: the damaged write held their parent, or may have replaced it.

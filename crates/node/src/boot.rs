@@ -84,9 +84,12 @@ pub fn boot<D: Disk>(
     start.require_rules(supported_rules)?;
     let is_cut_off = begins_above(&contents, start.height);
     let cut_off = contents.end().filter(|_| is_cut_off);
-    let last_block =
-        newest.map(|it| it.id()).max(cut_off).max(contents.cut_end).unwrap_or_default();
-    let blocks = if let Some(first) = contents.after(start.id()) {
+    let last_block = newest
+        .map(|it| it.id())
+        .max(cut_off)
+        .max(contents.cut_off.last().map(|it| it.block.id))
+        .unwrap_or_default();
+    let mut blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
         if !is_cut_off {
@@ -94,6 +97,11 @@ pub fn boot<D: Disk>(
         }
         Vec::new()
     };
+    if !is_cut_off && log.provenance() == Provenance::WentBack {
+        let end = blocks.last().map_or(start.id(), |last| last.block.id);
+        let beyond = contents.cut_off.drain(..).skip_while(|it| it.block.id != end).skip(1);
+        blocks.extend(beyond.inspect(|it| it.records().for_each(|record| log.append(record))));
+    }
 
     history.skip_to(start);
     finality.iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));

@@ -13,8 +13,9 @@ pub struct LogContents {
     pub generations: Generations,
     /// The last timeline.
     pub timeline: Timeline,
-    /// The last block among all that was ever cut off for damage, while those files are kept.
-    pub cut_end: Option<BlockId>,
+    /// The last blocks of what was cut off for damage, for as long as those files are kept. They
+    /// continue any log that ends with one of them.
+    pub cut_off: Vec<Logged>,
     /// The block before the first, if a [`Record::Restart`] names it.
     pub base: Option<BlockId>,
     /// Blocks of consecutive heights.
@@ -30,6 +31,19 @@ pub struct Logged {
     pub header: Option<Header>,
     /// What made it final.
     pub certificate: Option<Certificate>,
+}
+
+impl Logged {
+    /// The records that put it into a log.
+    pub fn records(&self) -> impl Iterator<Item = Record> + use<> {
+        let Self { block, header, certificate } = self.clone();
+        let records = [
+            Some(Record::Block(block)),
+            header.map(Record::Header),
+            certificate.map(Record::Certificate),
+        ];
+        records.into_iter().flatten()
+    }
 }
 
 impl LogContents {

@@ -6,12 +6,12 @@
 //! If the log breaks before it reaches the snapshot, that part is of no use, and the scan begins again
 //! at the next sound segment.
 
-use std::{collections::VecDeque, io};
+use std::{cell::Cell, collections::VecDeque, io};
 
-use kestrel_types::{BlockId, Record};
+use kestrel_types::Record;
 
 use super::{
-    Life, LogContents, Owner,
+    Life, LogContents, Logged, Owner,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     version::{FOREIGN_DATA, Format, unreadable, unsupported},
 };
 
-/// Names the last block among all that has been cut off.
+/// Holds the records of [`LogContents::cut_off`].
 const CUT_END: &str = "cut-log-end";
 const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 1 };
 
@@ -73,35 +73,55 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
     scan.contents.timeline = scan.carried.timeline;
-    scan.contents.cut_end = CUT_END_FORMAT.read(disk, CUT_END)?;
+    let mut cut_off = replayed(CUT_END_FORMAT.read(disk, CUT_END)?.unwrap_or_default());
     if scan.is_broken {
-        for name in scan.orphans.iter().chain(scan.segments.back().map(|last| &last.name)) {
-            let last = last_block(name, &disk.read(name)?.unwrap_or_default());
-            scan.contents.cut_end = scan.contents.cut_end.max(last);
-        }
+        let mut names = Vec::from_iter(scan.segments.back().map(|last| &last.name));
+        names.extend(&scan.orphans);
+        names.sort_unstable();
+        let found = last_run(disk, &names)?;
+        cut_off = if found.end() > cut_off.end() { found } else { cut_off };
     }
+    scan.contents.cut_off = cut_off.blocks;
+    scan.contents.cut_off.retain(|logged| logged.block.id.height >= life.snapshot);
     Ok(scan)
 }
 
-/// The last block in any sound write of a segment, whatever lies between them.
-fn last_block(name: &str, bytes: &[u8]) -> Option<BlockId> {
-    let head: Head = FORMAT.decode(name, frame::split(bytes, 0)?.0).ok()?;
-    let (segment, mut offset, mut last) = (Segment::new(name.into(), &head, 0), 0, None);
-    let is_plausible = |number: u64| {
-        number
-            .checked_sub(head.carried.writes)
-            .is_some_and(|nth| (1..bytes.len() as u64).contains(&nth))
-    };
-    while offset < bytes.len() {
-        let (entries, end) = segment.read(bytes, offset, is_plausible).unwrap_or((&[], offset + 1));
-        for entry in Entry::decode_all(entries).unwrap_or_default() {
-            if let Entry::Record(Record::Block(block)) = entry {
-                last = last.max(Some(block.id));
+fn replayed(records: Vec<Record>) -> LogContents {
+    let mut contents = LogContents::default();
+    records.into_iter().for_each(|record| contents.apply(record));
+    contents
+}
+
+/// Of the unbroken runs of sound writes in these segments, the one whose blocks reach furthest.
+fn last_run(disk: &impl Disk, names: &[&String]) -> io::Result<LogContents> {
+    let mut runs: Vec<(u64, Vec<Record>)> = Vec::new();
+    for name in names {
+        let bytes = disk.read(name)?.unwrap_or_default();
+        let head = frame::split(&bytes, 0).map(|(head, _)| FORMAT.decode::<Head>(name, head));
+        let Some(Ok(head)) = head else { continue };
+        let (segment, mut offset) = (Segment::new(name.to_string(), &head, 0), 0);
+        let plausible = head.carried.writes..head.carried.writes.saturating_add(bytes.len() as u64);
+        while offset < bytes.len() {
+            let number = Cell::new(0);
+            let is_wanted = |found| {
+                number.set(found);
+                plausible.contains(&found)
+            };
+            let Some((entries, end)) = segment.read(&bytes, offset, is_wanted) else {
+                offset += 1;
+                continue;
+            };
+            let before = runs.pop_if(|(last, _)| *last + 1 == number.get());
+            let mut records = before.unwrap_or_default().1;
+            for entry in Entry::decode_all(entries).unwrap_or_default() {
+                records.extend(if let Entry::Record(record) = entry { Some(record) } else { None });
             }
+            runs.push((number.get(), records));
+            offset = end;
         }
-        offset = end;
     }
-    last
+    let runs = runs.into_iter().map(|(_, records)| replayed(records));
+    Ok(runs.max_by_key(LogContents::end).unwrap_or_default())
 }
 
 impl Scan {
@@ -149,8 +169,9 @@ impl Scan {
 
     /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.
     pub(super) fn repair<D: Disk>(&self, disk: &D) -> io::Result<Option<D::File>> {
-        if let Some(end) = self.contents.cut_end.filter(|_| self.is_broken) {
-            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&end))?;
+        if self.is_broken && !self.contents.cut_off.is_empty() {
+            let records = Vec::from_iter(self.contents.cut_off.iter().flat_map(Logged::records));
+            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&records))?;
         }
         for name in &self.orphans {
             disk.rename(name, &unused_name(disk, format!("cut-{name}"))?)?;
