@@ -205,6 +205,18 @@ fn the_time_left_is_told_while_copying_and_the_history_is_durable_once_it_counts
 }
 
 #[test]
+fn between_its_last_copied_block_and_the_sync_a_history_is_not_whole() {
+    let mut history = History::open(SimDisk::new(), HistoryOptions::default()).unwrap();
+    history.skip_to(header(9));
+    let blocks =
+        (1..=9).rev().map(|height| kestrel_store::history::StoredBlock::new(chain(height)));
+    assert_eq!(history.fill(&Vec::from_iter(blocks)).unwrap(), 9);
+    assert_ne!(history.reader().extent().missing_blocks, 0);
+    history.finish_filling().unwrap();
+    assert_eq!(history.reader().extent().missing_blocks, 0);
+}
+
+#[test]
 fn a_damaged_block_is_fetched_again() {
     let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
     archives[0].disk.flip_bit("history-0000000007.blocks", 500);
