@@ -19,7 +19,7 @@ The p99 was 124 to 126 ms.
 
 **Wrong guesses.**
 
-- We took the first result, 36 to 38 MB/s, for the limit of one core: a profile showed the archive thread busy for 3.75 s of a copy of 4.8 s, about half of it in checking. So checking moved to a second
+- We took the first result, 36 to 38 MB/s, for the limit of one core: a profile showed the archive thread busy for 3.75 s of a copy of 4.8 s, about two fifths of it in checking. So checking moved to a second
   thread, and blocks are stored as they came. The rate stayed at 36 to 39 MB/s. That second history had 27 bytes a transfer where the first had 34, so about 30% more transfers were copied
   each second, but the two sets of runs differ too much to prove a gain.
 - A trace on a crowded machine then showed about 15 MB/s while the replica was still catching up, with pieces waiting to be stored, and the full pace of 62 MB/s afterwards. So a short copy may understate a long
@@ -27,5 +27,5 @@ The p99 was 124 to 126 ms.
 - The time left assumes that the missing blocks are like the recent ones. It was within 1.2 s, half way through a history of peak load, and up to 7 s too long where a surge had made the older blocks larger.
 
 **Two seeds of the simulator still fail**, of the first 40,000: 18749 and 39737. Both have a window of 1 KiB, delays of up to 80 ms and a bare majority. The cluster settles throughout, but the stand-in clients resend
-faster than it can order, and a member's queue grows to many seconds. The real client, which under retention gives up after 3 s, then gets no answer for 15 s. No history is missing in either, and the cause
+faster than it can order, and a member's queue grows to many seconds. The real client, which under retention gives up after 3 s, then gets no answer for 15 s. No answer in either lacks history, and the cause
 looks like flow control, but that is not shown. Before the plot `LastCopy` moved the schedules, one other seed of those 40,000 failed (4034, with blocks that were never archived).

@@ -115,7 +115,7 @@ impl<D: Disk> History<D> {
         let mut proven = blocks
             .iter()
             .map_while(move |stored| stored.check(mem::replace(&mut hash, stored.header.parent)));
-        // Checking costs as much as indexing, and one core for both would limit the copy. The
+        // Checking costs nearly as much as indexing, and one core would limit the copy. The
         // thread only computes, in order, so a simulation still repeats.
         thread::scope(|scope| {
             let (sender, receiver) = mpsc::channel();
