@@ -235,3 +235,69 @@ async fn one_full_disk_is_copied_to_a_larger_one_and_nothing_is_lost() -> Result
 async fn seven_full_disks_are_copied_to_larger_ones_and_nothing_is_lost() -> Result<()> {
     if enter_namespace()? { move_to_larger_disks(0..7).await } else { Ok(()) }
 }
+
+/// Mounts a small volume. The namespace ends with the test, and the volume with it.
+fn mount(options: &str, path: &Path) -> Result<()> {
+    fs::create_dir_all(path)?;
+    run("mount", &["-t", "tmpfs", "-o", options, "tmpfs"], &[path])
+}
+
+fn fill_up(volume: &Path) -> Result<()> {
+    let mut file = fs::File::create(volume.join("ballast"))?;
+    while file.write_all(&[0; 4096]).is_ok() {}
+    Ok(())
+}
+
+/// The marker only saves time. Anybody on the machine can fill `/dev/shm`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_witness_dir_does_not_stop_a_replica_or_advise_deleting_history() -> Result<()> {
+    if !enter_namespace()? {
+        return Ok(());
+    }
+    let (cluster, id, memory) = (launch(3).await?, ReplicaId(1), tempfile::tempdir()?);
+    mount("size=1m,mode=700", memory.path())?;
+    cluster.set(id, &format!("witness_dir={}", memory.path().display()));
+    restart_in_turn(&cluster, [id]).await?;
+    fill_up(memory.path())?;
+    let restarted = restart_in_turn(&cluster, [id]).await;
+    run("umount", &["--lazy"], &[memory.path()])?;
+    restarted
+}
+
+/// A restored cluster has its whole history from the start, and no snapshot but its genesis.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapshot() -> Result<()> {
+    if !enter_namespace()? {
+        return Ok(());
+    }
+    let old = Cluster::launch(Spec { is_unlimited: true, ..spec(1) }).await?;
+    uneven_retention::fill_a_segment(&old, 1).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    let genesis = kestrel_lab::cluster::Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let (new, id) = (Cluster::init(Spec { genesis, ..spec(1) })?, ReplicaId(0));
+    let volume = tempfile::tempdir()?;
+    mount(VOLUME, volume.path())?;
+    new.set(id, &format!("data_dir={}", volume.path().join("data").display()));
+    new.start(id)?;
+    new.ready().await?;
+    fill_up(volume.path())?;
+    let bank = client(&new)?;
+    let _unanswered = Vec::from_iter((1..20_000).map(|seq| bank.submit(2, Seq(seq), one_cent())));
+    assert_eq!(new.exited(id).await?.code(), Some(74));
+
+    new.set(id, "storage.retention_mib=16");
+    new.start(id)?;
+    let served = new.serving(id).await.map(drop);
+    run("umount", &["--lazy"], &[volume.path()])?;
+    served
+}
+
+/// `ProtectSystem=strict` lets the service write only in `/var/lib/kestrel` and `/run/kestrel`.
+#[test]
+fn the_service_may_write_to_the_larger_disk_that_the_runbook_moves_it_to() -> Result<()> {
+    let (unit, runbook) = (document("deploy/kestrel.service")?, document("docs/operating.md")?);
+    let is_confined = unit.contains("ProtectSystem=strict");
+    let moves_data_dir = runbook.contains("set `data_dir` to the copy");
+    assert!(!(is_confined && moves_data_dir) || runbook.contains("ReadWritePaths"));
+    Ok(())
+}

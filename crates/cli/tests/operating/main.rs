@@ -1,11 +1,13 @@
 //! Each procedure of `docs/operating.md`, followed on real processes.
 
 mod abuse;
+mod after_recovery;
 mod bad_release;
 #[cfg(target_os = "linux")]
 mod blackout;
 mod bootstrap;
 mod certificates;
+mod churn;
 mod deploy;
 mod dev;
 mod disputes;
@@ -19,6 +21,7 @@ mod recover;
 mod restore;
 mod rotate;
 mod runbooks;
+mod uneven_retention;
 mod upgrade;
 mod watch;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,118 @@
+//! What members are told after `kestrel recover`, followed to the letter.
+
+use kestrel_client::{Decision, Error};
+use kestrel_types::{Admin, Height, Seq};
+
+use super::{
+    lost_majority::{lose_disks, recover},
+    *,
+};
+
+/// Recovers as advised. Returns the height that members are to be told, and the whole advice.
+async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Height, String)> {
+    lost.iter().for_each(|id| cluster.kill(*id));
+    cluster.network().heal();
+    lose_disks(cluster, lost).await?;
+    assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
+    let shown = recover(cluster, "")?.1;
+    let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
+    let (is_done, said) = recover(cluster, options)?;
+    ensure!(is_done, "{said}");
+    let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
+    Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))
+}
+
+/// The leader is on the side that survives. It has ordered blocks that never became final, and the
+/// other side has certified different ones at those heights.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<()> {
+    let cluster = launch(7).await?;
+    let leader = cluster.leader().await?;
+    let others = Vec::from_iter(cluster.ids().filter(|id| *id != leader));
+    let (lost, survivors) = (&others[..4], [leader, others[4], others[5]]);
+    let (near, far) = (client(&cluster)?.pinned(leader), client(&cluster)?.pinned(lost[0]));
+    near.submit(1, Seq(1), one_cent()).await?;
+    far.submit(2, Seq(1), one_cent()).await?;
+
+    cluster.network().partition(&survivors);
+    let mut unanswered = Vec::new();
+    for seq in 2..50 {
+        unanswered.push(near.submit(1, Seq(seq), one_cent()));
+        sleep(Duration::from_millis(3)).await;
+    }
+    let mut answered = Vec::new();
+    for seq in (2..12).map(Seq) {
+        answered.push((seq, far.submit(2, seq, one_cent()).await?));
+    }
+    assert!(answered.iter().all(|(_, it)| it.outcome == Outcome::Settled));
+
+    let (height, said) = recover_without(&cluster, lost).await?;
+    let (bank, mut gone) = (client(&cluster)?, Vec::new());
+    for (seq, decision) in answered.into_iter().filter(|(_, it)| it.place.height <= height) {
+        if bank.status(2, seq, Freshness::Linearizable).await?.is_none() {
+            gone.push(decision.place.height.0);
+        }
+    }
+    assert!(gone.is_empty(), "payments that had settled at heights {gone:?} are gone:\n{said}");
+    Ok(())
+}
+
+/// Three replicas, of which the last has stopped, and so will be the only one to keep its disk.
+async fn with_a_survivor_behind() -> Result<Cluster> {
+    let cluster = launch(3).await?;
+    client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
+    cluster.kill(ReplicaId(2));
+    Ok(cluster)
+}
+
+async fn administer(cluster: &Cluster, seq: u64, admin: Admin) -> Result<Decision> {
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    Ok(operator.submit(1, Seq(seq), Operation::Admin(admin.into())).await?)
+}
+
+/// "Mend the cause, and use a new number", and then "a request that was answered above it must be
+/// sent again under the same number".
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_payment_that_was_replaced_is_not_paid_twice_after_a_recovery() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let invoice = || Operation::Transfer(Transfer::new(PAYEE, PAYER, Amount(100)));
+    let funding = || Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(1000)));
+    let bank = client(&cluster)?;
+    let refused = bank.submit(1, Seq(1), invoice()).await?;
+    assert!(matches!(refused.outcome, Outcome::Refused(_)));
+    bank.submit(2, Seq(1), funding()).await?;
+    assert_eq!(bank.submit(1, Seq(2), invoice()).await?.outcome, Outcome::Settled);
+
+    let (height, said) = recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+    assert!(refused.place.height > height);
+    let bank = client(&cluster)?;
+    bank.submit(2, Seq(1), funding()).await?;
+    if !said.contains("refused") {
+        bank.submit(1, Seq(1), invoice()).await?;
+    }
+    bank.submit(1, Seq(2), invoice()).await?;
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1000 - 100, "{said}");
+    Ok(())
+}
+
+/// `Retired` says that nothing was or will be applied under a number. A recovery can undo that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_payment_that_was_replaced_is_not_paid_twice_after_a_recovery() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let retire = || Admin::RetireClients { member: MemberId(1), first: 1, last: 1 };
+    administer(&cluster, 1, retire()).await?;
+    let bank = client(&cluster)?;
+    assert_eq!(bank.submit(1, Seq(1), one_cent()).await, Err(Error::Retired));
+    assert_eq!(bank.submit(2, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
+
+    let (_, said) = recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+    if said.contains("retire") {
+        administer(&cluster, 1, retire()).await?;
+    }
+    // As an application with a logbook does, when it starts again from its first invoice.
+    let bank = client(&cluster)?;
+    _ = bank.submit(1, Seq(1), one_cent()).await;
+    bank.submit(2, Seq(1), one_cent()).await?;
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 2, "{said}");
+    Ok(())
+}
