@@ -180,17 +180,17 @@ bounded, a refusal of any other member fails the test too.
 | The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | A second engineer: as strict. But `an_interrupted_bootstrap_does_not_go_on_with_other_disks` is of a cluster that has served, and now expects "It is new" too. Its replicas cannot tell, and it still demands that `bootstrap` refuses and that none serves. The test of `status`'s words likewise expects `recover`, and not `bootstrap`, for wiped disks |
 | The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | A second engineer: **not as strict.** All five are caught, but three by a lesser property than before: `marker-alone` and `announce-to-few` by the marker's, and `empty-majority` by one leader a term. The tests demanded a fork of each, which showed that the bounds reach one. `stale-heartbeat` is demanded of one test where it was of two, though both still catch it. Each patch should name its property and all its tests. *They now do* |
 | `a_ballot_passes_a_link_that_is_jammed` waits for the first message, and not for the first event | The news that the receiver's own link is up is an event too, and on a busy machine it once came first | The first messages to arrive must still be the ballot alone, and a ballot that never comes still fails it | A second engineer: the old test was wrong, and the new one is as strict. `until_linked` waits only for the sender's end, so `Reconnected` could reach the receiver's inbox first, and `messages` then gave an empty list. The first messages must still equal the ballot alone, and each wait still ends after 60 s |
-| **Undone:** 991835a doubled a newcomer's limit of 5 s after each timeout in the attack tests | It did not have to. The change was not declared, and an audit found it | The code is as it was before 991835a: 5 s for every attempt | Not yet reviewed |
-| **Undone:** 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` | The unit that it tested was replaced, but the promise was not. The change was not declared | It is now a scenario on whole replicas, with the same three steps, for the bound on bytes and for that on transfers. It [failed, and the system was fixed](many-seeds.md#a-restored-test-found-a-defect). `a_repeat_counts…` catches `guards/repeat-released-early` | Not yet reviewed |
-| `a_retired_logbook_pays_nothing_twice_…` and Python's `test_a_member_is_held_to_its_limits_…` expect *unknown* for a new name, and not `Retired` | They demanded [the defect](client-errors.md) | Each still demands one exact error, and `Retired` for a name that is in the file and was never applied | Not yet reviewed |
-| The timed scenarios take their seed from `SCENARIO_SEED`, and those of flow control moved to `flow.rs`. Two `loss::` scenarios run all their networks before they assert | They ran on one seed only | Seed 0 is the default and the old schedule. No limit, time or workload moved | Not yet reviewed |
-| A third of the fault seeds run the transport, and so have a new schedule | It was not simulated under faults | The other seeds draw what they drew before. No check was eased, and there are ten times as many seeds in CI | Not yet reviewed |
-| The transport's `under_loss_three_copies_…` became `under_loss_four_copies_…`, and demands 4.0 to 4.6 bytes of datagrams for each byte sent, not 3.0 to 3.6 | It counts the copies, and there is [one more on purpose](packet-loss.md#a-second-repeat) | The range is as wide as before, and so allows less for each copy's headers. The load, the seed and the other demands are the same | Not yet reviewed |
-| The simulator has the plot `LastCopy`, so every seed's schedule moves. At an acknowledgement a snapshot no longer counts as a copy of a block, but a block that retention has rightly taken is excused | [A snapshot holds no outcomes](kept-tails.md) | No fault was removed. New: a replica keeps the final blocks that it signed, and a start obeys the same rule of retention as a running replica | not yet reviewed |
-| That new check of signed blocks was narrowed with its fix, to gaps at or below the newest snapshot on the disk | It ignores the log, which is right only where a snapshot has taken the log's place | The bug is still caught: see `history/tail-not-kept` among the planted bugs | not yet reviewed |
+| **Undone:** 991835a doubled a newcomer's limit of 5 s after each timeout in the attack tests | It did not have to. The change was not declared, and an audit found it | The code is as it was before 991835a: 5 s for every attempt | A second engineer: restored. The file is byte for byte what it was before 991835a. |
+| **Undone:** 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` | The unit that it tested was replaced, but the promise was not. The change was not declared | It is now a scenario on whole replicas, with the same three steps, for the bound on bytes and for that on transfers. It [failed, and the system was fixed](many-seeds.md#a-restored-test-found-a-defect). `a_repeat_counts…` catches `guards/repeat-released-early` | A second engineer: restored, and it fails with `guards/repeat-released-early`. One difference: the old test was refused at the budget, and this one at twice the budget, which is where every refusal now begins. |
+| `a_retired_logbook_pays_nothing_twice_…` and Python's `test_a_member_is_held_to_its_limits_…` expect *unknown* for a new name, and not `Retired` | They demanded [the defect](client-errors.md) | Each still demands one exact error, and `Retired` for a name that is in the file and was never applied | A second engineer: the old tests demanded the answer that pays twice. The new ones are as exact, and a name that is in the file still demands `Retired`. |
+| The timed scenarios take their seed from `SCENARIO_SEED`, and those of flow control moved to `flow.rs`. Two `loss::` scenarios run all their networks before they assert | They ran on one seed only | Seed 0 is the default and the old schedule. No limit, time or workload moved | A second engineer: as strict. The moved tests differ only in how they launch, seed 0 adds no delay, and the two `loss::` limits are the same. |
+| A third of the fault seeds run the transport, and so have a new schedule | It was not simulated under faults | The other seeds draw what they drew before. No check was eased, and there are ten times as many seeds in CI | A second engineer: as strict. The transport draws from dice of its own, and no oracle changed. Of the first 2,000 seeds a third lost their old schedule, which the 18,000 new ones outweigh. |
+| The transport's `under_loss_three_copies_…` became `under_loss_four_copies_…`, and demands 4.0 to 4.6 bytes of datagrams for each byte sent, not 3.0 to 3.6 | It counts the copies, and there is [one more on purpose](packet-loss.md#a-second-repeat) | The range is as wide as before, and so allows less for each copy's headers. The load, the seed and the other demands are the same | A second engineer: the old test was not wrong, but it pinned a design that was changed on purpose, to mend the `loss::` scenarios without moving their limits. The new one is as strict: it measures 4.33 on each of 21 seeds, with 0.27 to spare where the old had 0.34, and the old transport fails it with 3.26. No test bounds the price on a link that is narrower than the replicas were told: that p99 rose from 9 to 64 ms, under a limit of 240. |
+| The simulator has the plot `LastCopy`, so every seed's schedule moves. At an acknowledgement a snapshot no longer counts as a copy of a block, but a block that retention has rightly taken is excused | [A snapshot holds no outcomes](kept-tails.md) | No fault was removed. New: a replica keeps the final blocks that it signed, and a start obeys the same rule of retention as a running replica | A second engineer: stricter. The old check took a snapshot for a copy of a block. The excuse for retention reaches only a floor that `check_floor` has accepted. 3,000 fresh seeds pass. |
+| That new check of signed blocks was narrowed with its fix, to gaps at or below the newest snapshot on the disk | It ignores the log, which is right only where a snapshot has taken the log's place | The bug is still caught: see `history/tail-not-kept` among the planted bugs | A second engineer: the first form was wrong, since it deleted the log before it looked. The new one skips gaps above the snapshot and does not look for them in the log, which is left to the check of remembered votes. `history/tail-not-kept` fails 25 of 300 seeds. |
 | `the_log_is_compacted_only_once_the_history_is_durable_that_far` became `a_snapshot_is_begun_only_once_…` | The history is now synced before a snapshot is saved, and no longer after it | The job must still be held at height 9 and passed on at 10, with a durable history | A second engineer, who found it unrecorded: as strict. Compaction follows the snapshot, so the old order follows from the new one |
-| The new `a_retention_frees_a_disk_with_no_byte_left_…`, corrected before it first passed | It filled the disk by writing block 79 again, which itself cuts block 80 off the log, before any retention ran | It fills the disk with blocks from 81 on. Every assertion and seed is the same | not yet reviewed |
+| The new `a_retention_frees_a_disk_with_no_byte_left_…`, corrected before it first passed | It filled the disk by writing block 79 again, which itself cuts block 80 off the log, before any retention ran | It fills the disk with blocks from 81 on. Every assertion and seed is the same | A second engineer: the reason holds, since writing a block cuts off those above it, and the test still demands block 80. The first form was never committed, so it could not be compared. |
 | The tests that a review of `recover` left were changed with their fixes: `recover_as_advised` follows the advice to salvage; two helpers no longer wait for a lost disk to copy; the two tests of an abandoned timeline give its blocks up by moving the directories aside; `an_interrupted_recovery…` no longer expects an undo, nor that the empty disks stay behind; `a_snapshot_that_was_missing…` gives the log up by a block, and demands that generations do not | A lost disk now copies nothing while a majority is lost, `recover` refuses to pass over a block, and [the undo is gone](lost-majority.md#what-a-review-found) | Three of them allowed a loss that was named, and now allow none. The dispute's test demands the payment, and not only another message | A second engineer: right, and stricter, **but for one.** The helpers waited for the very copying that was the defect. Three tests that allowed a named loss now demand every payment, the tests of an abandoned timeline add the refusal, and the test of a missing snapshot adds a case. `an_interrupted_recovery…` is **not as strict** where the disks are found: it accepts either of two answers, follows neither, and renames the survivor's disk in any case. It passes if `recover` names the wrong disks, or prints a command that fails. It should follow what is printed, and then demand every payment |
 | The simulator no longer counts a snapshot as holding an acknowledged block, and excuses a block that retention has rightly taken. It has a new plot, `LastCopy`, so seeds' schedules move | A snapshot holds no outcome or receipt | Only retention excuses a disk | A second engineer, who found it unrecorded: stricter. The excuse is the highest floor of any replica, and not that of the disk in question, which matters only in seeds with retention |
 | In `a_lost_majority_goes_on_once_all_are_told_…`, both lost disks hold a block, where one was empty and one held a generation. The order is given again | An empty disk follows a timeline untold, and an order now allows only one round | Nothing may serve before all are told. New: an order for other lives does nothing | A second engineer, who found it unrecorded: as strict in what it demands. It no longer has an empty disk, which only the tests on real processes now cover |
-| `the_loss_of_any_one_layer…` expects height 66 and not 63, and `the_newest_snapshot_comes_from…` goes on from 25 and not 22. `an_interrupted_recovery…` follows whichever advice it is given | A start now finds the last certificate in the history, where it had only the log's, which is written lazily. The third answers its review | The first demands more. The second has the same snapshots and assertions | not yet reviewed |
+| `the_loss_of_any_one_layer…` expects height 66 and not 63, and `the_newest_snapshot_comes_from…` goes on from 25 and not 22. `an_interrupted_recovery…` follows whichever advice it is given | A start now finds the last certificate in the history, where it had only the log's, which is written lazily. The third answers its review | The first demands more. The second has the same snapshots and assertions | A second engineer: 66 is all that was settled, so the first is stricter, and the second keeps its assertions. The third now follows the advice where it used to wipe the survivor regardless, and demands the same balance. It also gained a sleep of 3 s that this row omits, and timing picks its branch, so one run covers only one of the two. |
