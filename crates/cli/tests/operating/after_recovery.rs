@@ -31,8 +31,8 @@ async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<(
     let others = Vec::from_iter(cluster.ids().filter(|id| *id != leader));
     let (lost, survivors) = (&others[..4], [leader, others[4], others[5]]);
     let (near, far) = (client(&cluster)?.pinned(leader), client(&cluster)?.pinned(lost[0]));
-    near.submit(1, Seq(1), one_cent()).await?;
-    far.submit(2, Seq(1), one_cent()).await?;
+    _ = near.submit(1, Seq(1), one_cent()).await?;
+    _ = far.submit(2, Seq(1), one_cent()).await?;
 
     cluster.network().partition(&survivors);
     let mut unanswered = Vec::new();
@@ -60,7 +60,7 @@ async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<(
 /// Three replicas, of which the last has stopped, and so will be the only one to keep its disk.
 async fn with_a_survivor_behind() -> Result<Cluster> {
     let cluster = launch(3).await?;
-    client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
+    _ = client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
     cluster.kill(ReplicaId(2));
     Ok(cluster)
 }
@@ -80,17 +80,17 @@ async fn a_refused_payment_that_was_replaced_is_not_paid_twice_after_a_recovery(
     let bank = client(&cluster)?;
     let refused = bank.submit(1, Seq(1), invoice()).await?;
     assert!(matches!(refused.outcome, Outcome::Refused(_)));
-    bank.submit(2, Seq(1), funding()).await?;
+    _ = bank.submit(2, Seq(1), funding()).await?;
     assert_eq!(bank.submit(1, Seq(2), invoice()).await?.outcome, Outcome::Settled);
 
     let (height, said) = recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
     assert!(refused.place.height > height);
     let bank = client(&cluster)?;
-    bank.submit(2, Seq(1), funding()).await?;
+    _ = bank.submit(2, Seq(1), funding()).await?;
     if !said.contains("refused") {
-        bank.submit(1, Seq(1), invoice()).await?;
+        _ = bank.submit(1, Seq(1), invoice()).await?;
     }
-    bank.submit(1, Seq(2), invoice()).await?;
+    _ = bank.submit(1, Seq(2), invoice()).await?;
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1000 - 100, "{said}");
     Ok(())
 }
@@ -100,19 +100,19 @@ async fn a_refused_payment_that_was_replaced_is_not_paid_twice_after_a_recovery(
 async fn a_retired_payment_that_was_replaced_is_not_paid_twice_after_a_recovery() -> Result<()> {
     let cluster = with_a_survivor_behind().await?;
     let retire = || Admin::RetireClients { member: MemberId(1), first: 1, last: 1 };
-    administer(&cluster, 1, retire()).await?;
+    _ = administer(&cluster, 1, retire()).await?;
     let bank = client(&cluster)?;
     assert_eq!(bank.submit(1, Seq(1), one_cent()).await, Err(Error::Retired));
     assert_eq!(bank.submit(2, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
 
     let (_, said) = recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
     if said.contains("retire") {
-        administer(&cluster, 1, retire()).await?;
+        _ = administer(&cluster, 1, retire()).await?;
     }
     // As an application with a logbook does, when it starts again from its first invoice.
     let bank = client(&cluster)?;
     _ = bank.submit(1, Seq(1), one_cent()).await;
-    bank.submit(2, Seq(1), one_cent()).await?;
+    _ = bank.submit(2, Seq(1), one_cent()).await?;
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 2, "{said}");
     Ok(())
 }

@@ -26,7 +26,7 @@ pub(super) async fn fill_a_segment(cluster: &Cluster, number: u64) -> Result<()>
 async fn with_one_replica_trimmed() -> Result<Cluster> {
     let spec = Spec { is_unlimited: true, network: Delays::reference().into(), ..spec(7) };
     let cluster = Cluster::launch(spec.set("storage.snapshot_interval_blocks=20")).await?;
-    client(&cluster)?.submit(7, Seq(1), one_cent()).await?;
+    _ = client(&cluster)?.submit(7, Seq(1), one_cent()).await?;
     kestrel_json(&cluster.dir(), "backup --out earlier --profile cluster.toml")?;
     fill_a_segment(&cluster, 1).await?;
     pay_a_while(&cluster).await?;
