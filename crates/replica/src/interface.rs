@@ -100,6 +100,8 @@ pub enum Event {
     Resolving,
     /// The history can be read up to this height.
     Archived(Height),
+    /// Peers may refer their clients here for the history from this height on. It is 1 at first.
+    KeepsFrom(Height),
     /// The end of a [`SnapshotJob::Fetch`]: the verified snapshot that is now on disk, if any peer
     /// had one. Execution already holds its state, ready for [`ExecutionJob::Install`].
     SnapshotFetched(Option<Box<Finality>>),
@@ -239,6 +241,8 @@ pub enum ArchiveJob {
     /// This snapshot was installed: the history up to it is to be filled in from peers. Report
     /// [`Event::Archived`] at once.
     SkipTo(Box<Finality>),
+    /// Some peer may keep the history from this height on, so none of that is too old. It is 1 at first.
+    KeptElsewhere(Height),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),
     /// Send a [`Message::FinalBlocks`] of what follows this height along the route.

@@ -157,6 +157,8 @@ pub struct Pulse {
     pub final_height: Height,
     /// How many requests the log holds that far.
     pub final_requests: u64,
+    /// Clients may be referred to it for the history from this height on.
+    pub keeps_from: Height,
     /// Its newest vote, unless that block is certified already.
     pub vote: Option<Vote>,
     /// The newest certificate that it knows.

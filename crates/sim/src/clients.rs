@@ -303,7 +303,7 @@ impl World {
         if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
             self.check_acknowledged(height)?;
         }
-        let oldest = self.process(replica).node.history.extent().oldest;
+        let oldest = self.too_old_below(replica);
         self.answers.check_batch((&self.chain, oldest), batch, answers, &mut self.marks)
     }
 

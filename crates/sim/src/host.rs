@@ -50,7 +50,7 @@ impl World {
             supported_rules: self.upgrade.start(replica),
             tuning: self.scenario.tuning.clone(),
         };
-        let options = self.scenario.options(machine.boot);
+        let options = self.scenario.options(replica, machine.boot);
         let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
         let genesis = || Ok(self.genesis_ledger());
         let history = self.history_on_disk(replica);

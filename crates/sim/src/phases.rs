@@ -58,14 +58,15 @@ pub(crate) struct Demand {
 }
 
 /// What a cluster owes, gravest kind first. Any of it that is paid counts as progress.
-type Debt = [u64; 6];
-const DEBTS: [&str; 6] = [
+type Debt = [u64; 7];
+const DEBTS: [&str; 7] = [
     "replicas down or suspect",
     "blocks short",
     "errands open",
     "calls without a reply",
     "blocks to archive",
     "replicas not serving or not idle",
+    "blocks wrongly called too old or kept elsewhere",
 ];
 
 impl World {
@@ -101,7 +102,7 @@ impl World {
             demand.healed.iter().for_each(|replica| self.vouch_for(*replica));
         }
         let [absent, short, errands, ..] = self.debt(&demand);
-        if !demand.is_met([absent, short, errands, 0, 0, 0], self)? {
+        if !demand.is_met([absent, short, errands, 0, 0, 0, 0], self)? {
             return Ok(Phase::Majority(demand));
         }
         if alone {
@@ -191,7 +192,7 @@ impl World {
     fn debt(&self, demand: &Demand) -> Debt {
         let errands = self.clients.open_errands(demand.errands)
             + self.real_clients.open_requests(demand.errands, !self.clients.restless);
-        let [mut absent, mut short, mut calls, mut unarchived, mut unready] = [0; _];
+        let [mut absent, mut short, mut calls, mut unarchived, mut unready, mut misjudged] = [0; _];
         for &replica in &demand.healed {
             let process = self.machines[replica.index()].process.as_ref();
             let Some((process, status)) = process.zip(self.status(replica)) else {
@@ -205,12 +206,13 @@ impl World {
             unarchived += self.chain.height().above(status.archived);
             unarchived += self.blocks_to_fill(&process.node.history);
             unready += u64::from(!status.serving || status.gateway_bytes > 0);
+            misjudged += self.misjudged_blocks(&process.node.history);
         }
         if self.scenario.is_swamped() {
             // It may keep anyone waiting. It must still be safe, and make blocks final.
-            return [0, short, 0, 0, 0, 0];
+            return [0, short, 0, 0, 0, 0, 0];
         }
-        [absent, short, errands, calls, unarchived, unready]
+        [absent, short, errands, calls, unarchived, unready, misjudged]
     }
 
     fn blocks_to_fill(&self, history: &HistoryReader<SimDisk>) -> u64 {
@@ -234,7 +236,9 @@ impl World {
         let found: Vec<_> = processes.flat_map(|it| it.node.history.stored([height.0])).collect();
         self.scenario.history_expires()
             && found.iter().all(Result::is_err)
-            && found.iter().any(|it| matches!(it, Err(Unavailable::Expired { .. })))
+            && found.iter().any(|it| {
+                matches!(it, Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)))
+            })
     }
 }
 
@@ -243,7 +247,7 @@ impl Demand {
         let now = world.now();
         let healed: Vec<_> = self.healed.iter().map(|replica| replica.0).collect();
         let owed: Vec<_> = debt.into_iter().zip(DEBTS).filter(|(count, _)| *count > 0).collect();
-        let [_, short, _, _, unarchived, _] = debt;
+        let [_, short, _, _, unarchived, ..] = debt;
         self.blocks_to_move = self.blocks_to_move.max(short + unarchived).min(TRICKLED_BLOCKS_MAX);
         let trickled = if world.scenario.history_trickles() { self.blocks_to_move } else { 0 };
         let allowed = DEADLINE + TRICKLE * trickled as u32;

@@ -8,7 +8,7 @@ use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions, Retention};
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, ReplicaId, Timestamp,
 };
 
 use crate::{
@@ -32,6 +32,8 @@ pub(crate) struct Scenario {
     pub(crate) replicas: usize,
     pub(crate) tuning: Tuning,
     options: Options,
+    /// How many replicas, from the first on, have the retention of `options`. The others have none.
+    trimmed: usize,
     limits: Limits,
     /// Whether the cluster was founded from a backup, and so begins at some height and term.
     pub(crate) restored: bool,
@@ -75,6 +77,7 @@ impl Scenario {
             replicas,
             tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
             options: draw_options(dice),
+            trimmed: replicas,
             limits: if dice.chance(0.1) { tight_limits() } else { Limits::default() },
             restored: dice.chance(0.1),
             real_signatures: replicas <= 3 && dice.chance(0.02),
@@ -97,14 +100,24 @@ impl Scenario {
         }
     }
 
+    /// In a third of the seeds, leaves the retention to one replica or to a few. It has dice of its
+    /// own, so that it changes nothing else about a seed.
+    pub(crate) fn draw_uneven_retention(&mut self, seed: u64) {
+        let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b"retained"));
+        let few = dice.within(1..=self.replicas as u64) as usize;
+        self.trimmed =
+            dice.pick(&[1, few, self.replicas, self.replicas, self.replicas, self.replicas]);
+    }
+
     /// Whether members reach their limits, which the operator then changes too.
     pub(crate) fn has_tight_limits(&self) -> bool {
         self.limits != Limits::default()
     }
 
     /// The options of a node on a machine that has lost power so many times.
-    pub(crate) fn options(&self, boot: u32) -> Options {
-        Options { boot_id: boot.to_string(), ..self.options.clone() }
+    pub(crate) fn options(&self, replica: ReplicaId, boot: u32) -> Options {
+        let history = HistoryOptions { retention: self.retention(replica), ..self.options.history };
+        Options { boot_id: boot.to_string(), history, ..self.options.clone() }
     }
 
     /// The longest round trip between two replicas that nothing holds up.
@@ -112,12 +125,16 @@ impl Scenario {
         2 * (self.delay_max + self.weather.jitter + self.latencies_max[Lane::Replica as usize])
     }
 
-    pub(crate) fn retention(&self) -> Retention {
-        self.options.history.retention
+    pub(crate) fn retention(&self, replica: ReplicaId) -> Retention {
+        if replica.index() < self.trimmed {
+            self.options.history.retention
+        } else {
+            Retention::default()
+        }
     }
 
     pub(crate) fn history_expires(&self) -> bool {
-        self.retention() != Retention::default()
+        self.options.history.retention != Retention::default()
     }
 
     /// Whether history moves between replicas in messages of a block or a few.

@@ -74,6 +74,8 @@ pub(crate) struct World {
     pub(crate) feed_cursors: BTreeMap<MemberId, Place>,
     /// The highest block that any history has rightly given up.
     pub(crate) past_retention: Height,
+    /// By replica, the highest block that its history has ever lacked.
+    pub(crate) lacked: Vec<Height>,
     pub(crate) marks: Marks,
     pub(crate) trace: Trace,
     pub(crate) steps: u64,
@@ -83,6 +85,7 @@ impl World {
     pub(crate) fn new(seed: u64, trace: Trace) -> Self {
         let mut dice = Dice::new(seed);
         let mut scenario = Scenario::draw(&mut dice);
+        scenario.draw_uneven_retention(seed);
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
         if upgrade.is_planned() {
@@ -117,6 +120,7 @@ impl World {
             lifetimes: Lifetimes::default(),
             feed_cursors: BTreeMap::new(),
             past_retention: past.as_ref().map_or(Height(0), |past| past.floor),
+            lacked: vec![Height(0); replicas],
             past,
             keys: Arc::new(keys),
             marks: Marks::default(),

@@ -7,7 +7,7 @@
 mod backfill;
 mod resolve;
 
-use std::{io, time::Duration};
+use std::{io, mem, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
 use kestrel_store::{Disk, History, HistoryReader};
@@ -45,13 +45,17 @@ pub struct ArchiveWorker<D: Disk> {
     snapshot: Height,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
     waiting: Vec<(Height, SnapshotWork)>,
+    /// What was last reported as [`Event::KeepsFrom`].
+    keeps_from: Height,
 }
 
 impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in a cluster of this many, which booted from this snapshot.
     pub fn new(history: History<D>, replicas: usize, snapshot: Height) -> Self {
         let (reader, backfill) = (history.reader(), Backfill::new(replicas));
-        Self { history, reader, backfill, snapshot, waiting: Vec::new() }
+        // Until they are heard from, the peers may keep everything.
+        history.set_kept_elsewhere((replicas > 1).then_some(Height(1)));
+        Self { history, reader, backfill, snapshot, waiting: Vec::new(), keeps_from: Height(1) }
     }
 
     fn handle(
@@ -80,6 +84,7 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
+            ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;
                 self.history.fill_from_tails()?;
@@ -90,6 +95,13 @@ impl<D: Disk> ArchiveWorker<D> {
             }
         }
         Ok(())
+    }
+
+    fn report_kept(&mut self, out: &mut dyn FnMut(Work)) {
+        let from = self.history.keeps_from();
+        if mem::replace(&mut self.keeps_from, from) != from {
+            out(Work::Replica(Event::KeepsFrom(from)));
+        }
     }
 
     fn blocks_after(&self, after: Height) -> FinalBlocks {
@@ -129,6 +141,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         jobs: Vec<ArchiveWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
+        let has_tick = jobs.iter().any(|job| matches!(job, ArchiveWork::Job(ArchiveJob::Tick(_))));
         for job in jobs {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, now, out)?,
@@ -142,6 +155,9 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         }
         if self.backfill.fill(&mut self.history)? {
             self.history.expire(self.snapshot)?;
+        }
+        if has_tick {
+            self.report_kept(out);
         }
         let request_due = self.backfill.request(&self.history, now, out);
         Ok(self.backfill.has_arrived().then_some(now).or(request_due))

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{Height, ReplicaId, quorum};
 
 use super::{Replica, report_resent};
 use crate::{
     catch_up::CatchUp,
     flow::Admission,
-    interface::Notice,
+    interface::{ArchiveJob, Command, Notice},
     leader::Leader,
     message::{Leading, Pulse},
     mode::Mode,
@@ -65,6 +65,7 @@ impl Replica {
         report_resent(self.gateway.forwarder.review(now), cx);
         self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
         self.review_floors(&map);
+        self.review_kept_elsewhere();
         self.send_heartbeats();
     }
 
@@ -128,6 +129,20 @@ impl Replica {
         self.farthest = farthest.map(|(gateway, _)| gateway);
     }
 
+    /// Tells the archive worker how far back the peers' histories reach. Only those that serve count,
+    /// or one dead replica would keep every old request from its final answer. A minority cannot speak
+    /// for the cluster, so it assumes that the others keep everything.
+    fn review_kept_elsewhere(&mut self) {
+        let cx = &mut self.shell.context();
+        let serving = || cx.peers.live(cx.now).map(|(_, it)| it).filter(|it| it.is_serving);
+        let is_majority = serving().count() + 1 >= quorum(cx.peers.replicas());
+        let lowest = serving().map(|heartbeat| heartbeat.keeps_from).min();
+        let from = lowest.filter(|_| is_majority).unwrap_or(Height(1));
+        if std::mem::replace(&mut self.kept_elsewhere, from) != from {
+            cx.command(Command::Archive(ArchiveJob::KeptElsewhere(from)));
+        }
+    }
+
     fn send_heartbeats(&mut self) {
         let (clock, chain) = (self.shell.clock, self.log.chain());
         let (now, header) = (clock.monotonic, chain.final_header());
@@ -145,6 +160,7 @@ impl Replica {
             ordered: chain.end().height,
             final_height: header.height,
             final_requests: header.requests_total,
+            keeps_from: self.keeps_from,
             vote: self.certifier.open_vote(),
             certificate: self.certifier.newest().cloned(),
             round_trips: self.shell.peers.round_trips(),

@@ -7,7 +7,7 @@ mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, ReplicaId, Term};
+use kestrel_types::{Finality, Height, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -56,6 +56,10 @@ pub struct Replica {
     floors: Vec<Duration>,
     /// The gateway with the longest way, which gets each vote first.
     farthest: Option<ReplicaId>,
+    /// The last [`Event::KeepsFrom`], for the peers.
+    keeps_from: Height,
+    /// The last [`ArchiveJob::KeptElsewhere`].
+    kept_elsewhere: Height,
     heartbeat_due: Duration,
     tick_due: Duration,
     deadline: Duration,
@@ -105,6 +109,8 @@ impl Replica {
             leader: None,
             floors: vec![Duration::ZERO; replicas],
             farthest: None,
+            keeps_from: Height(1),
+            kept_elsewhere: Height(1),
             heartbeat_due: now,
             tick_due: now,
             deadline: now,
@@ -154,6 +160,7 @@ impl Replica {
                 self.log.on_archived(height);
                 self.gateway.on_archived(height, cx);
             }
+            Event::KeepsFrom(height) => self.keeps_from = height,
             Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
             Event::Vouch => {
                 if let Some(recovery) = self.mode.recovery_mut() {

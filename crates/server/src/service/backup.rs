@@ -69,7 +69,7 @@ impl Service {
         let pb::ExportHistoryRequest { from_height, to_height } = request;
         self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
         self.look_up(key, Height(to_height), move |history| {
-            let (from, mut bytes) = (from_height.max(history.extent().oldest.0), 0);
+            let (from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
             let mut blocks = Vec::new();
             for stored in history.stored(from..=to_height) {
                 let encoded = codec::encode(&stored?);

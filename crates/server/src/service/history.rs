@@ -25,7 +25,9 @@ const LOG_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn unavailable(why: Unavailable) -> Problem {
     match why {
-        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
+        Unavailable::Missing(_) | Unavailable::Elsewhere(_) => {
+            retryable(ProblemCode::HistoryMissing, why.to_string())
+        }
         Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
         Unavailable::Unreadable(error) => {
             tracing::error!(%error, "cannot read the history");
@@ -217,7 +219,7 @@ fn period(
     let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(Place::from));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     Ok((
-        from.unwrap_or(Place { height: history.extent().oldest, index: 0 }),
+        from.unwrap_or(Place { height: history.oldest_anywhere(), index: 0 }),
         ends.into_iter().flatten().fold(newest, Height::min),
     ))
 }

@@ -39,7 +39,7 @@ impl Answers {
         earlier.map_or(Height(0), |(_, height)| *height)
     }
 
-    /// The replica that answers has given up its history before `oldest`.
+    /// The replica that answers may call the history before `oldest` too old.
     pub(crate) fn check_batch(
         &mut self,
         (chain, oldest): (&Chain, Height),

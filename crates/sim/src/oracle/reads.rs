@@ -98,7 +98,7 @@ impl World {
                             || self.proves(&finality, &finality.header));
                     ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
                 }
-                Err(why @ Unavailable::Expired { .. }) => {
+                Err(why @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
                     self.check_excuse(replica, height, &why)?
                 }
                 Err(Unavailable::Missing(at))

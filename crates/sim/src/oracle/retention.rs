@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use kestrel_store::{
-    History, HistoryOptions, Retention,
+    History, HistoryOptions, HistoryReader, Retention, SimDisk,
     history::{Extent, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId};
+use kestrel_types::{Height, ReplicaId, quorum};
 
 use crate::{
+    Mark,
     violation::{Checked, ensure},
     world::World,
 };
+
+fn highest_lacking(history: &HistoryReader<SimDisk>) -> Height {
+    history.gaps().last().map_or(history.extent().oldest.previous(), |gap| *gap.end())
+}
 
 impl World {
     /// The size of a replica's history, less all that has ever been written to its disk. Adding what
@@ -25,7 +30,9 @@ impl World {
     /// A history gives up blocks only if they are too old, if it is too large, or if another has
     /// rightly given them up. `baseline` was taken before its worker ran.
     pub(crate) fn check_retention(&mut self, replica: ReplicaId, baseline: i64) -> Checked {
-        let given_up = self.process(replica).node.history.extent().oldest.previous();
+        let history = &self.process(replica).node.history;
+        let (given_up, lacks) = (history.extent().oldest.previous(), highest_lacking(history));
+        self.lacked[replica.index()] = self.lacked[replica.index()].max(lacks);
         let bytes = baseline + self.machines[replica.index()].disk.bytes_written() as i64;
         self.check_floor(replica, given_up, bytes)
     }
@@ -53,7 +60,7 @@ impl World {
         if given_up <= self.past_retention {
             return Ok(());
         }
-        let Retention { bytes_max, age_max } = self.scenario.retention();
+        let Retention { bytes_max, age_max } = self.scenario.retention(replica);
         let time = |height| self.chain.header(height).map(|it| Duration::from_micros(it.time.0));
         let age = time(self.chain.height()).zip(time(given_up)).map(|(now, then)| now - then);
         ensure!(
@@ -64,6 +71,42 @@ impl World {
         );
         self.past_retention = given_up;
         Ok(())
+    }
+
+    fn keeps_everything(&self, replica: ReplicaId) -> bool {
+        self.scenario.retention(replica) == Retention::default()
+    }
+
+    /// However old its news of its peers, a replica may call a block too old only if it has given it up,
+    /// and a majority each have a retention or have at some time lacked that block or a later one.
+    pub(crate) fn too_old_below(&self, replica: ReplicaId) -> Height {
+        let process = self.machines[replica.index()].process.as_ref().expect("it is running");
+        let own = process.node.history.extent().oldest;
+        let bound = |id: ReplicaId| match id != replica && self.keeps_everything(id) {
+            true => self.lacked[id.index()].next().min(own),
+            false => own,
+        };
+        let mut bounds = Vec::from_iter(self.replicas().map(bound));
+        bounds.sort_unstable();
+        bounds[bounds.len() - quorum(bounds.len())]
+    }
+
+    /// How many of the blocks that it has given up a replica gives the wrong answer for, if all are
+    /// well. It must refer clients elsewhere for what a replica without retention holds with no gap
+    /// above it, and must call the rest too old: floors under the same setting do not count.
+    pub(crate) fn misjudged_blocks(&self, history: &HistoryReader<SimDisk>) -> u64 {
+        let keepers = self.replicas().filter(|id| self.keeps_everything(*id));
+        let keepers = keepers.flat_map(|id| &self.machines[id.index()].process);
+        let kept_above = keepers.map(|it| highest_lacking(&it.node.history)).min();
+        let is_right = |height: &u64| {
+            let is_kept = kept_above.is_some_and(|lacking| *height > lacking.0);
+            match history.stored([*height]).next() {
+                Some(Err(Unavailable::Elsewhere(_))) => is_kept,
+                Some(Err(Unavailable::Expired { .. })) => !is_kept,
+                _ => false,
+            }
+        };
+        (1..history.extent().oldest.0).filter(|height| !is_right(height)).count() as u64
     }
 
     /// A read of the blocks from `needed` on has failed. Only a gap, damage or retention excuses that.
@@ -77,8 +120,9 @@ impl World {
             (self.process(replica).node.history.clone(), &self.machines[replica.index()]);
         let is_true = match why {
             Unavailable::Expired { oldest } => {
-                needed < *oldest && *oldest == history.extent().oldest
+                needed < *oldest && *oldest <= self.too_old_below(replica)
             }
+            Unavailable::Elsewhere(height) => needed.max(*height) < history.extent().oldest,
             // A block's proof may lie beyond the newest that has been archived.
             Unavailable::Missing(height) => {
                 machine.taint.damaged
@@ -88,6 +132,12 @@ impl World {
             Unavailable::Unreadable(_) => false,
         };
         ensure!(is_true, Durable, "replica {replica} cannot read from block {needed} on: {why}");
+        if matches!(why, Unavailable::Elsewhere(_))
+            && !self.keeps_everything(replica)
+            && self.replicas().any(|id| self.keeps_everything(id))
+        {
+            self.marks.hit(Mark::KeptElsewhere);
+        }
         Ok(())
     }
 }

@@ -61,7 +61,7 @@ impl Segment {
         if let Stage::Unsealed(index) = &self.stage { Some(index) } else { None }
     }
 
-    fn bytes(&self) -> u64 {
+    pub(super) fn bytes(&self) -> u64 {
         let index =
             if let Stage::Sealed { index_bytes, .. } = self.stage { index_bytes } else { 0 };
         u64::from(self.summary.bytes) + index
@@ -78,6 +78,8 @@ pub(super) struct Catalog {
     pub(super) skips: Skips,
     /// This height and all below it are given up. It never falls.
     pub(super) floor: Height,
+    /// The first height that some peer may keep, unless there is no peer.
+    pub(super) kept_elsewhere: Option<Height>,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -90,8 +92,9 @@ impl Catalog {
         self.tip.map_or(held, |tip| tip.height.max(held))
     }
 
-    pub(super) fn expired(&self) -> Unavailable {
-        Unavailable::Expired { oldest: self.floor.next() }
+    pub(super) fn oldest_anywhere(&self) -> Height {
+        let own = self.floor.next();
+        self.kept_elsewhere.map_or(own, |theirs| theirs.clamp(Height(1), own))
     }
 
     /// Where the segment that holds this height is, or would be.
@@ -102,7 +105,10 @@ impl Catalog {
     pub(super) fn segment(&self, height: Height) -> Result<&Segment, Unavailable> {
         match self.segments.get(self.position(height)) {
             Some(segment) if segment.summary.first <= height => Ok(segment),
-            _ if height <= self.floor => Err(self.expired()),
+            _ if height < self.oldest_anywhere() => {
+                Err(Unavailable::Expired { oldest: self.oldest_anywhere() })
+            }
+            _ if height <= self.floor => Err(Unavailable::Elsewhere(height)),
             _ => Err(Unavailable::Missing(height)),
         }
     }

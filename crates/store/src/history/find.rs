@@ -51,7 +51,9 @@ impl<D: Disk> Finder<'_, D> {
                     return self.visit.attempts(&summary, place).map(Some);
                 }
                 Ok((summary, None)) => summary.first.previous(),
-                Err(expired @ Unavailable::Expired { .. }) => return Err(doubt.unwrap_or(expired)),
+                Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
+                    return Err(doubt.unwrap_or(given_up));
+                }
                 Err(error) => {
                     doubt = Some(error);
                     catalog.read().held_below(next).min(next.previous())

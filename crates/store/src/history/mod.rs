@@ -112,10 +112,13 @@ pub enum Unavailable {
     /// The answer depends on a block that this replica does not hold yet. Retryable.
     #[error("this replica does not hold block {0} yet: try again, or try another")]
     Missing(Height),
-    /// The answer depends on a block that is past retention.
+    /// The answer depends on a block that this replica has given up, but another may keep. Retryable.
+    #[error("this replica no longer holds block {0}, but another may: try another")]
+    Elsewhere(Height),
+    /// The answer depends on a block that is past retention, here and at the peers.
     #[error("the history before height {oldest} is past retention")]
     Expired {
-        /// The first height that is still kept.
+        /// The first height that this replica or a peer still keeps.
         oldest: Height,
     },
     /// The operating system refused a read. Retryable.

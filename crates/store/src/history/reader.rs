@@ -27,6 +27,11 @@ impl<D: Disk> HistoryReader<D> {
         self.shared.catalog.read().extent()
     }
 
+    /// The first height that this replica or a peer may keep. A read of all that there is starts here.
+    pub fn oldest_anywhere(&self) -> Height {
+        self.shared.catalog.read().oldest_anywhere()
+    }
+
     /// The last height that is known to be final.
     pub fn newest(&self) -> Height {
         self.shared.catalog.read().newest()

@@ -8,7 +8,12 @@ use std::io;
 
 use kestrel_types::{Header, Height, Timestamp};
 
-use super::{History, Retention, catalog::Catalog, files::Serial, segment::Summary};
+use super::{
+    History, Retention,
+    catalog::{Catalog, Segment},
+    files::Serial,
+    segment::Summary,
+};
 use crate::{Disk, version::Format};
 
 const MANIFEST: &str = "history-manifest";
@@ -36,6 +41,12 @@ pub(super) fn open_floor(disk: &impl Disk) -> io::Result<(Height, String)> {
     Ok((floor, floor_file(named.unwrap_or(floor))))
 }
 
+/// Blocks before this time are too old to keep.
+fn cutoff(retention: Retention, tip: &Header) -> Timestamp {
+    let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
+    Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)))
+}
+
 /// The end of the oldest segment, or of the gap before it, if that is past retention as of `tip`.
 /// Blocks above `snapshot` stay regardless: a replica that starts from that has no other way on.
 fn expired(
@@ -46,8 +57,7 @@ fn expired(
 ) -> Option<Height> {
     let oldest = catalog.segments_from(Height(0)).next()?;
     let Summary { first, last, first_time, last_time, .. } = oldest.summary;
-    let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
-    let cutoff = Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)));
+    let cutoff = cutoff(retention, tip);
     let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
     if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
         Some(last)
@@ -99,6 +109,32 @@ impl<D: Disk> History<D> {
             self.remove_files(serial)?;
         }
         disk.replace(MANIFEST, &FORMAT.encode(&floor))
+    }
+
+    /// Where the history begins that peers may refer their clients to. It has no gap, and leaves out
+    /// the segment that retention takes next. Each replica cuts its own segments, so floors differ by
+    /// that much under the same setting, and clients would otherwise have to search for the lowest.
+    pub fn keeps_from(&self) -> Height {
+        let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
+        let cutoff = catalog.tip.map_or(Timestamp(0), |tip| cutoff(options.retention, &tip));
+        let oldest = catalog.segments_from(Height(0)).next().map_or(0, Segment::bytes);
+        let mut bytes = catalog.extent().bytes + oldest.max(options.segment_bytes_max.into());
+        let mut left_out = catalog.gaps().last().map_or(catalog.floor, |gap| *gap.end());
+        for segment in catalog.segments_from(Height(0)) {
+            let too_large = options.retention.bytes_max.is_some_and(|max| bytes > max);
+            if !too_large && segment.summary.first_time >= cutoff {
+                break;
+            }
+            bytes -= segment.bytes();
+            left_out = left_out.max(segment.summary.last);
+        }
+        left_out.next()
+    }
+
+    /// Takes note of the first height that some peer may keep. Readers call nothing from there on
+    /// expired. `None` says that there is no peer.
+    pub fn set_kept_elsewhere(&self, from: Option<Height>) {
+        self.shared.catalog.write().kept_elsewhere = from;
     }
 
     /// An estimate of the lowest height that retention will keep, once every gap is filled. It takes

@@ -234,8 +234,8 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note
                 bytes += stored.size();
                 blocks.push(stored);
             }
-            Err(Unavailable::Expired { oldest }) if blocks.is_empty() => {
-                return Note::Expired { oldest };
+            Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)) if blocks.is_empty() => {
+                return Note::Expired { oldest: reader.extent().oldest };
             }
             Err(_) if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
             Err(_) => break,
