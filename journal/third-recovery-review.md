@@ -15,3 +15,27 @@ test in `crates/cli/tests/operating`.
 
 What held: copies of history and a chain of backups while their sources were killed and emptied under load (`churn::`), two minutes of chaos at
 10,000 transfers a second, and 3,000 fresh seeds of the simulator.
+
+## Retention that differs between replicas
+
+Each heartbeat now says where its sender's history begins. A replica that has given up a block answers `history missing` if a peer that serves keeps it, and
+`too old` otherwise. The choice is made in one place, the history's catalog, so it covers retries and every read. Backups and statements with no start begin at
+the oldest block of any such peer. No client changed. The options were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Clients ask every replica before they believe `too old` | Every outside client would have to do it, and a backup is never told: its page just starts later. |
+| A replica forwards the read to a peer | It is exact, but needs a second path for every read, with its own limits and timeouts. |
+| Remember the floors of peers that are down | A dead replica's floor stops rising. No old retry would get a final answer until it was replaced. |
+| Compare the exact floors of live peers | Replicas cut their own segments, so floors differ under one setting. The block of an old retry is unknown, so only the one replica with the lowest floor could say `too old`, and under load that one keeps changing. |
+| **Peers that serve offer what their retention is not about to take** | Chosen. Under one setting, nobody offers what another has given up. |
+
+A replica that hears no majority serve, as just after its start, assumes that the others keep everything. A history with a gap offers only what lies above it,
+or a replica that is being rebuilt would seem to keep everything.
+
+**What remains.** While every replica that keeps a block is down, it is `too old`, and a whole backup starts after it and exits with 0. That takes a majority of
+trimmed replicas. A client that can reach only a trimmed replica gets `history missing` until its deadline, and one that retries an old number there moves its
+other transfers to another replica for a while.
+
+**The simulator** leaves the retention to one replica or a few in a third of the seeds that have one. At any time, `too old` needs a majority that have a retention or
+have lacked history. Once all is healed, each replica must refer elsewhere for exactly those blocks that a replica without a retention keeps.

@@ -165,12 +165,7 @@ impl Site {
 
     /// Whether this replica still has the record of the first payment.
     async fn remembers(&self, id: ReplicaId) -> Result<bool> {
-        let client = client(&self.cluster)?.pinned(id);
-        match client.status(1, Seq(1), Freshness::Linearizable).await {
-            Ok(recorded) => Ok(recorded.is_some()),
-            Err(kestrel_client::Error::TooOld) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
+        uneven_retention::remembers(&self.cluster, id, 1).await
     }
 }
 

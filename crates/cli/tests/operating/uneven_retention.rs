@@ -1,6 +1,9 @@
 //! One disk was full and was freed by a retention. "The other replicas still answer for those blocks."
 
-use kestrel_types::{Place, Seq, TEXT_BYTES_MAX};
+use anyhow::{Context, anyhow};
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_client::Error;
+use kestrel_types::{Height, Place, Seq, TEXT_BYTES_MAX};
 use kestrel_wan::Delays;
 
 use super::*;
@@ -21,6 +24,34 @@ pub(super) async fn fill_a_segment(cluster: &Cluster, number: u64) -> Result<()>
     Ok(())
 }
 
+/// Whether this replica has the record of a client's first payment. If not, it must say that it has
+/// given the block up, and refer to the others.
+pub(super) async fn remembers(cluster: &Cluster, id: ReplicaId, number: u64) -> Result<bool> {
+    let direct = cluster.direct(id, &cluster.key(MemberId(1))?)?;
+    let ask = || async {
+        let problem = match direct.status(number, Seq(1), None).await {
+            Ok((found, _)) => return Some(found.map(|_| true).context("the number is unused")),
+            Err(status) => Problem::from_status(&status)?,
+        };
+        match problem.code {
+            ProblemCode::HistoryMissing if problem.detail.contains("no longer holds") => {
+                Some(Ok(false))
+            }
+            code if code.is_retryable() => None,
+            _ => Some(Err(anyhow!("replica {id} said {problem:?}"))),
+        }
+    };
+    eventually(ask).await.context("it neither answers nor refers to the others")?
+}
+
+async fn trim(cluster: &Cluster, id: ReplicaId) -> Result<()> {
+    cluster.set(id, "storage.retention_mib=16");
+    restart_in_turn(cluster, [id]).await?;
+    let is_trimmed = || async { remembers(cluster, id, 7).await.ok().filter(|kept| !kept) };
+    eventually(is_trimmed).await.expect("it is trimmed");
+    Ok(())
+}
+
 /// Leaves a backup of the first payment in `earlier`, and the profile of the trimmed replica's site
 /// in `cluster.toml`.
 async fn with_one_replica_trimmed() -> Result<Cluster> {
@@ -31,13 +62,9 @@ async fn with_one_replica_trimmed() -> Result<Cluster> {
     fill_a_segment(&cluster, 1).await?;
     pay_a_while(&cluster).await?;
     cluster.whole().await?;
-    cluster.set(TRIMMED, "storage.retention_mib=16");
-    restart_in_turn(&cluster, [TRIMMED]).await?;
-    let status = async |id| {
-        anyhow::Ok(client(&cluster)?.pinned(id).status(7, Seq(1), Freshness::Linearizable).await)
-    };
-    eventually(|| async { status(TRIMMED).await.ok()?.err() }).await.expect("it is trimmed");
-    assert!(status(ReplicaId(1)).await??.is_some());
+    trim(&cluster, TRIMMED).await?;
+    let untrimmed = client(&cluster)?.pinned(ReplicaId(1));
+    assert!(untrimmed.status(7, Seq(1), Freshness::Linearizable).await?.is_some());
     fs::write(cluster.dir().join("cluster.toml"), cluster.profile_at(TRIMMED.index()).to_toml())?;
     Ok(cluster)
 }
@@ -68,5 +95,60 @@ async fn a_member_is_not_told_too_old_of_a_payment_that_six_replicas_keep() -> R
         bank.feed(Place::default()).next().await.map(drop),
     ];
     assert_eq!(answers, [const { Ok(()) }; 3]);
+    Ok(())
+}
+
+/// Sends the first payment again, and reads it by its status, its statement and the feed.
+async fn ask_for_the_first_payment(bank: &Client) -> [Result<(), Error>; 4] {
+    let fresh = Freshness::Linearizable;
+    let whole = Period { from_height: Some(Height(1)), ..Period::default() };
+    [
+        bank.submit(7, Seq(1), one_cent()).await.map(drop),
+        bank.status(7, Seq(1), fresh).await.map(drop),
+        bank.statement(PAYER, whole, fresh).await.map(drop),
+        bank.feed(Place::default()).next().await.map(drop),
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_load_a_payment_is_too_old_only_while_no_replica_that_keeps_it_serves() -> Result<()>
+{
+    let cluster = with_one_replica_trimmed().await?;
+    let (load, keepers) = (Load::start(&cluster).await?, [4, 5, 6].map(ReplicaId));
+    for id in [1, 2, 3] {
+        trim(&cluster, ReplicaId(id)).await?;
+    }
+    let bank = client(&cluster)?;
+    for id in keepers {
+        assert_eq!(
+            ask_for_the_first_payment(&bank).await,
+            [const { Ok(()) }; 4],
+            "before {id} dies"
+        );
+        cluster.kill(id);
+    }
+    // Each says so itself, so no client has to search for the lowest floor.
+    for id in cluster.running() {
+        let answers = ask_for_the_first_payment(&client(&cluster)?.pinned(id)).await;
+        assert_eq!(answers, [const { Err(Error::TooOld) }; 4], "at {id}");
+    }
+    cluster.start(keepers[2])?;
+    cluster.serving(keepers[2]).await?;
+    for id in cluster.running() {
+        eventually(|| async { remembers(&cluster, id, 7).await.ok() })
+            .await
+            .expect("it hears of it");
+    }
+    assert_eq!(ask_for_the_first_payment(&client(&cluster)?).await, [const { Ok(()) }; 4]);
+    load.finish().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_with_no_start_begins_where_the_longest_history_does() -> Result<()> {
+    let cluster = with_one_replica_trimmed().await?;
+    let bank = client(&cluster)?;
+    bank.ready().await?;
+    let page = bank.statement(PAYEE, Period::default(), Freshness::Linearizable).await?;
+    assert_eq!(page.value.opening_balance.0, 0);
     Ok(())
 }

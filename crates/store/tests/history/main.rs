@@ -293,6 +293,34 @@ fn retention_by_age_keeps_the_period_and_gives_up_gaps_before_it() {
     }
 }
 
+/// Whatever one has given up, no other offers, wherever their segments were cut.
+#[test]
+fn histories_with_the_same_retention_do_not_refer_to_each_other() {
+    let chain = Chain::random(6, 400);
+    let age = Duration::from_micros(chain.header(300).time.0 - chain.header(200).time.0);
+    for (bytes_max, age_max) in [(Some(40_000), None), (None, Some(age))] {
+        let mut histories = [5, 7, 11].map(|segment_blocks_max| {
+            let (retention, segment_bytes_max) = (Retention { bytes_max, age_max }, 16 << 10);
+            let options =
+                HistoryOptions { retention, segment_blocks_max, segment_bytes_max, ..options(0) };
+            History::open(SimDisk::new(), options).unwrap()
+        });
+        for height in 1..=400 {
+            for history in &mut histories {
+                append(history, &chain, [height]).unwrap();
+                history.expire(Height(u64::MAX)).unwrap();
+            }
+            let oldest = histories.iter().map(|it| it.reader().extent().oldest).max();
+            assert!(histories.iter().map(History::keeps_from).min() >= oldest, "at {height}");
+        }
+        for history in histories {
+            assert!(
+                history.reader().extent().oldest > Height(1) && history.keeps_from() < Height(400)
+            );
+        }
+    }
+}
+
 #[test]
 fn an_unknown_version_is_refused() {
     let (disk, mut manifest) = (SimDisk::new(), Vec::new());
