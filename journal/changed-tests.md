@@ -195,5 +195,5 @@ bounded, a refusal of any other member fails the test too.
 | In `a_lost_majority_goes_on_once_all_are_told_…`, both lost disks hold a block, where one was empty and one held a generation. The order is given again | An empty disk follows a timeline untold, and an order now allows only one round | Nothing may serve before all are told. New: an order for other lives does nothing | A second engineer, who found it unrecorded: as strict in what it demands. It no longer has an empty disk, which only the tests on real processes now cover |
 | `the_loss_of_any_one_layer…` expects height 66 and not 63, and `the_newest_snapshot_comes_from…` goes on from 25 and not 22. `an_interrupted_recovery…` follows whichever advice it is given | A start now finds the last certificate in the history, where it had only the log's, which is written lazily. The third answers its review | The first demands more. The second has the same snapshots and assertions | A second engineer: 66 is all that was settled, so the first is stricter, and the second keeps its assertions. The third now follows the advice where it used to wipe the survivor regardless, and demands the same balance. It also gained a sleep of 3 s that this row omits, and timing picks its branch, so one run covers only one of the two. |
 | `uneven_retention::` and `full_disk::` find that a replica is trimmed by one call that must say `history missing` and "no longer holds". They used a client pinned to it, and took any error or `too old` | [`too old` from that replica was the defect](third-recovery-review.md#retention-that-differs-between-replicas). A pinned client now retries until its deadline, which is also the limit of the wait | Workloads, limits and the tests' own assertions are the same. The probe accepts one answer only | Not yet reviewed. |
-| `a_repeat_gets_the_first_outcome_or_says_why_not` tells the archive that no peer keeps more before it expects `too old` | A replica that has heard no peer must not say it | Two cases were added: a peer keeps one block more, and no peer was heard | Not yet reviewed. |
+| `a_repeat_gets_the_first_outcome_or_says_why_not` tells the archive that no peer keeps more before it expects `too old` | A replica that has heard no peer must not say it | Two cases were added: a peer keeps one block more, and no peer was heard. The first form wrongly took the oldest block to be 70, which the tick drops; it now reads it | Not yet reviewed. |
 | In a third of the simulator's seeds with a retention, only some replicas have it. Heartbeats and workers carry floors, so schedules move. A read may fail as "kept elsewhere", and `too old` may name a height below the replica's own floor | All replicas had the same retention, and one floor excused `too old` | `too old` needs all that it did, and a majority too. "Kept elsewhere" needs a block below the floor, and counts as given up where "expired" did. Both must be exact once all is healed | Not yet reviewed. |

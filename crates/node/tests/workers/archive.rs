@@ -312,19 +312,20 @@ fn a_repeat_gets_the_first_outcome_or_says_why_not() {
         Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
     };
     let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let expired = |kept_elsewhere: Option<u64>| {
+    let expired = |peer_keeps_more: Option<u64>| {
         let mut archive = Archive::with(HistoryOptions { retention, ..options() }, 70..=99);
         archive.send(ArchiveJob::Tick(Tick { now: TICK, peers: Vec::new() }));
-        if let Some(from) = kept_elsewhere {
-            archive.send(ArchiveJob::KeptElsewhere(Height(from)));
+        if let Some(blocks) = peer_keeps_more {
+            let oldest = archive.reader.extent().oldest;
+            archive.send(ArchiveJob::KeptElsewhere(Height(oldest.0 - blocks)));
         }
         archive
     };
     let cases = [
         (Archive::holding((1..=9).chain(50..=99)), settled(5, 0)),
         (Archive::holding(50..=99), Answer::HistoryMissing),
-        (expired(Some(70)), Answer::TooOld),
-        (expired(Some(69)), Answer::HistoryMissing),
+        (expired(Some(0)), Answer::TooOld),
+        (expired(Some(1)), Answer::HistoryMissing),
         (expired(None), Answer::HistoryMissing),
     ];
     for (mut archive, oldest) in cases {
