@@ -113,3 +113,4 @@ prototypes that came before the first commit.
 | [Signed blocks under a snapshot](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
 | [Copying history](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. |
+| [A third review of recovery](third-recovery-review.md) | What members are told after a lost majority, and retention that differs between replicas. |

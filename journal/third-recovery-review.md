@@ -16,6 +16,8 @@ test in `crates/cli/tests/operating`.
 What held: copies of history and a chain of backups while their sources were killed and emptied under load (`churn::`), two minutes of chaos at
 10,000 transfers a second, and 3,000 fresh seeds of the simulator.
 
+`recover` now names the height that is final on some disk, and its advice excepts refusals and lists retirements. A marker that cannot be written is done without.
+The genesis counts as a snapshot for retention, and the runbook names the service's setting.
 ## Retention that differs between replicas
 
 Each heartbeat now says where its sender's history begins. A replica that has given up a block answers `history missing` if a peer that serves keeps it, and

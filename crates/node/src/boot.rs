@@ -52,12 +52,15 @@ pub fn boot<D: Disk>(
         header.require_rules(supported_rules)?;
     }
     // A build that can read no file at all must not go on to take the log for damaged.
-    let first_state = Cell::new(store.kept().next().is_none().then(&genesis).transpose()?);
+    let first_state = store.kept().next().is_none().then(&genesis).transpose()?;
+    let founding = first_state.as_ref().map(|ledger| *ledger.final_header());
+    let first_state = Cell::new(first_state);
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(&config, &options, newest);
     let scanned = Log::scan(&disk, &life)?;
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
+    let newest = newest.or(founding.as_ref().filter(|it| it.cluster == options.cluster));
     let mut history = History::open_at(disk.clone(), options.history, newest)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;

@@ -39,7 +39,7 @@ pub(crate) struct Args {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
     dir: PathBuf,
-    /// Give up all that is above this height, which must be the one that the command has shown.
+    /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
     /// How long to wait for the cluster to serve, in seconds.
@@ -59,7 +59,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                           transfers do not settle, `kestrel status` says why."
             .into(),
         Plan::Branch { best, first_term, parent } => {
-            let height = disks[best.index()].log_end.height;
+            let height = kept_for_sure(&disks);
             summary["continue_from"] = height.0.into();
             let Some(confirmed) = args.continue_from else {
                 let text = format!("{table}\n\n{}", proposal(&disks, best, &args));
@@ -67,25 +67,29 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             };
             ensure!(
                 confirmed == height,
-                "the best log ends at height {height}, and not at {confirmed}, so nothing was \
+                "these disks are final up to height {height}, and not {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
             let timeline = Timeline { first_term, id: rand::random(), parent };
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
-            let disputed = disks.iter().filter_map(|disk| disk.disputed);
-            aftermath(disputed.map(Height::previous).fold(height, Ord::min))
+            aftermath(height)
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
 }
 
+/// The best log may go on above this, but the lost disks may have settled other blocks there.
+fn kept_for_sure(disks: &[Disk]) -> Height {
+    disks.iter().map(|disk| disk.final_height).max().unwrap_or_default()
+}
+
 fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
-    let height = disks[best.index()].log_end.height;
+    let (height, end) = (kept_for_sure(disks), disks[best.index()].log_end.height);
     let certified = disks.iter().map(|disk| disk.certified).max().unwrap_or_default();
     let disputed = disks.iter().filter_map(|disk| disk.disputed).min();
     let lost = disks.iter().filter(|disk| disk.is_lost).count();
-    let loss = match certified.above(height) {
+    let loss = match certified.above(end) {
         0 if lost < quorum(disks.len()) => "A majority of the disks are kept, so no block is lost.".into(),
         0 => "A majority of the disks are lost. No disk knows of a later block, but the lost disks may \
               have certified some by themselves. Their transfers would be lost, although members \
@@ -103,10 +107,12 @@ fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
         )
     });
     format!(
-        "The best log is that of replica {best}, and all that it holds up to height {height} would \
-         be kept. {loss}{dispute}\n\n\
+        "All up to height {height} is final, and would be kept. So would the rest of the best log, \
+         that of replica {best}, which ends at height {end}. {loss}{dispute}\n\n\
          Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
-         a backup goes beyond height {height}, restore that instead. Otherwise run:\n\n    \
+         a backup goes beyond height {height}, it may hold more: consider restoring that instead. If \
+         you have lately revoked a key, frozen an account, suspended a member or retired a client, \
+         keep the members out until you have done that again. Otherwise run:\n\n    \
          kestrel recover --dir {} --continue-from {height}",
         args.dir.display()
     )
@@ -114,10 +120,11 @@ fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
 
 fn aftermath(height: Height) -> String {
     format!(
-        "The cluster serves again, and has kept all up to height {height}. Tell every member that \
-         height. A request that was answered above it must be sent again under the same number, and \
-         a receipt, read token or feed cursor above it is void. Do again any key revocation or freeze \
-         that came after it."
+        "The cluster serves again, and has kept all up to height {height}. First do again whatever \
+         you did after that: revoke, freeze, suspend and retire. Then tell every member that height. \
+         What had settled above it, or had no answer, must be sent again under the same number. What \
+         was refused must not be, if it has since been replaced: both could be paid. A receipt, read \
+         token or feed cursor above that height is void."
     )
 }
 

@@ -222,7 +222,14 @@ impl<D: Disk> Log<D> {
     pub fn trust(&mut self) -> io::Result<()> {
         self.accept()?;
         self.provenance = Provenance::Witnessed;
-        if self.witness.is_kept() { Ok(()) } else { self.witness.begin(self.mark()) }
+        if !self.witness.is_kept()
+            && let Err(error) = self.witness.begin(self.mark())
+        {
+            // The marker only saves time, but an old one must not stay behind.
+            tracing::warn!(%error, "cannot write the boot marker: the next start counts as a reboot");
+            self.witness.delete()?;
+        }
+        Ok(())
     }
 
     /// Gives up the segments that hold only blocks below `height`. The block at `height` stays, as
