@@ -11,6 +11,7 @@ use parking_lot::RwLockReadGuard;
 use crate::{
     digest::Forest,
     rows::{KeyRow, MemberRow, PositionRow, RangeRow, RetirementRow},
+    stages::Hasher,
     state::{ACCOUNTS, State},
     storage::{AnyTable, Row, Slot, Table},
 };
@@ -75,16 +76,16 @@ pub struct OpenHold {
 pub struct FinalState<'a> {
     header: &'a Header,
     state: RwLockReadGuard<'a, State>,
-    forest: &'a Forest,
+    hasher: &'a Hasher,
 }
 
 impl<'a> FinalState<'a> {
     pub(crate) fn new(
         header: &'a Header,
         state: RwLockReadGuard<'a, State>,
-        forest: &'a Forest,
+        hasher: &'a Hasher,
     ) -> Self {
-        Self { header, state, forest }
+        Self { header, state, hasher }
     }
 
     /// The header of that block.
@@ -195,16 +196,18 @@ impl<'a> FinalState<'a> {
     }
 
     /// Proves an account. `None` if there is none, or if `finality` is not about this very state.
+    /// It waits for the blocks that are being hashed.
     pub fn prove_balance(&self, id: AccountId, finality: &Finality) -> Option<BalanceProof> {
         let slot = self.state.account(id).filter(|_| finality.header == *self.header)?;
         let account = self.state.accounts.final_row(slot)?;
-        let Forest { charter, trees } = self.forest;
+        let forest = self.hasher.forest();
+        let Forest { charter, trees } = &*forest;
         let lens = self.state.tables().map(AnyTable::final_len);
         Some(BalanceProof {
             account: account.view(),
             blind: charter.blind(account),
             path: trees[ACCOUNTS].final_path(slot),
-            rest: charter.rest(lens, self.forest.final_roots()),
+            rest: charter.rest(lens, forest.final_roots()),
             finality: finality.clone(),
         })
     }

@@ -1,7 +1,7 @@
 //! Sharing work among threads, but only as many as it pays for.
 
 use parking_lot::Mutex;
-use rayon::{ScopeFifo, ThreadPool, ThreadPoolBuilder, prelude::*};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// More than one, so that a thread that comes late leaves its share to the others.
 const PIECES_A_LANE: usize = 3;
@@ -16,6 +16,18 @@ impl Pool {
         let builder = ThreadPoolBuilder::new().num_threads(threads);
         let start = || builder.thread_name(|nth| format!("ledger-{nth}")).build().ok();
         Self((threads > 1).then(start).flatten())
+    }
+
+    pub(crate) fn has_threads(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Has one of its threads do `work`, or does it at once if it has none.
+    pub(crate) fn spawn(&self, work: impl FnOnce(Lanes) + Send + 'static) {
+        match &self.0 {
+            Some(pool) => pool.spawn_fifo(|| work(Lanes(rayon::current_num_threads()))),
+            None => work(Lanes::ONE),
+        }
     }
 
     /// Does `work`, cut up for at most `threads_max` threads.
@@ -40,6 +52,10 @@ pub struct Lanes(usize);
 impl Lanes {
     pub(crate) const ONE: Self = Self(1);
 
+    pub(crate) fn at_most(self, threads: usize) -> Self {
+        Self(self.0.min(threads).max(1))
+    }
+
     /// The length of the pieces to cut `items` into: a few for each lane, but none under `grain`.
     pub fn piece(self, items: usize, grain: usize) -> usize {
         let pieces_max = if self.0 == 1 { 1 } else { PIECES_A_LANE * self.0 };
@@ -53,11 +69,14 @@ impl Lanes {
         pieces: impl ExactSizeIterator<Item = T> + Send,
         work: impl Fn(T) + Send + Sync,
     ) {
-        let lanes = Self(self.0.min(pieces.len()).max(1));
+        let Self(threads) = self.at_most(pieces.len());
         let queue = Mutex::new(pieces);
         let drain = || std::iter::from_fn(|| queue.lock().next()).for_each(&work);
-        lanes.scope(|tasks| {
-            (1..lanes.0).for_each(|_| tasks.spawn(drain));
+        if threads == 1 {
+            return drain();
+        }
+        rayon::in_place_scope_fifo(|scope| {
+            (1..threads).for_each(|_| scope.spawn_fifo(|_| drain()));
             drain();
         });
     }
@@ -78,15 +97,6 @@ impl Lanes {
         }
     }
 
-    /// Does `work` on this thread, and returns once all the tasks that it started have ended.
-    pub(crate) fn scope<'scope>(self, work: impl FnOnce(Tasks<'_, 'scope>)) {
-        if self.0 == 1 {
-            work(Tasks(None));
-        } else {
-            rayon::in_place_scope_fifo(|scope| work(Tasks(Some(scope))));
-        }
-    }
-
     /// Does both: `here` on this thread, and `aside` on another if one is free.
     pub(crate) fn join<A: Send, B: Send>(
         self,
@@ -94,25 +104,5 @@ impl Lanes {
         aside: impl FnOnce() -> B + Send,
     ) -> (A, B) {
         if self.0 == 1 { (here(), aside()) } else { rayon::join(here, aside) }
-    }
-}
-
-/// Starts tasks within a [`Lanes::scope`].
-pub(crate) struct Tasks<'a, 'scope>(Option<&'a ScopeFifo<'scope>>);
-
-impl<'scope> Tasks<'_, 'scope> {
-    /// Has another thread do `task`, or with one lane does it at once.
-    pub(crate) fn spawn(&self, task: impl FnOnce() + Send + 'scope) {
-        match self.0 {
-            Some(scope) => scope.spawn_fifo(|_| task()),
-            None => task(),
-        }
-    }
-
-    /// Has another thread do `task`, or with one lane leaves it undone.
-    pub(crate) fn offer(&self, task: impl FnOnce() + Send + 'scope) {
-        if self.0.is_some() {
-            self.spawn(task);
-        }
     }
 }

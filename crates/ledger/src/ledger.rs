@@ -1,22 +1,27 @@
 //! The chain of speculative blocks above the final state.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, mpsc},
+};
 
 use kestrel_types::{
-    Block, ClusterId, Digest, Effect, Executed, Header, Height, RulesSet, UpgradeNeeded,
+    Block, ClusterId, Currencies, Digest, Effect, Executed, Header, Height, RulesSet, UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
 use crate::{
-    Checkpoint, FinalState,
+    Checkpoint, FinalState, Limits, QueuedBlock,
     checkpoint::Intervals,
     digest::Forest,
-    execute::{Prepared, execute},
-    lanes::{Lanes, Pool},
+    lanes::Pool,
     rules::{Openings, Rules},
-    stages::{Stages, threads_worth_waking},
+    stages::{Applied, Hasher, Prepared, StateChange, THREAD_BYTES_MIN, Task, apply::execute},
     state::State,
 };
+
+/// Blocks are prepared this far ahead of the one that is being applied, and one block further.
+const AHEAD_BYTES_MAX: usize = 128 << 10;
 
 /// How a ledger runs. None of it bears on any result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,61 +38,82 @@ impl Default for Options {
 
 /// A final state, and a chain of speculative blocks on top of it that can be undone.
 pub struct Ledger {
-    /// The last final header, then that of each speculative block.
-    headers: VecDeque<Header>,
+    final_header: Header,
+    /// The header of the newest block that the tables have taken. Its digests may be missing.
+    applied: Header,
     /// Shared with checkpoints, which lock it only to copy a chunk.
     state: Arc<RwLock<State>>,
-    forest: Forest,
+    limits: Limits,
+    hasher: Arc<Hasher>,
     intervals: Intervals,
     openings: Openings,
-    pool: Pool,
+    pub(crate) pool: Arc<Pool>,
 }
+
+/// Decides a block's requests. Only an experiment brings its own.
+pub(crate) trait Executor: Fn(&mut Rules<'_>, &Prepared) -> Vec<Effect> {}
+
+impl<T: Fn(&mut Rules<'_>, &Prepared) -> Vec<Effect>> Executor for T {}
 
 impl Ledger {
     pub(crate) fn new(header: Header, state: State, forest: Forest, pool: Pool) -> Self {
-        let (state, openings) = (Arc::new(RwLock::new(state)), Openings::default());
-        let intervals = Intervals::starting_at(header.height);
-        Self { headers: [header].into(), state, forest, intervals, openings, pool }
+        Self {
+            final_header: header,
+            applied: header,
+            state: Arc::new(RwLock::new(state)),
+            limits: forest.charter.limits,
+            hasher: Hasher::new(header, forest),
+            intervals: Intervals::starting_at(header.height),
+            openings: Openings::default(),
+            pool: Arc::new(pool),
+        }
     }
 
     /// Runs differently from now on.
     pub fn set_options(&mut self, options: Options) {
-        self.pool = Pool::new(options.threads);
+        self.pool = Arc::new(Pool::new(options.threads));
     }
 
-    /// The header of the newest block, which may be speculative.
-    pub fn tip(&self) -> &Header {
-        &self.headers[self.headers.len() - 1]
+    /// The header of the newest block, which may be speculative. This waits until every block has
+    /// been hashed and reported.
+    pub fn tip(&self) -> Header {
+        self.hasher.header(self.applied.height)
     }
 
     /// The header of the last final block.
     pub fn final_header(&self) -> &Header {
-        &self.headers[0]
+        &self.final_header
     }
 
-    /// Executes blocks speculatively, each under the rules that its parent names, for as long as
-    /// those are among `supported_rules`. Nothing else in their bytes can make it stop short.
+    /// Applies a block speculatively, under the rules that its parent names, unless those are not
+    /// among `supported_rules`. Nothing else in its bytes can make it fail.
+    ///
+    /// Other threads may prepare the `upcoming` blocks meanwhile, and may still be hashing this one
+    /// when the call returns. Results are reported in order, on whichever thread has them first.
     ///
     /// # Panics
     ///
-    /// If it can go on from the [`tip`](Self::tip), and their heights do not follow that one by one.
-    pub fn execute_while_supported(
+    /// If it can go on, and the block's height is not the next.
+    pub fn apply<'a>(
         &mut self,
-        blocks: &[Block],
+        block: QueuedBlock,
+        upcoming: impl Iterator<Item = &'a mut QueuedBlock>,
         supported_rules: RulesSet,
-    ) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, supported_rules, |rules, block, _| execute(rules, block))
+        report: impl FnOnce(Arc<Executed>) + Send + 'static,
+    ) -> Result<(), UpgradeNeeded> {
+        self.applied.require_rules(supported_rules)?;
+        self.stream(block, upcoming, None, execute, report);
+        Ok(())
     }
 
-    /// The same for blocks that are known to be final, so that it is an error if any of them
-    /// activates other rules.
+    /// Applies blocks, and waits for their results. They are known to be final, so it is an error
+    /// if any of them activates rules that are not among `supported_rules`.
     pub fn try_execute(
         &mut self,
         blocks: &[Block],
         supported_rules: RulesSet,
     ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
-        let executed = self.execute_while_supported(blocks, supported_rules);
-        self.tip().require_rules(supported_rules).map(|()| executed)
+        self.execute_by(blocks, &[], supported_rules, execute)
     }
 
     /// [`try_execute`](Self::try_execute) for tests and benchmarks, which make their own blocks.
@@ -104,7 +130,7 @@ impl Ledger {
     ///
     /// The states are taken on trust, which saves most of the hashing. All else is computed, so if
     /// the last header is the certified one, then so is each that it chains to, and so is the state.
-    /// If it is not, the ledger must be thrown away.
+    /// If it is not, or if this fails, the ledger must be thrown away.
     ///
     /// # Panics
     ///
@@ -116,55 +142,89 @@ impl Ledger {
         states: &[Digest],
         supported_rules: RulesSet,
     ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
-        assert_eq!(self.headers.len(), 1, "no block is speculative");
+        assert_eq!(self.applied.height, self.final_header.height, "no block is speculative");
         assert_eq!(blocks.len(), states.len() + 1, "only the last state is computed");
-        let mut executed = Vec::new();
-        while executed.len() < blocks.len() {
-            let (blocks, states) = (&blocks[executed.len()..], &states[executed.len()..]);
-            executed.extend(self.run(blocks, states, |rules, block, _| execute(rules, block)));
-            self.headers[0] = executed[executed.len() - 1].header;
-            self.state.write().tables_mut().into_iter().for_each(|table| table.finalize());
-            self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
-            self.tip().require_rules(supported_rules)?;
-        }
+        let executed = self.execute_by(blocks, states, supported_rules, execute)?;
+        self.finalize_changes(self.applied.height, 1);
         Ok(executed)
     }
 
     pub(crate) fn execute_by(
         &mut self,
         blocks: &[Block],
+        trusted: &[Digest],
         supported_rules: RulesSet,
-        executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
-    ) -> Vec<Arc<Executed>> {
-        let mut executed = Vec::new();
-        while executed.len() < blocks.len() && self.tip().require_rules(supported_rules).is_ok() {
-            let run = self.run(&blocks[executed.len()..], &[], &executor);
-            self.headers.extend(run.iter().map(|executed| executed.header));
-            executed.extend(run);
+        executor: impl Executor,
+    ) -> Result<Vec<Arc<Executed>>, UpgradeNeeded> {
+        let mut queue = VecDeque::from_iter(blocks.iter().cloned().map(QueuedBlock::from));
+        let (mut trusted, (sender, results)) = (trusted.iter().copied(), mpsc::channel());
+        while let Some(block) = queue.pop_front() {
+            self.applied.require_rules(supported_rules)?;
+            let sender = sender.clone();
+            let report = move |executed| _ = sender.send(executed);
+            self.stream(block, queue.iter_mut(), trusted.next(), &executor, report);
         }
-        executed
+        self.tip().require_rules(supported_rules).map(|()| results.try_iter().collect())
     }
 
-    /// Executes at least the first of the blocks, and none that follows an activation.
-    fn run(
+    /// Takes one block through the stages. The digest of its state is computed unless it is `trusted`.
+    fn stream<'a>(
         &mut self,
-        blocks: &[Block],
-        trusted: &[Digest],
-        executor: impl Fn(&mut Rules<'_>, &Prepared, Lanes) -> Vec<Effect> + Sync,
-    ) -> Vec<Arc<Executed>> {
-        let parent = *self.tip();
-        let heights = (parent.height.0 + 1..).map(Height).take(blocks.len());
-        assert!(blocks.iter().map(|block| block.id.height).eq(heights), "blocks follow the tip");
-        assert!(
-            RulesSet::KNOWN.contains(parent.next_rules),
-            "no block is executed under unknown rules"
-        );
+        block: QueuedBlock,
+        upcoming: impl Iterator<Item = &'a mut QueuedBlock>,
+        trusted: Option<Digest>,
+        executor: impl Executor,
+        report: impl FnOnce(Arc<Executed>) + Send + 'static,
+    ) {
+        assert_eq!(block.height(), self.applied.height.next(), "a block follows the last");
+        let (rules, mut bytes) = (self.applied.next_rules, 0);
+        let upcoming = Vec::from_iter(upcoming.take_while(|next| {
+            bytes += next.bytes();
+            bytes - next.bytes() < AHEAD_BYTES_MAX
+        }));
+        let is_shared = self.pool.has_threads() && block.bytes() + bytes >= THREAD_BYTES_MIN;
+        let index = self.state.read().accounts.slots().directory().clone();
+        if is_shared {
+            upcoming.into_iter().for_each(|next| next.prepare_ahead(rules, &index, &self.pool));
+        }
 
-        let Self { state, forest, openings, pool, .. } = self;
-        let stages = Stages { state, forest, openings, trusted };
-        let threads = threads_worth_waking(blocks);
-        let executed = pool.run(threads, |lanes| stages.run(parent, blocks, &executor, lanes));
-        executed.into_iter().map(Arc::new).collect()
+        let (block, prepared) = block.prepare(rules, &index);
+        let executed = self.decide(block, prepared, executor);
+        let state = trusted.map(StateChange::Trusted).unwrap_or_else(|| {
+            let committed = self.state.write().tables_mut().map(|table| table.commit());
+            StateChange::Rows(Task::new(|| committed.map(|changes| changes())))
+        });
+        self.hasher.push(Applied::new(executed, state, report), is_shared.then_some(&self.pool));
+    }
+
+    /// Changes the tables. The header of the result lacks its digests.
+    fn decide(&mut self, block: Block, prepared: Prepared, executor: impl Executor) -> Executed {
+        let (parent, body) = (self.applied, &prepared.body);
+        let time = parent.time.max(body.time);
+        let mut rules = Rules {
+            state: &mut self.state.write(),
+            limits: self.limits,
+            version: parent.next_rules,
+            next_version: parent.next_rules,
+            support: &body.support,
+            now: time,
+            holds_from: time.max(body.holds_from),
+            openings: &mut self.openings,
+            currencies: Currencies::default(),
+        };
+        rules.expire_holds();
+        let effects = executor(&mut rules, &prepared);
+        self.applied = Header {
+            rules: rules.version,
+            next_rules: rules.next_version,
+            term: block.id.term,
+            height: block.id.height,
+            time,
+            requests_total: parent.requests_total + effects.len() as u64,
+            ..parent
+        };
+        let (currencies, openings) = (rules.currencies, rules.openings.take());
+        Executed { block, body: prepared.body, header: self.applied, effects, currencies, openings }
     }
 
     /// Undoes every block above `height`.
@@ -174,12 +234,11 @@ impl Ledger {
     /// If that would undo a final block.
     pub fn rollback(&mut self, height: Height) {
         assert!(height >= self.final_header().height, "a final block is never undone");
-        let mut state = self.state.write();
         for _ in 0..self.tip().height.above(height) {
-            self.headers.pop_back();
-            state.tables_mut().into_iter().for_each(|table| table.undo());
-            self.forest.trees.iter_mut().for_each(|tree| tree.undo());
+            self.state.write().tables_mut().into_iter().for_each(|table| table.undo());
+            self.hasher.undo();
         }
+        self.applied = self.hasher.header(height.min(self.applied.height));
     }
 
     /// Makes every block up to `height` final.
@@ -188,25 +247,31 @@ impl Ledger {
     ///
     /// If `height` is above the [`tip`](Self::tip).
     pub fn finalize(&mut self, height: Height) {
-        assert!(height <= self.tip().height, "only an executed block becomes final");
-        let mut state = self.state.write();
-        for _ in 0..height.above(self.final_header().height) {
-            self.headers.pop_front();
-            state.tables_mut().into_iter().for_each(|table| table.finalize());
-            self.forest.trees.iter_mut().for_each(|tree| tree.finalize());
+        assert!(height <= self.applied.height, "only an executed block becomes final");
+        if height > self.final_header.height {
+            self.finalize_changes(height, height.above(self.final_header.height));
+        }
+    }
+
+    /// To the tables and trees, `height` is this many changes above the final state.
+    fn finalize_changes(&mut self, height: Height, changes: u64) {
+        self.final_header = self.hasher.header(height);
+        self.hasher.finalize(height, changes);
+        for table in self.state.write().tables_mut() {
+            (0..changes).for_each(|_| table.finalize());
         }
     }
 
     /// The state after the last final block.
     pub fn final_state(&self) -> FinalState<'_> {
-        FinalState::new(self.final_header(), self.state.read(), &self.forest)
+        FinalState::new(self.final_header(), self.state.read(), &self.hasher)
     }
 
     /// The state after the last final block, to be read at leisure and on any thread.
     ///
     /// It copies no table. While it lives, it keeps the old value of each row that changes.
     pub fn checkpoint(&mut self) -> Checkpoint {
-        Checkpoint::new(*self.final_header(), &self.state, &self.forest, &mut self.intervals)
+        Checkpoint::new(self.final_header, &self.state, &self.hasher.forest(), &mut self.intervals)
     }
 
     /// How many of its checkpoints, and clones of them, are alive.
@@ -222,7 +287,9 @@ impl Ledger {
         self.rollback(last.height);
         let (height, requests_root) = (last.height.next(), Digest::default());
         let (rules, parent) = (last.next_rules, last.hash());
-        self.headers[0] = Header { cluster, rules, height, parent, requests_root, ..last };
+        let first = Header { cluster, rules, height, parent, requests_root, ..last };
+        self.hasher.restart(first);
+        (self.final_header, self.applied) = (first, first);
         self
     }
 }

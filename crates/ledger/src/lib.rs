@@ -1,15 +1,14 @@
 //! The deterministic state machine. It does no IO and reads no clock.
 //!
 //! A [`Ledger`] holds a final state and a chain of speculative blocks on top of it.
-//! [`execute`](Ledger::execute) extends the chain, [`rollback`](Ledger::rollback) cuts its top off
+//! [`apply`](Ledger::apply) extends the chain, [`rollback`](Ledger::rollback) cuts its top off
 //! and [`finalize`](Ledger::finalize) its bottom. The only ways to look inside are [`FinalState`]
 //! and [`Checkpoint`], and neither can see a speculative block.
 //!
 //! | Module | |
 //! |---|---|
 //! | `ledger` | the chain of blocks |
-//! | `stages` | the work on a block, and how it overlaps the next's |
-//! | `execute` | one block's requests, in order |
+//! | `stages` | prepare, apply and hash, through which blocks stream |
 //! | `rules` | what each operation does, and why it may be refused |
 //! | `rows`, `state` | everything that execution reads, as eight tables |
 //! | `storage` | a table that can undo blocks, and the Merkle tree over it |
@@ -19,7 +18,6 @@
 
 mod checkpoint;
 mod digest;
-mod execute;
 mod final_state;
 mod genesis;
 mod lanes;
@@ -37,4 +35,5 @@ pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
 pub use ledger::{Ledger, Options};
 pub use restore::{Restore, RestoreError};
+pub use stages::QueuedBlock;
 pub use state::Limits;

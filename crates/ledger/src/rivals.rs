@@ -13,8 +13,11 @@ use kestrel_types::{
 
 use crate::{
     Ledger,
-    execute::{Prepared, admit, recorded},
     rules::{Guess, Rules},
+    stages::{
+        Prepared,
+        apply::{admit, recorded},
+    },
     storage::Slot,
 };
 pub use crate::{lanes::Lanes, rules::Verdict};
@@ -121,9 +124,12 @@ impl Ledger {
         rival: &dyn Rival,
         requests_min: usize,
     ) -> Vec<Arc<Executed>> {
-        self.execute_by(blocks, RulesSet::KNOWN, |rules, block, lanes| {
-            execute(rules, block, rival, requests_min, lanes)
-        })
+        let executed = self.pool.clone().run(usize::MAX, |lanes| {
+            self.execute_by(blocks, &[], RulesSet::KNOWN, |rules: &mut Rules<'_>, block: &_| {
+                execute(rules, block, rival, requests_min, lanes)
+            })
+        });
+        executed.expect("the rules are known")
     }
 }
 

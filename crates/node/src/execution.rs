@@ -1,16 +1,19 @@
 //! The execution worker: the one owner of the ledger.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
-use kestrel_ledger::{FinalState, Ledger};
+use kestrel_ledger::{FinalState, Ledger, QueuedBlock};
 use kestrel_replica::{Event, ExecutionJob};
-use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, Height, RulesSet};
+use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet};
 
 use crate::{ArchiveWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
-/// Blocks that queued up are executed together, which keeps more threads busy, but only this much
-/// of them, because none is reported until all are done.
-const BATCH_BYTES_MAX: usize = 128 << 10;
+/// Takes a result to the replica from any thread.
+pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;
 
 /// A look at the final state and the proof of its header, which is `None` at genesis.
 pub type Inspection = Box<dyn FnOnce(&FinalState<'_>, Option<&Finality>) + Send>;
@@ -37,11 +40,16 @@ pub struct ExecutionWorker {
     schedule: Schedule,
     last_snapshot: Header,
     slowdown: Duration,
-    /// Jobs outlast a call of `run` only while the slowdown holds them up.
-    queue: VecDeque<ExecutionWork>,
-    /// Blocks that count as still executing until `busy_until`.
-    unreported: Vec<Arc<Executed>>,
+    outlet: Option<Outlet>,
+    queue: VecDeque<Queued>,
+    /// A block that counts as still executing until `busy_until`.
+    unreported: Option<Arc<Executed>>,
     busy_until: Duration,
+}
+
+enum Queued {
+    Block(QueuedBlock),
+    Other(ExecutionWork),
 }
 
 impl ExecutionWorker {
@@ -61,9 +69,16 @@ impl ExecutionWorker {
             schedule: options.schedule,
             slowdown: options.slowdown,
             queue: VecDeque::new(),
-            unreported: Vec::new(),
+            outlet: None,
+            unreported: None,
             busy_until: Duration::ZERO,
         }
+    }
+
+    /// Lets it go on to the next block while the ledger's threads hash the last. Without an outlet
+    /// it waits for each result, and so does the same whatever those threads do.
+    pub fn stream_to(&mut self, outlet: Outlet) {
+        self.outlet = self.slowdown.is_zero().then_some(outlet);
     }
 
     /// The final state.
@@ -114,20 +129,40 @@ impl ExecutionWorker {
         }
     }
 
-    /// Executes `first` and the blocks that are queued right behind it.
-    fn execute(&mut self, first: Block, now: Duration) {
-        let mut bytes = first.bytes.len();
-        let mut blocks = vec![first];
-        while let Some(ExecutionWork::Job(ExecutionJob::Execute(next))) = self.queue.front()
-            && bytes + next.bytes.len() <= BATCH_BYTES_MAX
-        {
-            bytes += next.bytes.len();
-            blocks.push(next.clone());
-            self.queue.pop_front();
+    fn execute(&mut self, block: QueuedBlock, now: Duration) {
+        let upcoming = self.queue.iter_mut().filter_map(|queued| match queued {
+            Queued::Block(block) => Some(block),
+            Queued::Other(_) => None,
+        });
+        if let Some(outlet) = self.outlet.clone() {
+            let report = move |executed| outlet(Event::Executed(executed));
+            _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
+        } else {
+            let (sender, result) = mpsc::channel();
+            let report = move |executed| _ = sender.send(executed);
+            _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
+            self.unreported = result.recv().ok();
+            let requests = self.unreported.as_ref().map_or(0, |block| block.effects.len());
+            self.busy_until = now + self.slowdown * requests as u32;
         }
-        self.unreported = self.ledger.execute_while_supported(&blocks, self.supported_rules);
-        let requests: usize = self.unreported.iter().map(|block| block.effects.len()).sum();
-        self.busy_until = now + self.slowdown * requests as u32;
+    }
+
+    fn handle(&mut self, work: ExecutionWork, now: Duration, out: &mut dyn FnMut(Work)) {
+        match work {
+            ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block.into(), now),
+            ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
+            ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
+                // Each checkpoint grows while it lives, so none waits behind another.
+                let save = self.finalize(&blocks, self.ledger.checkpoints() == 0);
+                if let Some(save) = save {
+                    let height = self.ledger.final_header().height;
+                    out(Work::Archive(ArchiveWork::SyncThen(height, save)));
+                }
+            }
+            ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
+            ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
+            ExecutionWork::Stage(staged) => self.staged = Some(staged),
+        }
     }
 
     fn install(&mut self, wanted: bool) {
@@ -141,10 +176,7 @@ impl ExecutionWorker {
 
     /// Forgets the queued blocks that a rollback to this height would only undo.
     fn skip_above(&mut self, height: Height) {
-        self.queue.retain(|work| match work {
-            ExecutionWork::Job(ExecutionJob::Execute(block)) => block.id.height <= height,
-            _ => true,
-        });
+        self.queue.retain(|queued| !matches!(queued, Queued::Block(it) if it.height() > height));
     }
 }
 
@@ -171,25 +203,19 @@ impl Worker for ExecutionWorker {
             if let ExecutionWork::Job(ExecutionJob::Rollback(height)) = job {
                 self.skip_above(height);
             }
-            self.queue.push_back(job);
+            self.queue.push_back(match job {
+                ExecutionWork::Job(ExecutionJob::Execute(block)) => Queued::Block(block.into()),
+                other => Queued::Other(other),
+            });
         }
         while now >= self.busy_until {
-            self.unreported.drain(..).for_each(|block| out(Work::Replica(Event::Executed(block))));
-            let Some(work) = self.queue.pop_front() else { return Ok(None) };
-            match work {
-                ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now),
-                ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
-                ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
-                    // Each checkpoint grows while it lives, so none waits behind another.
-                    let save = self.finalize(&blocks, self.ledger.checkpoints() == 0);
-                    if let Some(save) = save {
-                        let height = self.ledger.final_header().height;
-                        out(Work::Archive(ArchiveWork::SyncThen(height, save)));
-                    }
-                }
-                ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
-                ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
-                ExecutionWork::Stage(staged) => self.staged = Some(staged),
+            if let Some(executed) = self.unreported.take() {
+                out(Work::Replica(Event::Executed(executed)));
+            }
+            match self.queue.pop_front() {
+                None => return Ok(None),
+                Some(Queued::Other(work)) => self.handle(work, now, out),
+                Some(Queued::Block(block)) => self.execute(block, now),
             }
         }
         Ok(Some(self.busy_until))

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 pub use archive::{ArchiveWork, ArchiveWorker, Resolver};
 pub use boot::boot;
-pub use execution::{ExecutionWork, ExecutionWorker, Inspection};
+pub use execution::{ExecutionWork, ExecutionWorker, Inspection, Outlet};
 pub use fatal::Fatal;
 use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, Notice, Replica, Reply, SnapshotJob, Unresolved,

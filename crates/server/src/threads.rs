@@ -16,7 +16,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Starts the threads. They run until the process ends.
 pub(crate) fn start(node: Node<RealDisk>, board: &Arc<Switchboard>) {
-    let Node { replica, log, execution, archive, resolver, snapshots, .. } = node;
+    let Node { replica, log, mut execution, archive, resolver, snapshots, .. } = node;
+    let outlet = board.clone();
+    execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
     spawn("log", board, |board| work("log", log, &board.log, board));
     spawn("execution", board, |board| work("execution", execution, &board.execution, board));
     spawn("archive", board, |board| work("archive", archive, &board.archive, board));

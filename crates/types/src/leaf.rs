@@ -49,14 +49,8 @@ impl RequestTree<'_> {
 
     pub(crate) fn leaves(self) -> Vec<Node> {
         let mut leaves = vec![Node::default(); self.effects.len()];
-        self.fill_leaves(0, &mut leaves);
-        leaves
-    }
-
-    /// Fills `leaves` with those of the requests from index `first` on. Threads can share a block so.
-    pub fn fill_leaves(self, first: usize, leaves: &mut [Node]) {
-        let mut requests = self.body.requests().enumerate().skip(first);
-        let mut blind_stream = blinds_from(&self.body.salt, first);
+        let mut requests = self.body.requests().enumerate();
+        let mut blind_stream = blinds_from(&self.body.salt, 0);
         let mut blinds = [Blind::default(); HASHES_AT_ONCE];
         let mut unsealed = [[0; 64]; HASHES_AT_ONCE];
         let mut round = Vec::with_capacity(HASHES_AT_ONCE);
@@ -85,6 +79,7 @@ impl RequestTree<'_> {
                 leaves[nth] = hash;
             }
         }
+        leaves
     }
 
     /// The currency of one amount of the request at `index`. One that was refused has none: it may

@@ -55,7 +55,7 @@ pub(crate) fn write(mut ledger: Ledger, blocks: &[Block]) -> Result<Files> {
     let (backup, replica) = (SimDisk::new(), SimDisk::new());
     save_snapshot(&backup, &snapshot::name(Height(0)), &ledger.checkpoint(), None)?;
     let executed = ledger.execute(blocks);
-    let end = certify(*ledger.tip());
+    let end = certify(ledger.tip());
     let make_final = |executed: Arc<Executed>| {
         let Header { height, .. } = executed.header;
         let is_certified = height.0 % CERTIFIED_EVERY == 0 || height == end.header.height;

@@ -41,7 +41,7 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     blocks.push(block(Height(4), Timestamp(3000), &[]));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
-        let (parent, block) = (*ledger.tip(), traffic.block(ledger.tip().height.next()));
+        let (parent, block) = (ledger.tip(), traffic.block(ledger.tip().height.next()));
         let header = ledger.execute(std::slice::from_ref(&block))[0].header;
         if header.next_rules == parent.next_rules {
             blocks.push(block);

@@ -164,7 +164,7 @@ fn take_turn(
     let (wall, cpu) = (start.elapsed(), cpu().saturating_sub(cpu_before));
     let effects = executed.iter().flat_map(|executed| &executed.effects);
     let settled = effects.filter(|effect| **effect == Effect::Recorded(Outcome::Settled)).count();
-    Turn { wall, cpu, tip: *ledger.tip(), settled: settled as u64 }
+    Turn { wall, cpu, tip: ledger.tip(), settled: settled as u64 }
 }
 
 /// How long it takes to undo 100 blocks of 300 transfers, and to restore from chunks in memory.

@@ -59,7 +59,7 @@ proptest! {
                     (ledger, models) = (restore(&checkpoint, 1), [model].into());
                 },
             }
-            assert_eq!(*ledger.tip(), models.back().unwrap().header);
+            assert_eq!(ledger.tip(), models.back().unwrap().header);
             assert_reads_agree(&ledger.final_state(), &models[0]);
         }
     }

@@ -9,6 +9,7 @@ mod proofs;
 mod redo;
 mod rollback;
 mod rules;
+mod streaming;
 mod versions;
 
 use std::sync::Arc;
@@ -28,7 +29,7 @@ fn start(seed: u64, shape: Shape, threads: usize) -> (Traffic, Ledger, Model) {
     let genesis = traffic.genesis();
     let model = Model::new(&genesis);
     let ledger = Ledger::genesis(genesis, Options { threads }).unwrap();
-    assert_eq!(*ledger.tip(), model.header);
+    assert_eq!(ledger.tip(), model.header);
     (traffic, ledger, model)
 }
 

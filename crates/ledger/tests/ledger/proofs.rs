@@ -20,7 +20,7 @@ fn cluster_keys(header: &Header) -> ClusterKeys {
     ClusterKeys { cluster: header.cluster, keys }
 }
 
-fn certify(header: Header) -> Finality {
+pub(crate) fn certify(header: Header) -> Finality {
     let claim = Claim::of(&header);
     let signatures = signers().take(2).map(|(id, key)| (id, claim.sign(header.cluster, &key)));
     let certificate = Certificate { claim, signatures: signatures.collect() };
@@ -46,7 +46,7 @@ fn alterations(bytes: Vec<u8>) -> impl Iterator<Item = Vec<u8>> {
 #[test]
 fn every_recorded_request_has_a_receipt_that_cannot_be_altered() {
     let (mut traffic, mut ledger, _) = start(1, SMALL, 1);
-    let keys = cluster_keys(ledger.tip());
+    let keys = cluster_keys(&ledger.tip());
     for executed in extend(&mut traffic, &mut ledger, 25) {
         let finality = certify(executed.header);
         for (index, effect) in (0..).zip(&executed.effects) {
@@ -74,7 +74,7 @@ fn every_recorded_request_has_a_receipt_that_cannot_be_altered() {
 #[test]
 fn a_receipt_proves_the_currency_of_each_payment() {
     let (mut traffic, mut ledger, mut model) = start(5, SMALL, 1);
-    let (keys, mut seen) = (cluster_keys(ledger.tip()), BTreeSet::new());
+    let (keys, mut seen) = (cluster_keys(&ledger.tip()), BTreeSet::new());
     for executed in extend(&mut traffic, &mut ledger, 100) {
         model.check(&executed);
         for index in 0..executed.effects.len() as u32 {
@@ -115,7 +115,7 @@ fn a_payee_of_a_link_sees_only_its_own_transfer() {
 #[test]
 fn a_balance_is_proven_from_beneath_speculation() {
     let (mut traffic, mut ledger, mut model) = start(3, Shape { accounts: 16, ..SMALL }, 1);
-    let keys = cluster_keys(ledger.tip());
+    let keys = cluster_keys(&ledger.tip());
     let mut chain = extend(&mut traffic, &mut ledger, 5);
     chain.extend(ledger.execute(&[block(Height(6), Timestamp(0), &[opening(AccountId(19))])]));
     chain.extend(extend(&mut traffic, &mut ledger, 34));
@@ -149,7 +149,7 @@ fn a_proof_shows_no_hash_that_balances_alone_decide() {
         genesis.secret = [secret; 32];
         let ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
         let proof =
-            ledger.final_state().prove_balance(AccountId(1), &certify(*ledger.tip())).unwrap();
+            ledger.final_state().prove_balance(AccountId(1), &certify(ledger.tip())).unwrap();
         proof.path.siblings.into_iter().flatten().chain([proof.rest]).collect::<Vec<_>>()
     });
     assert!(first.iter().all(|node| !second.contains(node)));

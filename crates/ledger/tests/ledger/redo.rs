@@ -49,6 +49,6 @@ fn any_wrong_digest_shows_in_the_last_header() {
         let (mut copy, mut states) = (start(0, SMALL, 1).1, states.clone());
         states[wrong].0[0] ^= 1;
         copy.redo(&blocks, &states, RulesSet::KNOWN).unwrap();
-        assert_ne!(copy.final_header(), original.tip());
+        assert_ne!(*copy.final_header(), original.tip());
     }
 }

@@ -57,8 +57,9 @@ fn a_slowdown_holds_back_each_result_and_all_that_follows() {
     host.options.slowdown = Duration::from_millis(10);
     let mut rig = host.boot();
     let at = |ms| Some(Duration::from_millis(ms));
-    assert_eq!(run(&mut rig, 0, vec![execute(2, 1), execute(2, 2)]), (vec![], at(20)));
+    assert_eq!(run(&mut rig, 0, vec![execute(2, 1), execute(2, 2)]), (vec![], at(10)));
+    assert_eq!(run(&mut rig, 10, vec![]), (vec![header(1)], at(20)));
     assert_eq!(run(&mut rig, 19, vec![execute(2, 3)]), (vec![], at(20)));
-    assert_eq!(run(&mut rig, 20, vec![]), (vec![header(1), header(2)], at(30)));
+    assert_eq!(run(&mut rig, 20, vec![]), (vec![header(2)], at(30)));
     assert_eq!(run(&mut rig, 30, vec![]), (vec![header(3)], None));
 }

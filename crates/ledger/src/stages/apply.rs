@@ -1,58 +1,24 @@
-//! One block's requests, in order.
+//! The middle stage: one block's requests, in order.
 //!
 //! Deciding a transfer takes a few dozen instructions; finding its accounts takes four trips to
-//! memory. So the finding is done first, for the whole block and on any number of threads, and the
-//! deciding on one, with each account fetched a few transfers before it is needed. Nothing is ever
+//! memory. So the finding is done first, for the whole block and on any thread, and the deciding
+//! on one, with each account fetched a few transfers before it is needed. Nothing is ever
 //! executed twice, and a hot account is the cheapest of all.
 
-use kestrel_types::{
-    AccountId, Batch, Block, Body, Effect, Identity, MemberId, Operation, Outcome, Request,
-    RulesVersion,
-};
+use kestrel_types::{Batch, Body, Effect, Identity, MemberId, Operation, Outcome, Request};
 
+use super::Prepared;
 use crate::{
-    lanes::Lanes,
     rules::{Guess, Rules, Verdict},
     state::State,
-    storage::{self, Directory, Slot},
+    storage::{self, Slot},
 };
-
-/// The fewest lookups that are worth handing to another thread.
-const GRAIN: usize = 4096;
 
 /// How many transfers ahead to fetch accounts.
 const LOOKAHEAD: usize = 8;
 
 /// How many of a block's first batches and transfers to fetch everything for at once.
 const WARM_UP: usize = 256;
-
-/// A block that has been decoded, with a guess for each transfer that it names, in order.
-pub(crate) struct Prepared {
-    pub(crate) body: Body,
-    pub(crate) guesses: Vec<Guess>,
-}
-
-impl Prepared {
-    pub(crate) fn new(
-        block: &Block,
-        rules: RulesVersion,
-        directory: &Directory,
-        lanes: Lanes,
-    ) -> Self {
-        let body = block.open(rules);
-        let mut ids: Vec<[AccountId; 2]> =
-            Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
-        body.requests().for_each(|(_, request)| {
-            ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
-        });
-        let mut guesses = vec![Guess::default(); ids.len()];
-        let piece = lanes.piece(ids.len(), GRAIN);
-        lanes.each(ids.chunks(piece).zip(guesses.chunks_mut(piece)), |(ids, guesses)| {
-            directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
-        });
-        Self { body, guesses }
-    }
-}
 
 /// Applies a block, and returns the effect of each request.
 pub(crate) fn execute(rules: &mut Rules<'_>, prepared: &Prepared) -> Vec<Effect> {

@@ -1,0 +1,33 @@
+//! The stages through which blocks stream, and which threads do them.
+//!
+//! ```text
+//! prepare      decode, look up accounts             any block, any thread
+//!    |
+//! apply        the rules, on the tables             in order, the caller's thread
+//!    |------------------------.
+//! sort the changes       hash the requests          any block, any thread
+//!    |                        |
+//! hash         update the trees, seal the header    in order, several threads
+//! ```
+//!
+//! Applying is the longest step that cannot be shared. So it keeps its thread and its caches, hands
+//! on all that it can, and goes to the next block without waiting for the last to be hashed. Each
+//! block is reported as soon as its header is sealed.
+//!
+//! Waking a thread costs more than it saves on a small block. So while little is waiting, the caller
+//! does every stage itself.
+
+pub(crate) mod apply;
+mod hash;
+mod prepare;
+mod task;
+
+pub use prepare::QueuedBlock;
+pub(crate) use {
+    hash::{Applied, Hasher, StateChange},
+    prepare::Prepared,
+    task::Task,
+};
+
+/// A thread is worth waking for this much of the blocks that wait: some 1,500 transfers.
+pub(crate) const THREAD_BYTES_MIN: usize = 20 << 10;

@@ -1,0 +1,50 @@
+//! Blocks may be undone, made final and read beneath at any moment, whichever stage they have reached.
+
+use std::{collections::VecDeque, sync::mpsc};
+
+use kestrel_ledger::QueuedBlock;
+use kestrel_model::Shape;
+use kestrel_types::{AccountId, Height, RulesSet};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{chunks, proofs::certify, start};
+
+/// Some blocks are small enough to stay on the caller's thread, and most are not.
+const MIXED: Shape = Shape { accounts: 3000, batches_max: 600, others_share: 0.05 };
+
+#[test]
+fn a_stream_gives_what_one_block_at_a_time_does() {
+    for seed in 0..12 {
+        let (mut traffic, mut stream, _) = start(seed, MIXED, 2 + seed as usize % 4);
+        let (mut plain, mut dice) = (start(seed, MIXED, 1).1, StdRng::seed_from_u64(seed));
+        let ((sender, reported), mut expected) = (mpsc::channel(), Vec::new());
+        for _ in 0..30 {
+            let heights = (plain.tip().height.0 + 1..).take(dice.random_range(1..=5));
+            let blocks = Vec::from_iter(heights.map(|height| traffic.block(Height(height))));
+            expected.extend(plain.execute(&blocks));
+            let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
+            while let Some(block) = queue.pop_front() {
+                let sender = sender.clone();
+                let report = move |executed| sender.send(executed).unwrap();
+                stream.apply(block, queue.iter_mut(), RulesSet::KNOWN, report).unwrap();
+            }
+
+            let speculative = plain.final_header().height.0..=plain.tip().height.0;
+            let (height, action) =
+                (Height(dice.random_range(speculative)), dice.random_range(0..4));
+            let seen = [&mut stream, &mut plain].map(|ledger| {
+                match action {
+                    0 => ledger.rollback(height),
+                    1 => (0..=height.0).for_each(|height| ledger.finalize(Height(height))),
+                    2 => return (chunks(&ledger.checkpoint()), None),
+                    _ => {}
+                }
+                let finality = certify(*ledger.final_header());
+                (Vec::new(), ledger.final_state().prove_balance(AccountId(1), &finality))
+            });
+            assert!(seen[0] == seen[1], "seed {seed}");
+        }
+        assert_eq!(stream.tip(), plain.tip(), "seed {seed}");
+        assert!(reported.try_iter().eq(expected), "seed {seed}");
+    }
+}
