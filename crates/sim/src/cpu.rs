@@ -19,8 +19,10 @@ pub struct Costs {
     pub peer_message: Duration,
     /// What a block costs each of the protocol, log, execution and archive threads, however small.
     pub block: Duration,
-    /// Executing one transfer.
+    /// Executing one transfer, in a model whose blocks cost in proportion to their size.
     pub execute: Duration,
+    /// Executing a block of 1,000 transfers in the real ledger, on top of that. See [`Costs::stages`].
+    pub ledger: Duration,
     /// Adding one request to the history.
     pub archive: Duration,
     /// Looking up the first attempts of one batch that holds repeats.
@@ -37,9 +39,27 @@ impl Costs {
         peer_message: us(15),
         block: us(200),
         execute: us(3),
+        ledger: Duration::ZERO,
         archive: us(1),
         lookup: us(100),
     };
+
+    /// The real ledger on a large machine, as traced in a cluster (`journal/streaming-executor.md`).
+    pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(2200), ..Self::MEASURED };
+
+    /// What a block of this many transfers costs the thread that applies it, and those that hash it
+    /// meanwhile, beyond what any block does. A large block is much cheaper for each transfer: its accounts share more of the
+    /// tree, and more threads share the work.
+    pub(crate) fn stages(&self, transfers: usize) -> (Duration, Duration) {
+        const SHARED_FROM: usize = 1500;
+        let whole = self.ledger.mul_f64((transfers as f64 / 1000.0).powf(0.6));
+        let whole = whole.saturating_sub(self.block);
+        if transfers < SHARED_FROM {
+            (whole, Duration::ZERO)
+        } else {
+            (whole * 3 / 5, whole * 2 / 5)
+        }
+    }
 }
 
 /// A thread of a replica's process.
@@ -50,6 +70,7 @@ pub(crate) enum Thread {
     Protocol,
     Log,
     Execution,
+    Hashing,
     Archive,
     Resolver,
 }
@@ -58,7 +79,7 @@ pub(crate) enum Thread {
 /// there are cores, all of them are slowed alike.
 pub(crate) struct Cpu {
     cores: u32,
-    busy_until: [Moment; 7],
+    busy_until: [Moment; 8],
 }
 
 impl Cpu {

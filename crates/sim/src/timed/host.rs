@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, RaftKind,
-    RaftMessage, Reply, SnapshotJob, Submission,
+    RaftMessage, Reply, SnapshotJob, Submission, WriteId,
 };
 use kestrel_transport::Output;
-use kestrel_types::{Block, Digest, Height, ReplicaId};
+use kestrel_types::{Block, Digest, Height, Record, ReplicaId};
 
 use super::{Cluster, packets::Fate, workers};
 use crate::{
@@ -126,16 +126,12 @@ impl Cluster {
     }
 
     fn obey(&mut self, id: usize, command: Command) {
-        let (now, site, costs) = (self.now, &mut self.sites[id], self.setup.costs);
+        let site = &mut self.sites[id];
         match command {
             Command::Send(envelope) => self.carry(envelope),
             Command::Reply(reply) => self.reply(id, reply),
-            Command::Log(LogJob::Write(write, _) | LogJob::Trust(write)) => {
-                let written = self.cpus[id].charge(now, Thread::Log, costs.block);
-                site.synced_at = site.synced_at.max(written + site.sync_time);
-                let synced_at = site.synced_at;
-                self.deliver_at(synced_at, id, Event::Synced(write));
-            }
+            Command::Log(LogJob::Write(write, records)) => self.sync(id, write, &records),
+            Command::Log(LogJob::Trust(write)) => self.sync(id, write, &[]),
             Command::Execute(ExecutionJob::Execute(block)) => self.execute(id, block),
             Command::Execute(ExecutionJob::Rollback(to)) => {
                 site.headers.truncate(to.0 as usize + 1)
@@ -148,6 +144,17 @@ impl Cluster {
         }
     }
 
+    fn sync(&mut self, id: usize, write: WriteId, records: &[Record]) {
+        let site = &mut self.sites[id];
+        let bytes =
+            |record: &Record| if let Record::Block(it) = record { it.bytes.len() } else { 0 };
+        let written = self.cpus[id].charge(self.now, Thread::Log, self.setup.costs.block);
+        let stored = site.store(written, records.iter().map(bytes).sum());
+        site.synced_at = site.synced_at.max(stored + site.sync_time);
+        let synced_at = site.synced_at;
+        self.deliver_at(synced_at, id, Event::Synced(write));
+    }
+
     fn execute(&mut self, id: usize, block: Block) {
         let site = &mut self.sites[id];
         let mut executed = self.results.execute(block, &site.headers);
@@ -156,8 +163,11 @@ impl Cluster {
             Arc::make_mut(&mut executed).header.state = Digest([1; 32]);
         }
         let transfers = executed.body.requests().map(|(_, it)| it.operation.transfers().len());
-        let cost = self.setup.costs.block + site.request_time * transfers.sum::<usize>() as u32;
-        let done = self.cpus[id].charge(self.now, Thread::Execution, cost);
+        let (transfers, costs) = (transfers.sum::<usize>(), self.setup.costs);
+        let (applying, hashing) = costs.stages(transfers);
+        let cost = costs.block + site.request_time * transfers as u32 + applying;
+        let applied = self.cpus[id].charge(self.now, Thread::Execution, cost);
+        let done = self.cpus[id].charge(applied, Thread::Hashing, hashing);
         self.deliver_at(done, id, Event::Executed(executed));
     }
 

@@ -20,6 +20,8 @@ pub struct Site {
     pub jam: Duration,
     /// How long its disk takes for a sync.
     pub sync_time: Duration,
+    /// What its disk can write, in bytes a second.
+    pub disk: Option<u64>,
     /// How long it takes to execute one transfer.
     pub request_time: Duration,
     /// What it can send to all other replicas together, in bytes a second.
@@ -38,6 +40,7 @@ pub struct Site {
     pub(super) due: Option<Moment>,
     pub(super) status_due: Moment,
     pub(super) uplink_free_at: Moment,
+    pub(super) disk_free_at: Moment,
     pub(super) synced_at: Moment,
     /// Every header from genesis, speculative ones too.
     pub(super) headers: Vec<Header>,
@@ -60,9 +63,12 @@ impl Verifier for Credulous {
 impl Site {
     /// Queues bytes for the uplink, and says when the last of them will have left.
     pub(super) fn send(&mut self, now: Duration, bytes: usize) -> Duration {
-        let seconds = self.uplink.map_or(0.0, |it| bytes as f64 / it as f64);
-        self.uplink_free_at = self.uplink_free_at.max(now) + Duration::from_secs_f64(seconds);
-        self.uplink_free_at
+        queue(&mut self.uplink_free_at, now, bytes, self.uplink)
+    }
+
+    /// Likewise for the disk.
+    pub(super) fn store(&mut self, now: Duration, bytes: usize) -> Duration {
+        queue(&mut self.disk_free_at, now, bytes, self.disk)
     }
 
     pub(super) fn new(id: u8, replicas: usize, tuning: &Tuning, request_time: Duration) -> Self {
@@ -92,6 +98,7 @@ impl Site {
             jam: Duration::ZERO,
             sync_time: us(250),
             request_time,
+            disk: None,
             uplink: None,
             lacks_history: false,
             corrupt: false,
@@ -101,9 +108,16 @@ impl Site {
             due: None,
             status_due: Moment::ZERO,
             uplink_free_at: Moment::ZERO,
+            disk_free_at: Moment::ZERO,
             synced_at: Moment::ZERO,
             headers: vec![Header::default()],
             history: Vec::new(),
         }
     }
+}
+
+fn queue(free_at: &mut Moment, now: Moment, bytes: usize, bytes_per_second: Option<u64>) -> Moment {
+    let seconds = bytes_per_second.map_or(0.0, |rate| bytes as f64 / rate as f64);
+    *free_at = now.max(*free_at) + Duration::from_secs_f64(seconds);
+    *free_at
 }
