@@ -131,7 +131,7 @@ impl Default for Tuning {
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
             gateway_transfers_max: 256 * 1024,
-            block_work_max: Duration::from_millis(10),
+            block_work_max: Duration::from_millis(8),
             link_bytes_per_second: None,
         }
     }

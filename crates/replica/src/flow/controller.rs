@@ -2,17 +2,17 @@
 //!
 //! The rate is the least of three terms, and [`Bottleneck`] says which:
 //!
-//! - **The leader's executor.** The leader sees its own backlog with no delay, and keeps it to
-//!   little more than one block. So even the start of a flood builds no queue there.
-//! - **The quorum.** Heartbeats report each executor's capacity, and the rate is a multiple of what
-//!   a majority can do. That multiple, the *gain*, falls while blocks take longer to become final
-//!   than the network and the disks explain, as the window does in FAST TCP. This catches whatever
-//!   else is slow, and a window of one trip's worth bounds the harm until it has.
+//! - **The leader's executor.** The leader sees its own backlog with no delay, and keeps it to two
+//!   full blocks, whose stages overlap. So even the start of a flood builds no queue there.
+//! - **The quorum.** One *window* of transfers may be ordered in each trip. It shrinks while blocks
+//!   take longer to become final than the network explains, as in FAST TCP, and so finds whatever is
+//!   slow, such as disks and links. That takes a few trips, so it is also held to twice the capacity
+//!   that a majority's executors report in their heartbeats.
 //! - **A replica that falls behind**, if it is about as fast as the rest or most of the load enters
 //!   through it. Its members wait for its executor, and at the others' rate it would never catch up.
 //!
-//! Blocks grow with the arrivals, since a large one costs less for each transfer. But none holds
-//! more than a [quantum](Limits::quantum) of work, which is all that a light member waits behind.
+//! A full block spends one [quantum](Limits::quantum) in an executor, which is about all that a flood
+//! adds to a light member's wait.
 
 use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
 
@@ -21,31 +21,28 @@ use serde::{Deserialize, Serialize};
 
 use super::{amount_in, time_for};
 
-/// The executor may hold this many quanta, so that it has work while the next block is cut.
-const BACKLOG_QUANTA: f64 = 1.25;
-/// A block may take this many quanta longer than the base latency before it counts as late.
-const SLACK_QUANTA: f64 = 2.5;
-/// Capacity grows with the size of blocks, and reports of it are a round trip old. So the gain may
-/// exceed one, or a step in the load would be let in only slowly.
-const GAIN_MAX: f64 = 2.0;
+/// A block may take this much longer than the network needs before it counts as late. That covers
+/// its execution and two syncs of a poor disk.
+const SLACK: Duration = Duration::from_millis(40);
+/// Capacity grows with the size of blocks, and reports of it are a round trip old. So the rate may be
+/// this many times the quorum's, or a step in the load would be let in only slowly.
+const OVERCOMMIT: f64 = 2.0;
 /// Delay that is no queue, such as jitter, must not choke the cluster. So the window falls no lower
 /// than this many transfers, unless the quorum could not execute those in time.
-const WINDOW_MIN: u64 = 16 * 1024;
-/// The gain at which the quorum's executors have no queue, even if they overstate their capacity.
-const GAIN_SAFE: f64 = 0.75;
-/// A replica is behind if blocks wait for its executor longer than this many quanta, which is more
-/// than they ever do at the leader.
-const BEHIND_QUANTA: f64 = 1.5;
-/// A replica keeps up if it has this part of the quorum's capacity. A slower one must not set
+const WINDOW_MIN: f64 = 16.0 * 1024.0;
+/// A replica keeps up if it has this part of the quorum's mean rate. A slower one must not set
 /// everybody's rate, and would fall behind again at once.
-const KEEPS_UP: f64 = 0.9;
-/// The rate is then set so that it works off its queue in this time. That is well over the age of a
+const KEEPS_UP: f64 = 0.8;
+/// It is behind if blocks wait for its executor longer than this many quanta, which is more than they
+/// do at the leader.
+const BEHIND_QUANTA: f64 = 1.5;
+/// The rate is then set so that it works off the excess in this time. That is well over the age of a
 /// report, or the rate would swing.
 const CATCH_UP_IN: Duration = Duration::from_millis(200);
-/// But it is no lower than this part of that replica's capacity.
+/// But it is no lower than this part of that replica's mean rate.
 const CATCH_UP_RATE_MIN: f64 = 0.8;
 /// The time between blocks grows until the executor works for one part in this many.
-const DUTY_DIVISOR: u32 = 3;
+const DUTY_DIVISOR: u32 = 2;
 /// A block may always hold this many transfers. A smaller one is mostly overhead, which would
 /// lower the measured capacity, and so make the next one smaller still.
 const BLOCK_TRANSFERS_MIN: u64 = 256;
@@ -55,10 +52,10 @@ const BLOCK_TRANSFERS_MIN: u64 = 256;
 pub struct Capacity {
     /// The transfers that its executor can get through in a second.
     pub rate: u64,
+    /// What it has lately done in a second of work. While it has a queue, that is all it can do.
+    pub mean_rate: u64,
     /// How long the block that it is executing had to wait for its turn.
     pub queue_delay: Duration,
-    /// How long its disk takes to sync a block that has been executed.
-    pub sync_time: Duration,
 }
 
 /// What sets the admission rate.
@@ -124,11 +121,9 @@ pub(crate) struct Executor {
     pub(crate) rate: u64,
     /// The blocks that it has been given and has not reported.
     pub(crate) holds: RangeInclusive<Height>,
-    /// How long it has worked on the first of those.
-    pub(crate) busy_for: Duration,
 }
 
-/// What the next block may hold. It is closed once it has reached either.
+/// What the next block may hold. The bytes may be exceeded by one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Budget {
     pub(crate) transfers: u64,
@@ -143,7 +138,8 @@ pub(crate) struct FlowController {
     straggler: Option<(ReplicaId, u64)>,
     /// How long a block may take to become final without being late.
     trip: Duration,
-    gain: f64,
+    /// What the latency of blocks allows in a trip, in transfers. It is infinite until one is late.
+    window: f64,
     /// The blocks that are not final, oldest first.
     in_flight: VecDeque<InFlight>,
     transfers_in_flight: u64,
@@ -167,8 +163,8 @@ impl FlowController {
             limits,
             quorum_rate: 0,
             straggler: None,
-            trip: Duration::ZERO,
-            gain: GAIN_MAX,
+            trip: SLACK,
+            window: f64::INFINITY,
             in_flight: VecDeque::new(),
             transfers_in_flight: 0,
             batch_due: Duration::ZERO,
@@ -181,17 +177,17 @@ impl FlowController {
         let voters = || reports.iter().filter_map(|it| Some((it.capacity, it.vote_time?)));
         self.quorum_rate =
             best(quorum, voters().map(|(it, _)| Reverse(it.rate))).map_or(0, |it| it.0);
+        let mean = best(quorum, voters().map(|(it, _)| Reverse(it.mean_rate))).map_or(0, |it| it.0);
         // Slower ones will not be among the first to vote, however near they are.
-        let keeps_up = |capacity: &Capacity| capacity.rate >= scale(self.quorum_rate, KEEPS_UP);
-        let votes = voters().filter(|(it, _)| keeps_up(it)).map(|(it, time)| time + it.sync_time);
-        self.trip =
-            best(quorum, votes).unwrap_or_default() + self.limits.quantum.mul_f64(SLACK_QUANTA);
+        let keeps_up = |capacity: &Capacity| capacity.mean_rate >= scale(mean, KEEPS_UP);
+        let votes = voters().filter(|(it, _)| keeps_up(it)).map(|(_, time)| time);
+        self.trip = best(quorum, votes).unwrap_or_default() + SLACK;
 
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
             let excess =
                 capacity.queue_delay.checked_sub(self.limits.quantum.mul_f64(BEHIND_QUANTA))?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
-            (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.rate, part)))
+            (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
         self.straggler = reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate);
     }
@@ -199,19 +195,17 @@ impl FlowController {
     /// What a block may hold now, or `None` if the pipeline is full.
     pub(crate) fn budget(&self, executor: &Executor) -> Option<Budget> {
         let Limits { quantum, link_rate, .. } = self.limits;
-        let (rate, _) = self.followers_rate();
-        let backlog_max = amount_in(quantum.mul_f64(BACKLOG_QUANTA), executor.rate);
-        let room = |limit: u64, used: u64| limit.max(BLOCK_TRANSFERS_MIN).saturating_sub(used);
-        // Waiting until half is free keeps blocks large however slowly the executor drains.
-        let backlog = Some(self.backlog(executor)).filter(|it| room(backlog_max, 2 * it) > 0)?;
-        let transfers = room(amount_in(quantum, rate), 0)
-            .min(room(amount_in(self.trip, rate), self.transfers_in_flight))
-            .min(room(backlog_max, backlog));
+        // A straggler makes blocks rarer and not smaller, which would slow it further.
+        let rate = self.quorum_limit();
+        let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
+        let transfers = amount(quantum, rate.min(executor.rate));
+        let has_room = self.backlog(executor) <= amount(quantum, executor.rate)
+            && self.transfers_in_flight < amount(self.trip, rate);
         let bytes = link_rate.map_or(usize::MAX, |rate| amount_in(quantum, rate).max(1) as usize);
-        (transfers > 0).then_some(Budget { transfers, bytes })
+        has_room.then_some(Budget { transfers, bytes })
     }
 
-    /// When the next block should be cut, unless enough for a full one is waiting.
+    /// When the next block should be cut, unless the last was full.
     pub(crate) fn batch_due(&self) -> Duration {
         self.batch_due
     }
@@ -239,13 +233,13 @@ impl FlowController {
     pub(crate) fn on_final(&mut self, now: Duration, height: Height) {
         while let Some(block) = self.in_flight.pop_front_if(|block| block.height <= height) {
             self.transfers_in_flight -= block.transfers;
-            // The shares of one trip's blocks add up to one. So in each trip the gain goes half of
+            // The shares of one trip's blocks add up to one. So in each trip the window goes half of
             // the way to where blocks are just on time.
             let promptness =
                 self.trip.div_duration_f64((now - block.cut_at).max(self.limits.interval));
-            self.gain = (self.gain * promptness.powf(block.share / 2.0)).min(GAIN_MAX);
+            let window = if promptness < 1.0 { self.window_in_force() } else { self.window };
+            self.window = window * promptness.powf(block.share / 2.0);
         }
-        self.gain = self.gain.max(self.gain_min());
     }
 
     /// How things stand, with `queued` transfers waiting for a block.
@@ -258,26 +252,26 @@ impl FlowController {
 
     /// The lesser of the two terms that the leader knows only from reports.
     fn followers_rate(&self) -> (u64, Bottleneck) {
-        let quorum = scale(self.quorum_rate, self.gain.max(self.gain_min()));
+        let quorum = self.quorum_limit();
         match self.straggler {
             Some((id, rate)) if rate < quorum => (rate, Bottleneck::Straggler(id)),
             _ => (quorum, Bottleneck::Quorum),
         }
     }
 
-    fn gain_min(&self) -> f64 {
-        GAIN_SAFE.min(WINDOW_MIN as f64 / amount_in(self.trip, self.quorum_rate) as f64)
+    fn quorum_limit(&self) -> u64 {
+        (self.window_in_force() / self.trip.as_secs_f64()) as u64
     }
 
-    /// The transfers that the executor holds, less what it should have done of the first block.
-    fn backlog(&self, Executor { rate, holds, busy_for }: &Executor) -> u64 {
+    fn window_in_force(&self) -> f64 {
+        let capacity = amount_in(self.trip, self.quorum_rate) as f64;
+        self.window.clamp((KEEPS_UP * capacity).min(WINDOW_MIN), OVERCOMMIT * capacity)
+    }
+
+    /// The transfers that the executor holds.
+    fn backlog(&self, Executor { holds, .. }: &Executor) -> u64 {
         let newest = self.in_flight.iter().rev().take_while(|block| block.height >= *holds.start());
-        let left = |block: &InFlight| match block.height {
-            height if height > *holds.end() => 0,
-            height if height > *holds.start() => block.transfers,
-            _ => block.transfers.saturating_sub(amount_in(*busy_for, *rate)),
-        };
-        newest.map(left).sum()
+        newest.filter(|block| holds.contains(&block.height)).map(|block| block.transfers).sum()
     }
 }
 

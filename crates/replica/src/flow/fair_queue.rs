@@ -60,10 +60,9 @@ impl<T> FairQueue<T> {
         Some((item, transfers))
     }
 
-    /// Whether the next item is of a member that has used less than its share.
-    pub(crate) fn is_next_light(&self) -> bool {
-        let stamp = self.items.first_key_value().map(|((stamp, _), _)| *stamp);
-        stamp.is_some_and(|stamp| stamp < self.virtual_time)
+    /// The transfers of the next item.
+    pub(crate) fn next_size(&self) -> Option<u64> {
+        self.items.first_key_value().map(|(_, (_, transfers))| *transfers)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

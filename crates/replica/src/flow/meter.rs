@@ -21,34 +21,19 @@ pub(crate) struct Meter {
     busy_seconds: f64,
     /// Busy time has been counted up to here.
     counted_until: Duration,
-    /// All the transfers that the executor has finished, and when it last finished any.
-    finished: Mark,
+    finished_at: Duration,
     /// The best sample of each recent heartbeat, the present one first.
     peaks: [u64; PEAK_HEARTBEATS],
 }
 
-/// How far the executor had got at some moment.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Mark {
-    transfers: u64,
-    at: Duration,
-}
-
 impl Meter {
-    /// Where the sample of a block begins that the executor is given now. That is before the blocks
-    /// in front of it, if it works on any since `busy_since`, because it may report several at once.
-    pub(crate) fn mark(&self, now: Duration, busy_since: Option<Duration>) -> Mark {
-        Mark { at: busy_since.map_or(now, |since| since.max(self.finished.at)), ..self.finished }
-    }
-
     /// Takes note that the executor has finished a block that it was given at `since`.
-    pub(crate) fn record(&mut self, now: Duration, since: Duration, mark: Mark, transfers: u64) {
+    pub(crate) fn record(&mut self, now: Duration, since: Duration, transfers: u64) {
         self.count(now, since);
         self.transfers += transfers as f64;
-        self.finished = Mark { transfers: self.finished.transfers + transfers, at: now };
-        if now > mark.at {
-            let sample =
-                (self.finished.transfers - mark.transfers) as f64 / (now - mark.at).as_secs_f64();
+        self.finished_at = now;
+        if now > since {
+            let sample = transfers as f64 / (now - since).as_secs_f64();
             self.peaks[0] = self.peaks[0].max(sample as u64);
         }
     }
@@ -65,7 +50,7 @@ impl Meter {
 
     /// When the executor last finished a block.
     pub(crate) fn finished_at(&self) -> Duration {
-        self.finished.at
+        self.finished_at
     }
 
     /// What it has lately done in a second of work, waits included.
@@ -92,15 +77,14 @@ mod tests {
 
     /// An idle executor is given 10,000 transfers, and takes `time` over them.
     fn execute(meter: &mut Meter, at: Duration, time: Duration) {
-        meter.record(at + time, at, meter.mark(at, None), 10_000);
+        meter.record(at + time, at, 10_000);
     }
 
     #[test]
     fn idle_time_does_not_count_and_blocks_that_are_reported_together_share_their_time() {
         let (mut meter, start) = (Meter::default(), 1000 * MS);
-        let marks = [meter.mark(start, None), meter.mark(start + 199 * MS, Some(start))];
-        meter.record(start + 200 * MS, start, marks[0], 10_000);
-        meter.record(start + 200 * MS, start + 199 * MS, marks[1], 10_000);
+        meter.record(start + 200 * MS, start, 10_000);
+        meter.record(start + 200 * MS, start + 50 * MS, 10_000);
         assert_eq!((meter.mean() / 1000, meter.capacity() / 1000), (100, 100));
     }
 

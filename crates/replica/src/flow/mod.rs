@@ -20,7 +20,7 @@ pub use controller::{Admission, Bottleneck, Capacity};
 pub(crate) use controller::{Budget, Executor, FlowController, Limits, Report};
 pub(crate) use credit::Credits;
 pub(crate) use fair_queue::FairQueue;
-pub(crate) use meter::{Mark, Meter};
+pub(crate) use meter::Meter;
 
 use std::time::Duration;
 

@@ -80,20 +80,13 @@ impl Intake {
         self.transfers.get(&gateway).is_some_and(|theirs| 2 * theirs > self.transfers())
     }
 
-    /// Whether members that use less than their share have batches waiting in front of a backlog
-    /// that fills the budget.
-    pub(super) fn has_light_before_backlog(&self, budget: Budget) -> bool {
-        self.queue.is_next_light() && self.transfers() > budget.transfers
-    }
-
-    /// Takes batches until they reach the budget, and perhaps `only_light` members'. Returns them as
-    /// parcels, and what they come to.
-    pub(super) fn take(&mut self, budget: Budget, only_light: bool) -> (Vec<Parcel>, Budget) {
+    /// Takes as many batches as fit the budget, or one that is larger. Returns them as parcels, and what they come to.
+    pub(super) fn take(&mut self, budget: Budget) -> (Vec<Parcel>, Budget) {
         let (mut batches, mut taken) = (Vec::new(), Budget { transfers: 0, bytes: 0 });
         let mut parcel_bytes = 0;
-        while taken.transfers < budget.transfers
+        while let Some(next) = self.queue.next_size()
+            && (taken.transfers == 0 || taken.transfers + next <= budget.transfers)
             && taken.bytes < budget.bytes
-            && (!only_light || self.queue.is_next_light())
             && let Some(((ticket, bytes), transfers)) = self.queue.pop()
         {
             *self.transfers.entry(ticket.replica).or_default() -= transfers;

@@ -32,8 +32,8 @@ pub(crate) struct Leader {
     /// The gateway with the longest way, and what has come from it.
     farthest: Option<ReplicaId>,
     heard: Heard,
-    /// Whether the last block left out batches that there was time for, so that the next goes at once.
-    is_continued: bool,
+    /// Whether the last block was full, so that the next goes as soon as there is room.
+    was_full: bool,
 }
 
 /// A transfer is batched twice, at its gateway and here. The farthest gateway has no time to spare
@@ -55,7 +55,7 @@ impl Leader {
             handover: Handover::default(),
             farthest: None,
             heard: Heard::NotLately,
-            is_continued: false,
+            was_full: false,
         };
         leader.review(&Map::new(cx.peers, cx.now), log, cx);
         leader
@@ -101,14 +101,14 @@ impl Leader {
     ///
     /// A new leader's empty block comes from Raft itself, and so passes a full window: one that is
     /// full of inherited blocks becomes final only through it.
-    pub(crate) fn block_due(&self, log: &Log, now: Duration, tuning: &Tuning) -> Option<Duration> {
+    pub(crate) fn block_due(&self, log: &Log, tuning: &Tuning) -> Option<Duration> {
         if self.intake.is_empty() || self.handover.is_under_way() || !log.has_room(tuning) {
             return None;
         }
-        self.flow.budget(&log.chain().executor(now))?;
+        self.flow.budget(&log.chain().executor())?;
         let (usual, leeway) = (self.flow.batch_due(), tuning.block_interval / 2);
         let due = match self.heard {
-            _ if self.is_continued => Duration::ZERO,
+            _ if self.was_full => Duration::ZERO,
             Heard::Now => usual.saturating_sub(leeway),
             Heard::InLastBlock => usual + leeway,
             Heard::NotLately => usual,
@@ -125,16 +125,10 @@ impl Leader {
         cx: &Context<'_>,
     ) -> Bytes {
         let chain = log.chain();
-        let budget = self.flow.budget(&chain.executor(cx.now)).expect("a block is due");
+        let budget = self.flow.budget(&chain.executor()).expect("a block is due");
         let bytes = budget.bytes.min(cx.tuning.block_bytes_max);
-        // No transfer is final before its whole block is executed. So under overload, light members
-        // get a small block of their own, right in front of the large one.
-        let only_light = !self.is_continued
-            && cx.tuning.pipeline != Pipeline::Serial
-            && self.intake.has_light_before_backlog(budget);
-        let (parcels, taken) = self.intake.take(Budget { bytes, ..budget }, only_light);
-        let has_left_room = only_light && taken.transfers < budget.transfers;
-        self.is_continued = has_left_room || taken.bytes >= cx.tuning.block_bytes_max;
+        let (parcels, taken) = self.intake.take(Budget { bytes, ..budget });
+        self.was_full = !self.intake.is_empty();
         let height = chain.end().height.next();
         let position = [self.intake.term().0, height.0].map(u64::to_le_bytes);
         let salt = blake3::keyed_hash(entropy, position.as_flattened());

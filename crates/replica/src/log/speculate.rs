@@ -11,7 +11,7 @@ use kestrel_types::{Block, BlockId, Executed, Header, Height, RulesSet, UpgradeN
 
 use crate::{
     average::Average,
-    flow::{Capacity, Executor, Mark, Meter},
+    flow::{Capacity, Executor, Meter},
     interface::{WriteId, transfers_in},
 };
 
@@ -50,8 +50,6 @@ struct Slot {
     arrived_at: Duration,
     /// Later than that only in the pipelines that do not speculate.
     dispatched_at: Duration,
-    /// How far execution had got then.
-    mark: Mark,
     /// The speculative result, and the write that holds its header. The block was written before.
     result: Option<(Arc<Executed>, WriteId)>,
 }
@@ -164,23 +162,17 @@ impl Chain {
     }
 
     /// For this replica's own flow controller.
-    pub(crate) fn executor(&self, now: Duration) -> Executor {
-        let since = self.executing_since().map(|since| since.max(self.execution.finished_at()));
-        Executor {
-            rate: self.execution.capacity(),
-            holds: self.executed.next()..=self.dispatched,
-            busy_for: now - since.unwrap_or(now),
-        }
+    pub(crate) fn executor(&self) -> Executor {
+        Executor { rate: self.execution.capacity(), holds: self.executed.next()..=self.dispatched }
     }
 
     /// For the leader's.
     pub(crate) fn capacity(&self) -> Capacity {
         let waited = |since| self.execution.finished_at().saturating_sub(since);
-        let Latencies { executed, durable, .. } = self.latencies;
         Capacity {
             rate: self.execution.capacity(),
+            mean_rate: self.execution.mean(),
             queue_delay: self.executing_since().map_or(Duration::ZERO, waited),
-            sync_time: durable.get().saturating_sub(executed.get()),
         }
     }
 
@@ -203,13 +195,7 @@ impl Chain {
         assert_eq!(block.id.height, self.end().height.next(), "the log has no gaps");
         assert!(block.id.term >= self.end().term, "terms never fall along the log");
         self.bytes += block.bytes.len();
-        self.slots.push_back(Slot {
-            block,
-            arrived_at: now,
-            dispatched_at: now,
-            mark: Mark::default(),
-            result: None,
-        });
+        self.slots.push_back(Slot { block, arrived_at: now, dispatched_at: now, result: None });
         self.grown_at = now;
     }
 
@@ -242,10 +228,9 @@ impl Chain {
         if self.missing_rules().is_some() {
             return None;
         }
-        let mark = self.execution.mark(now, self.executing_since());
         let slot = self.slots.get_mut(self.dispatched.above(self.final_header.height) as usize);
         let slot = slot.filter(|slot| slot.block.id.height <= height)?;
-        (slot.dispatched_at, slot.mark, self.dispatched) = (now, mark, slot.block.id.height);
+        (slot.dispatched_at, self.dispatched) = (now, slot.block.id.height);
         Some(slot.block.clone())
     }
 
@@ -258,7 +243,7 @@ impl Chain {
         let slot = &mut self.slots[self.executed.above(self.final_header.height) as usize];
         assert_eq!(executed.header.id(), slot.block.id, "a result is of the awaited block");
         let transfers = executed.body.batches.iter().map(|batch| u64::from(transfers_in(batch)));
-        self.execution.record(now, slot.dispatched_at, slot.mark, transfers.sum());
+        self.execution.record(now, slot.dispatched_at, transfers.sum());
         self.latencies.executed.add(now - slot.arrived_at);
         self.executed = slot.block.id.height;
         slot.result = Some((executed, write));

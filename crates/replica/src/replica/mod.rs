@@ -223,7 +223,7 @@ impl Replica {
             Timer::Block => {
                 let leader =
                     self.mode.voter()?.as_leader().filter(|_| self.ledger_clock.is_set())?;
-                leader.block_due(&self.log, cx.now, cx.tuning)
+                leader.block_due(&self.log, cx.tuning)
             }
             Timer::Heartbeat => Some(self.heartbeat_due),
             // It goes with a heartbeat, and so costs no wake-up of its own.

@@ -12,10 +12,9 @@ const MEMBERS: u64 = 210;
 /// The smallest member. It sits at site 0, which is one of the two farthest.
 const FLOODER: u64 = MEMBERS;
 
-/// Machines with cores to spare, which execute two million transfers a second.
+/// Machines with cores to spare, whose blocks cost what the real ledger's do.
 fn large() -> Setup {
-    let half = Duration::from_nanos(500);
-    let costs = Costs { execute: half, archive: half, ..Costs::MEASURED };
+    let costs = Costs { archive: Duration::from_nanos(500), ..Costs::LEDGER };
     Setup { costs, cores: 8, members: MEMBERS, ..seed::setup() }
 }
 
@@ -54,6 +53,23 @@ fn at_peak_flow_control_adds_nothing() {
 fn a_step_to_a_million_a_second_is_let_in_at_once() {
     let mut cluster = warm(large(), 15_000);
     assert_within(p99_under(&mut cluster, 600 * MS, |it| it.offer(1_000_000), |_| true), 0..=250);
+}
+
+/// One block of 8 ms at a time would hold 8,600 transfers, and carry 1,075,000 a second.
+#[test]
+fn the_stages_of_full_blocks_overlap() {
+    let mut cluster = warm(large(), 15_000);
+    cluster.run(1500 * MS, |it| (0..7).for_each(|n| it.offer_from(FLOODER - n, 250_000)));
+    let goodput = cluster.goodput(500 * MS, |_| true);
+    assert!(goodput >= 1_300_000, "only {goodput} a second");
+}
+
+/// One block of 1 KiB in each interval would carry about half of this.
+#[test]
+fn a_full_block_is_followed_at_once() {
+    let tuning = Tuning { block_bytes_max: 1024, ..Tuning::default() };
+    let mut cluster = warm(Setup { tuning, ..large() }, 100_000);
+    assert_within(p99_under(&mut cluster, 500 * MS, |it| it.offer(100_000), |_| true), 0..=150);
 }
 
 #[test]
@@ -158,6 +174,23 @@ fn a_flood_does_not_fill_a_link_whose_speed_is_configured() {
 #[test]
 fn a_link_whose_speed_is_not_configured_is_found_to_be_the_bottleneck() {
     assert_within(beside_a_flood_on_narrow_links(false, 4000 * MS), 0..=250);
+}
+
+/// A transfer takes 8 bytes here, so these disks hold the cluster to 250,000 and 500,000 a second.
+#[test]
+fn a_flood_does_not_fill_the_disks_of_a_majority() {
+    for (disk, sites) in
+        [(2_000_000, 0..7), (4_000_000, 0..7), (2_000_000, 3..7), (2_000_000, 0..4)]
+    {
+        let mut cluster = warm(large(), 10_000);
+        cluster.sites[sites].iter_mut().for_each(|site| site.disk = Some(disk));
+        let load = |cluster: &mut Cluster| {
+            cluster.offer(10_000);
+            cluster.offer_from(FLOODER, 1_000_000);
+        };
+        cluster.run(2000 * MS, load);
+        assert_within(p99_under(&mut cluster, 2000 * MS, load, |it| it.member != FLOODER), 0..=250);
+    }
 }
 
 #[test]

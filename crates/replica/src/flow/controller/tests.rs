@@ -11,11 +11,15 @@ const LIMITS: Limits = Limits {
 /// What every executor can do, unless a test says otherwise.
 const RATE: u64 = 1_000_000;
 
+fn steady(rate: u64) -> Capacity {
+    Capacity { rate, mean_rate: rate, queue_delay: Duration::ZERO }
+}
+
 /// Seven replicas, of which replica `n` is `20 * n` ms away and back.
 fn reports() -> Vec<Report> {
     let report = |id: u8| Report {
         replica: ReplicaId(id),
-        capacity: Capacity { rate: RATE, ..Capacity::default() },
+        capacity: steady(RATE),
         vote_time: Some(20 * MS * id.into()),
         is_source: false,
     };
@@ -30,12 +34,12 @@ fn controller(limits: Limits, change: impl FnOnce(&mut [Report])) -> FlowControl
 }
 
 /// An executor that has been given the blocks in `holds`.
-fn executor(holds: RangeInclusive<u64>, busy_for: Duration) -> Executor {
-    Executor { rate: RATE, holds: Height(*holds.start())..=Height(*holds.end()), busy_for }
+fn executor(holds: RangeInclusive<u64>) -> Executor {
+    Executor { rate: RATE, holds: Height(*holds.start())..=Height(*holds.end()) }
 }
 
 fn idle() -> Executor {
-    executor(u64::MAX..=u64::MAX, Duration::ZERO)
+    executor(u64::MAX..=u64::MAX)
 }
 
 fn cut(controller: &mut FlowController, now: Duration, height: u64, transfers: u64) {
@@ -52,19 +56,20 @@ fn transfers(budget: Option<Budget>) -> u64 {
 }
 
 #[test]
-fn the_leaders_executor_holds_little_more_than_a_quantum() {
+fn the_leaders_executor_holds_two_full_blocks_or_one_that_is_too_large() {
     let mut controller = controller(LIMITS, |_| {});
-    assert_eq!(transfers(controller.budget(&idle())), 12_500);
-    cut(&mut controller, Duration::ZERO, 1, 12_500);
-    assert_eq!(controller.budget(&executor(1..=1, 6 * MS)), None);
-    assert_eq!(transfers(controller.budget(&executor(1..=1, 10 * MS))), 10_000);
-    cut(&mut controller, 10 * MS, 2, 12_500);
-    assert_eq!(controller.budget(&executor(1..=2, 500 * MS)), None, "it may be stuck");
+    for (height, size) in [(1, 10_000), (2, 10_000), (3, 10_001)] {
+        cut(&mut controller, Duration::ZERO, height, size);
+    }
+    assert_eq!(transfers(controller.budget(&executor(1..=1))), 10_000);
+    assert_eq!(controller.budget(&executor(1..=2)), None);
+    assert_eq!(controller.budget(&executor(3..=3)), None);
 }
 
 #[test]
 fn a_block_is_never_so_small_that_it_is_all_overhead() {
-    let controller = controller(LIMITS, |all| all.iter_mut().for_each(|it| it.capacity.rate = 100));
+    let controller =
+        controller(LIMITS, |all| all.iter_mut().for_each(|it| it.capacity = steady(100)));
     assert_eq!(
         transfers(controller.budget(&Executor { rate: 100, ..idle() })),
         BLOCK_TRANSFERS_MIN
@@ -76,19 +81,19 @@ fn a_slow_minority_sets_nothing_and_a_slow_majority_sets_the_rate() {
     for (slow, rate, bottleneck) in
         [(3, RATE, Bottleneck::Leader), (4, 100_000, Bottleneck::Quorum)]
     {
-        let slow_down =
-            |all: &mut [Report]| all[1..=slow].iter_mut().for_each(|it| it.capacity.rate = 50_000);
+        let slow_down = |all: &mut [Report]| {
+            all[1..=slow].iter_mut().for_each(|it| it.capacity = steady(50_000))
+        };
         let admission = controller(LIMITS, slow_down).admission(RATE, rate);
         assert_eq!(admission, Admission { rate, bottleneck, queue_delay: 1000 * MS });
     }
 }
 
 #[test]
-fn a_trip_is_that_of_the_replicas_that_keep_up_with_their_disks() {
-    assert_eq!(controller(LIMITS, |_| {}).trip, (60 + 25) * MS);
-    assert_eq!(controller(LIMITS, |all| all[1].capacity.rate /= 2).trip, (80 + 25) * MS);
-    assert_eq!(controller(LIMITS, |all| all[1].vote_time = None).trip, (80 + 25) * MS);
-    assert_eq!(controller(LIMITS, |all| all[3].capacity.sync_time = 7 * MS).trip, (67 + 25) * MS);
+fn a_trip_is_that_of_the_replicas_that_keep_up() {
+    assert_eq!(controller(LIMITS, |_| {}).trip, 60 * MS + SLACK);
+    assert_eq!(controller(LIMITS, |all| all[1].capacity.mean_rate /= 2).trip, 80 * MS + SLACK);
+    assert_eq!(controller(LIMITS, |all| all[1].vote_time = None).trip, 80 * MS + SLACK);
 }
 
 #[test]
@@ -99,7 +104,7 @@ fn no_more_than_a_window_is_ordered_while_nothing_becomes_final() {
         height += 1;
         cut(&mut controller, Duration::ZERO, height, budget.transfers);
     }
-    assert_eq!(controller.transfers_in_flight, 2 * RATE * 85 / 1000);
+    assert_eq!(controller.transfers_in_flight, 2 * RATE * 100 / 1000);
 }
 
 #[test]
@@ -112,9 +117,20 @@ fn late_blocks_lower_the_rate_to_a_floor_and_prompt_ones_raise_it_again() {
         }
         controller.admission(u64::MAX, 0).rate
     };
-    assert_eq!(rate_after(1, 4 * 85 * MS), RATE);
-    assert_eq!(rate_after(50, 4 * 85 * MS), WINDOW_MIN * 1000 / 85);
+    assert_eq!(rate_after(1, 4 * 100 * MS), RATE);
+    assert_eq!(rate_after(50, 4 * 100 * MS), WINDOW_MIN as u64 * 10);
     assert_eq!(rate_after(50, 60 * MS), 2 * RATE);
+}
+
+/// Capacity follows the size of blocks, which follows the rate. A window that followed it would swing.
+#[test]
+fn a_window_that_late_blocks_have_set_does_not_grow_with_the_reported_capacity() {
+    let (mut controller, mut faster) = (controller(LIMITS, |_| {}), reports());
+    cut(&mut controller, Duration::ZERO, 1, 1000);
+    controller.on_final(4 * 100 * MS, Height(1));
+    faster.iter_mut().for_each(|report| report.capacity = steady(3 * RATE));
+    controller.update(&faster, 4);
+    assert_eq!(controller.admission(u64::MAX, 0).rate, RATE);
 }
 
 #[test]
@@ -123,11 +139,11 @@ fn a_straggler_is_waited_for_if_it_keeps_up_or_is_where_the_load_enters() {
         (950_000, false, 14, RATE),
         (950_000, false, 35, 855_000),
         (950_000, false, 5000, 760_000),
-        (850_000, false, 5000, RATE),
+        (750_000, false, 5000, RATE),
         (500_000, true, 35, 450_000),
     ] {
         let fall_behind = |all: &mut [Report]| {
-            all[6].capacity = Capacity { rate, queue_delay: delay_ms * MS, ..Capacity::default() };
+            all[6].capacity = Capacity { rate: RATE, mean_rate: rate, queue_delay: delay_ms * MS };
             all[6].is_source = is_source;
         };
         assert_eq!(controller(LIMITS, fall_behind).admission(RATE, 0).rate, admitted);
@@ -137,7 +153,7 @@ fn a_straggler_is_waited_for_if_it_keeps_up_or_is_where_the_load_enters() {
 #[test]
 fn the_interval_follows_the_last_blocks_arrivals_up_to_a_quantum() {
     let mut controller = controller(LIMITS, |_| {});
-    for (transfers, interval_ms) in [(120, 2), (2000, 6), (9000, 10), (120, 2)] {
+    for (transfers, interval_ms) in [(120, 2), (2000, 4), (9000, 10), (120, 2)] {
         cut(&mut controller, Duration::ZERO, 1, transfers);
         assert_eq!(controller.batch_due(), interval_ms * MS);
     }
