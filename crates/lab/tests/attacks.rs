@@ -7,7 +7,7 @@
 use std::process::Command;
 
 use clap::ValueEnum;
-use kestrel_lab::attack::Kind;
+use kestrel_lab::attack::{Kind, can_forge_packets};
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -26,6 +26,13 @@ const UNREAD: &str = "unread-feed";
 const WORK: &str = "slow-bodies+invalid-batches+invalid-json+empty-batches+empty-messages+\
                     feed-pages+feed-pages-json+receipts+barrier-reads+repeats";
 const JUNK: &str = "refused-links+new-clients";
+const CHAINS: &str = "long-chains";
+const PINNED: &str = "pinned-headers+pinned-by-member";
+const REVOKED: &str = "revoked-key+admin-writes";
+const CROWDED: &str = "idle-strangers";
+const READS: &str = "client-reads";
+const FORGED: &str = "forged-packets";
+const JSON: &str = "json-batches+json-feed";
 
 /// Returns the report of the attack.
 fn withstands(kinds: &str, seconds: u64) -> Value {
@@ -95,8 +102,59 @@ fn a_member_that_fills_the_history() {
 }
 
 #[test]
+fn strangers_who_offer_long_chains() {
+    withstands(CHAINS, 4);
+}
+
+#[test]
+fn callers_who_fill_header_tables() {
+    withstands(PINNED, 15);
+}
+
+#[test]
+fn a_revoked_key_does_not_keep_its_member_out() {
+    withstands(REVOKED, 4);
+}
+
+#[test]
+fn idle_strangers_evict_none_of_a_crowd_of_members() {
+    let attack = withstands(CROWDED, 4);
+    // Some tries may run out of time on a busy machine. With eviction, each of the 900 needs several.
+    assert!(attack["newcomers"]["retries"].as_u64().unwrap() < 900, "{attack:#}");
+}
+
+/// A busy machine gives a thread less CPU time and never more, so this limit is no timed test.
+fn cores(attack: &Value, thread: &str) -> f64 {
+    attack["thread_cores"][thread].as_f64().unwrap()
+}
+
+#[test]
+fn a_members_reads_take_little_of_the_execution_thread() {
+    // A member's budget allows a tenth, and the honest load and the waking take less than that.
+    let attack = withstands(READS, 4);
+    assert!(cores(&attack, "execution") < 0.2, "{attack:#}");
+}
+
+#[test]
+fn forged_packets_take_little_of_the_peers_thread() {
+    if !can_forge_packets() {
+        return eprintln!("skipped: it takes CAP_NET_RAW");
+    }
+    // The honest load takes under a tenth, and two paths read 8,000 forgeries a second at most.
+    let attack = withstands(FORGED, 4);
+    assert!(cores(&attack, "peers") < 0.2, "{attack:#}");
+    assert!(attack["effort"]["bytes_sent"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn a_bank_that_sends_and_reads_json_as_fast_as_it_may() {
+    withstands(JSON, 4);
+}
+
+#[test]
 fn every_attack_has_a_short_form() {
     let groups = [HELD_CALLS, FRAMES, CONNECTIONS, HANDSHAKES, PACKETS, UNREAD, WORK, JUNK];
+    let groups = [&groups[..], &[CHAINS, PINNED, REVOKED, CROWDED, READS, FORGED, JSON]].concat();
     for kind in Kind::value_variants().iter().map(Kind::to_string) {
         assert!(groups.iter().any(|group| group.split('+').any(|it| it == kind)), "{kind}");
     }

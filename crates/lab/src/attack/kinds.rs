@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Attacker,
     calls::{Calls, Conduct, PING, PREFACE, SETTINGS, put_frame},
+    chains, forgery,
     sockets::{Churn, Hold, Port, Spray},
 };
 
@@ -25,6 +26,13 @@ pub(crate) const PAST_CLIENT: u64 = 1;
 pub(crate) const PAST_LINKS: u64 = 1024;
 /// Its further numbers up to this are small requests, spread over many blocks.
 pub(crate) const PAST_REQUESTS: u64 = 16 * 1024;
+
+/// The hostile member's client that has used only every other number.
+pub(crate) const GAPPED_CLIENT: u64 = 2;
+/// The operator's client that [`Kind::AdminWrites`] sends as.
+pub(crate) const ADMIN_WRITES_CLIENT: u64 = 66;
+/// How many transfers each call of [`Kind::JsonBatches`] holds.
+const JSON_TRANSFERS: u64 = 1000;
 
 /// The largest body that a replica takes for one batch, less a little for framing.
 const BATCH_BYTES: usize = (512 << 10) - 16;
@@ -63,6 +71,26 @@ pub enum Kind {
     PeerPackets,
     /// A stranger asks the admin port for metrics and status as fast as it can, on 256 connections
     Admin,
+    /// A stranger offers chains of hundreds of self-made certificates at the peer port
+    LongChains,
+    /// A stranger fills the HTTP/2 header tables of 2,000 connections, and leaves them idle
+    PinnedHeaders,
+    /// A stranger keeps 2,048 connections idle from 64 addresses, while 900 newcomers come at once
+    IdleStrangers,
+    /// A stranger sends UDP packets that bear the peers' addresses. It takes CAP_NET_RAW
+    ForgedPackets,
+    /// The holder of a revoked key stalls 16,000 pings, while the newcomers are that key's member
+    RevokedKey,
+    /// The operator's key, with no certificate, submits a request to the read-only admin port
+    AdminWrites,
+    /// A member fills the HTTP/2 header tables of 1,000 connections, and leaves them idle
+    PinnedByMember,
+    /// A member reads the used numbers of a client with a thousand gaps, 1,000 times at once
+    ClientReads,
+    /// An honest bank sends JSON batches of 1,000 transfers, 8 at once
+    JsonBatches,
+    /// An honest bank reads JSON feed pages of 1,024 transfers, 2 at once
+    JsonFeed,
     /// A member asks 1,000 times for a feed page of 1.3 MB on each of 8 connections, and reads none
     UnreadFeed,
     /// A member reads 8 such pages at once
@@ -139,12 +167,21 @@ pub(super) fn launch(attacker: &Arc<Attacker>) -> Result<()> {
         Kind::PeerHandshakes => churn(order.peer_port, client_hello(attacker)?),
         Kind::PeerPackets => Spray { port: order.peer_port, per_second: 50_000 }.launch(attacker),
         Kind::Admin => admin_reads().launch(attacker),
+        Kind::LongChains => chains::launch(attacker),
+        Kind::PinnedHeaders => flood(Call::get("/v1/ping"), 2000, 1, Pin),
+        Kind::IdleStrangers => idle_strangers().launch(attacker),
+        Kind::ForgedPackets => forgery::launch(attacker),
+        Kind::RevokedKey => flood(member(ping()), 16, 1000, StallBriefly),
+        Kind::AdminWrites => admin_writes(&order.key).launch(attacker),
+        Kind::PinnedByMember => flood(member(Call::get("/v1/ping")), 1000, 1, Pin),
+        Kind::ClientReads => flood(member(get_gapped_client()), 1, 1000, Read),
+        Kind::JsonBatches => flood(member(json_batches(client)), 1, 8, Read),
+        Kind::JsonFeed => {
+            flood(member(json_feed(order.first_transfer.unwrap_or_default())), 1, 2, Read)
+        }
         Kind::UnreadFeed => flood(member(feed_page(first_link)), 8, 1000, NeverRead),
         Kind::FeedPages => flood(member(feed_page(first_link)), 1, 8, Read),
-        Kind::FeedPagesJson => {
-            let path = format!("/v1/feed?cursor.height={}", first_link.height);
-            flood(member(Call::get(&path)), 1, 8, Read)
-        }
+        Kind::FeedPagesJson => flood(member(json_feed(first_link)), 1, 8, Read),
         Kind::Receipts => flood(member(receipts(first_link)), 1, 16, Read),
         Kind::BarrierReads => flood(member(get_member()), 8, 1000, Read),
         Kind::InvalidBatches => flood(member(invalid_batch()), 8, 8, Read),
@@ -222,6 +259,15 @@ fn get_member() -> Call {
     Call::ledger("GetMember", always(framed(&pb::GetMemberRequest::default())))
 }
 
+fn ping() -> Call {
+    Call::ledger("Ping", always(framed(&pb::PingRequest::default())))
+}
+
+fn get_gapped_client() -> Call {
+    let request = pb::GetClientRequest { client: GAPPED_CLIENT, member: None, token: Some(0) };
+    Call::ledger("GetClient", always(framed(&request)))
+}
+
 fn reflection() -> Call {
     /// The field `file_containing_symbol` of a `ServerReflectionRequest`.
     const QUESTION: &[u8] = b"\0\0\0\0\x13\x22\x11kestrel.v1.Ledger";
@@ -262,6 +308,36 @@ fn idle_connections(key: &str) -> Hold {
     }
 }
 
+fn idle_strangers() -> Hold {
+    Hold {
+        port: Port::ClientsFrom(64, "http/1.1"),
+        connections: 2048,
+        opening: "GET /v1/ping HTTP/1.1\r\nhost: kestrel\r\n\r\n".into(),
+        refrain: Bytes::new(),
+        pause: Duration::ZERO,
+    }
+}
+
+/// gRPC pays no heed to the method, so a GET can carry a batch.
+fn admin_writes(key: &str) -> Hold {
+    let pb::Batch { client, requests, .. } =
+        batch(ADMIN_WRITES_CLIENT, std::iter::once((1, unknown_release())));
+    let body = framed(&pb::SubmitBatchRequest { client, requests });
+    let head = format!(
+        "GET /kestrel.v1.Ledger/SubmitBatch HTTP/1.1\r\nauthorization: Bearer {key}\r\n\
+         content-type: application/grpc\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let opening = [head.as_bytes(), &body].concat().into();
+    Hold {
+        port: Port::Admin,
+        connections: 1,
+        opening,
+        refrain: Bytes::new(),
+        pause: Duration::ZERO,
+    }
+}
+
 fn admin_reads() -> Hold {
     let get = |path| format!("GET {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n\r\n");
     let opening = Bytes::from(get("/metrics") + &get("/status") + &get("/console/overview"));
@@ -280,6 +356,21 @@ fn client_hello(attacker: &Attacker) -> Result<Bytes> {
 fn feed_page(from: Place) -> Call {
     let request = pb::FeedRequest { cursor: Some(from.into()), member: None };
     Call::ledger("ReadFeed", always(framed(&request)))
+}
+
+fn json_feed(from: Place) -> Call {
+    Call::get(&format!("/v1/feed?cursor.height={}", from.height))
+}
+
+fn json_batches(client: u64) -> Call {
+    const TRANSFER: &str = r#"{"from":"2000001","to":"2000002","amount":"12500"}"#;
+    let body = move |nth| {
+        let request = |seq| format!(r#"{{"seq":"{seq}","transfer":{TRANSFER}}}"#);
+        let requests = (1..=JSON_TRANSFERS).map(|it| request(nth * JSON_TRANSFERS + it));
+        let requests = Vec::from_iter(requests).join(",");
+        format!(r#"{{"client":"{client}","requests":[{requests}]}}"#).into()
+    };
+    Call::new("POST", "/v1/batches", Box::new(body))
 }
 
 fn receipts(Place { height, index }: Place) -> Call {
@@ -323,6 +414,12 @@ pub(crate) fn long_link() -> Operation {
         reference: Some("r".repeat(TEXT_BYTES_MAX).into()),
     };
     Operation::Linked(vec![transfer; LINKED_TRANSFERS_MAX].into())
+}
+
+/// A transfer as most are. It is refused too, since the hostile member owns no account.
+pub(crate) fn plain_transfer() -> Operation {
+    let (from, to) = (AccountId(2_000_001), AccountId(2_000_002));
+    Operation::Transfer(kestrel_types::Transfer::new(from, to, Amount(12_500)))
 }
 
 /// The shortest request there is. It is refused too.

@@ -8,10 +8,14 @@
 //! ```text
 //! kinds     every attack, as data
 //! calls     attacks made of HTTP/2 calls
+//! chains    an attack made of certificates
+//! forgery   an attack made of packets with a false source
 //! sockets   attacks made of connections and raw bytes
 //! ```
 
 mod calls;
+mod chains;
+mod forgery;
 mod kinds;
 mod sockets;
 
@@ -34,8 +38,11 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-pub use self::kinds::Kind;
-pub(crate) use self::kinds::{PAST_CLIENT, PAST_LINKS, PAST_REQUESTS, long_link, unknown_release};
+pub(crate) use self::kinds::{
+    ADMIN_WRITES_CLIENT, GAPPED_CLIENT, PAST_CLIENT, PAST_LINKS, PAST_REQUESTS, long_link,
+    plain_transfer, unknown_release,
+};
+pub use self::{forgery::can_forge_packets, kinds::Kind};
 use crate::cluster::raise_open_files_limit;
 
 /// Keeps an attacker from spinning while its replica is down.
@@ -50,10 +57,12 @@ pub(crate) struct Order {
     pub(crate) client_port: u16,
     pub(crate) admin_port: u16,
     pub(crate) ca_certificate: String,
-    /// The hostile member's key.
+    /// The hostile member's key, unless the attack calls for another.
     pub(crate) key: String,
     /// The position of the first of that member's long links, if the attack needs its past.
     pub(crate) first_link: Option<Place>,
+    /// Likewise for its plain transfers.
+    pub(crate) first_transfer: Option<Place>,
     /// How many source addresses to use. With none, it shares the honest members' address.
     pub(crate) addresses: u16,
 }
@@ -127,12 +136,17 @@ impl Attacker {
     }
 
     async fn connect(&self, port: u16) -> io::Result<TcpStream> {
+        let addresses = self.order.addresses;
+        self.connect_from((addresses > 0).then(|| rand::random_range(1..=addresses)), port).await
+    }
+
+    /// From the nth of the attackers' addresses, or else from the honest members' own.
+    async fn connect_from(&self, nth: Option<u16>, port: u16) -> io::Result<TcpStream> {
         let socket = TcpSocket::new_v4()?;
         // Closing resets the connection, so that no port is left in TIME_WAIT.
         socket.set_zero_linger()?;
         socket.set_nodelay(true)?;
-        if self.order.addresses > 0 {
-            let [high, low] = rand::random_range(1..=self.order.addresses).to_be_bytes();
+        if let Some([high, low]) = nth.map(u16::to_be_bytes) {
             socket.bind((Ipv4Addr::new(127, 66, high, low), 0).into())?;
         }
         let stream = socket.connect(SocketAddr::from((Ipv4Addr::LOCALHOST, port))).await?;

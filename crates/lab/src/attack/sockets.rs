@@ -15,6 +15,7 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::{interval, sleep},
 };
+use tokio_rustls::TlsConnector;
 
 use super::{Attacker, REDIAL_PAUSE};
 
@@ -96,22 +97,37 @@ pub(super) struct Hold {
 pub(super) enum Port {
     /// Over TLS, with this application protocol.
     Clients(&'static str),
+    /// Likewise, with the same number of connections from each of this many addresses.
+    ClientsFrom(u16, &'static str),
     Admin,
 }
 
 impl Hold {
     pub(super) fn launch(self, attacker: &Arc<Attacker>) -> Result<()> {
         let tls = match self.port {
-            Port::Clients(protocol) => Some(attacker.tls(protocol)?),
+            Port::Clients(protocol) | Port::ClientsFrom(_, protocol) => {
+                Some(attacker.tls(protocol)?)
+            }
             Port::Admin => None,
         };
         let hold = Arc::new(self);
-        for _ in 0..hold.connections {
+        for nth in 0..hold.connections {
             let (hold, attacker, tls) = (hold.clone(), attacker.clone(), tls.clone());
             tokio::spawn(async move {
-                let one_connection = async || match &tls {
-                    Some(tls) => hold.talk(attacker.connect_tls(tls).await?, &attacker).await,
-                    None => {
+                let one_connection = async || match (&tls, &hold.port) {
+                    (Some(tls), Port::ClientsFrom(addresses, _)) => {
+                        let from = Some(1 + nth as u16 % addresses);
+                        let stream =
+                            attacker.connect_from(from, attacker.order.client_port).await?;
+                        let connector = TlsConnector::from(tls.clone());
+                        hold.talk(
+                            connector.connect(attacker.server_name(), stream).await?,
+                            &attacker,
+                        )
+                        .await
+                    }
+                    (Some(tls), _) => hold.talk(attacker.connect_tls(tls).await?, &attacker).await,
+                    (None, _) => {
                         let stream = attacker.connect(attacker.order.admin_port).await?;
                         hold.talk(stream, &attacker).await
                     }

@@ -2,6 +2,7 @@
 //! Without Linux's `/proc`, CPU and memory read as zero.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     fs,
     path::Path,
@@ -181,6 +182,37 @@ impl<'a> Monitor<'a> {
             (largest(|memory| memory.rss_mb_max), largest(|memory| memory.rss_mb_end));
         let seconds = (now - self.start).as_secs() as usize + 1;
         costs.rss_mb_by_second.resize(seconds, costs.replica_rss_mb_end);
+    }
+}
+
+/// The CPU time of each replica's threads, by their name.
+pub(super) struct ThreadTimes {
+    read_at: Instant,
+    cpu_s: BTreeMap<(u32, String), f64>,
+}
+
+impl ThreadTimes {
+    pub(super) fn read(cluster: &Cluster) -> Self {
+        let mut cpu_s = BTreeMap::new();
+        for pid in cluster.ids().filter_map(|id| cluster.pid(id)) {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            for (name, used_s) in threads.filter_map(|thread| name_and_cpu_s(&thread.path())) {
+                *cpu_s.entry((pid, name)).or_default() += used_s;
+            }
+        }
+        Self { read_at: Instant::now(), cpu_s }
+    }
+
+    /// For each name, the most cores that one replica's threads have taken since.
+    pub(super) fn cores_since(&self, cluster: &Cluster) -> BTreeMap<String, f64> {
+        let (now, mut most) = (Self::read(cluster), BTreeMap::<_, f64>::new());
+        let wall_s = (now.read_at - self.read_at).as_secs_f64();
+        for (key, cpu_s) in now.cpu_s {
+            let usage = Usage { cpu_s: cpu_s - self.cpu_s.get(&key).unwrap_or(&0.0), wall_s };
+            let most = most.entry(key.1).or_default();
+            *most = most.max(usage.cores());
+        }
+        most
     }
 }
 

@@ -11,7 +11,10 @@
 //! nothing to do with the attack. The attack goes on until the replica has rejoined and every
 //! newcomer is in, or `--patience` has run out, so neither can succeed by outlasting it.
 
+mod past;
+
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     fmt,
     ops::Range,
@@ -23,7 +26,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use clap::ValueEnum;
 use futures_util::future::{join_all, try_join_all};
-use kestrel_types::{Answer, MemberId, Place, ReplicaId, Request, Seq};
+use kestrel_types::{Answer, MemberId, ReplicaId, Request, Seq};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
@@ -32,6 +35,7 @@ use tokio::{
     time::{sleep, sleep_until, timeout},
 };
 
+use self::past::Past;
 use super::{args::Args, monitor};
 use crate::{
     attack::{self, Effort, Kind, Order},
@@ -46,6 +50,8 @@ const ABORT_DATA_BYTES: u64 = 3_000_000_000;
 
 /// The newcomers are these many members, who have sent nothing before.
 const NEWCOMERS: u64 = 64;
+/// So many come to one replica at once, in the last second of [`Kind::IdleStrangers`].
+const CROWD: u64 = 900;
 const NEWCOMER_INTERVAL: Duration = Duration::from_secs(1);
 /// A newcomer waits this long before it tries again on a new connection.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -113,6 +119,11 @@ pub(super) struct Withstood {
     newcomers: Newcomers,
     /// From the restart until the replica had answered a newcomer. `None` if it never did.
     rejoined_after_ms: Option<u64>,
+    /// The longest wait until the leader's `/healthz` said that it was well.
+    health_ms_max: u64,
+    /// For each name of a thread, the most cores that those of one replica took, until the restart.
+    thread_cores: BTreeMap<String, f64>,
+    wrote_through_admin_port: bool,
     /// Of the honest transfers that fell due in the attack's planned time.
     pub(super) worst_site_p99_ms: f64,
 }
@@ -139,6 +150,7 @@ impl Withstood {
             (*rss > REPLICA_RSS_MIB_MAX).then(|| format!("a replica took {rss} MiB under attack")),
             (answered < came).then(|| format!("{answered} of {came} newcomers got in")),
             self.rejoined_after_ms.is_none().then(|| "no restarted replica rejoined".into()),
+            self.wrote_through_admin_port.then(|| "the admin port took a request".into()),
         ];
         problems.into_iter().flatten()
     }
@@ -174,12 +186,16 @@ impl fmt::Display for Withstood {
     }
 }
 
+fn hostile_member(args: &Args) -> MemberId {
+    MemberId(args.load.members + 1)
+}
+
 /// An attack that is ready to begin.
 pub(super) struct Assault<'a> {
     attack: &'a Attack,
     args: &'a Args,
     cluster: &'a Cluster,
-    first_link: Option<Place>,
+    past: Past,
     seen: Mutex<Withstood>,
 }
 
@@ -190,46 +206,22 @@ impl<'a> Assault<'a> {
         cluster: &'a Cluster,
     ) -> Result<Self> {
         let seen = Mutex::new(Withstood { kinds: attack.kinds.clone(), ..Withstood::default() });
-        let mut assault = Self { attack, args, cluster, first_link: None, seen };
-        if attack.kinds.iter().any(|kind| kind.needs_past()) {
-            assault.first_link = Some(assault.make_past().await?);
-        }
-        Ok(assault)
-    }
-
-    fn hostile_member(&self) -> MemberId {
-        MemberId(self.args.load.members + 1)
-    }
-
-    /// Gives the hostile member a history to read, and returns where that starts.
-    async fn make_past(&self) -> Result<Place> {
-        const REQUESTS_PER_BLOCK: u64 = 32;
-        let client = self.cluster.client(self.hostile_member())?;
-        client.ready().await?;
-        let submit = |seq, operation| client.submit(attack::PAST_CLIENT, Seq(seq), operation);
-        let links = (1..=attack::PAST_LINKS).map(|seq| submit(seq, attack::long_link()));
-        let first_link = try_join_all(links).await?[0].place;
-        let mut decisions = Vec::new();
-        for seq in attack::PAST_LINKS + 1..=attack::PAST_REQUESTS {
-            decisions.push(submit(seq, attack::unknown_release()));
-            if seq.is_multiple_of(REQUESTS_PER_BLOCK) {
-                sleep(Duration::from_millis(2)).await;
-            }
-        }
-        try_join_all(decisions).await?;
-        Ok(first_link)
+        let past = Past::make(cluster, hostile_member(args), &attack.kinds).await?;
+        Ok(Self { attack, args, cluster, past, seen })
     }
 
     pub(super) async fn run(self, start: Instant) -> Result<Withstood> {
         sleep_until((start + self.attack.at).into()).await;
+        let leader = self.cluster.leader().await?;
         let (began, written_before) = (Instant::now(), self.written_bytes());
         let attackers =
             self.attack.kinds.iter().flat_map(|&kind| self.cluster.ids().map(move |id| (kind, id)));
         let attackers = try_join_all(attackers.map(|(kind, id)| self.spawn(kind, id))).await?;
         let limit = self.attack.length + self.args.load.patience;
         let aborted = tokio::select! {
-            tried = timeout(limit, self.try_cluster()) => tried.unwrap_or(Ok(())).map(|()| None)?,
+            tried = timeout(limit, self.try_cluster(leader)) => tried.unwrap_or(Ok(())).map(|()| None)?,
             Err(why) = self.guard_machine() => Some(why),
+            never = self.watch_health(leader) => match never {},
         };
         let (seconds, written) = (began.elapsed().as_secs_f64(), self.written_bytes());
         let [history_bytes_per_second, log_bytes_per_second] = [0, 1]
@@ -239,11 +231,13 @@ impl<'a> Assault<'a> {
         for output in try_join_all(attackers.into_iter().map(Child::wait_with_output)).await? {
             effort += serde_json::from_slice(&output.stdout).context("an attacker failed")?;
         }
+        let wrote_through_admin_port = self.wrote_through_admin_port().await?;
         let seen = self.seen.into_inner();
         Ok(Withstood {
             seconds,
             aborted,
             effort,
+            wrote_through_admin_port,
             history_bytes_per_second,
             log_bytes_per_second,
             ..seen
@@ -252,6 +246,11 @@ impl<'a> Assault<'a> {
 
     async fn spawn(&self, kind: Kind, replica: ReplicaId) -> Result<Child> {
         let addresses = self.cluster.addresses(replica);
+        let key = match kind {
+            Kind::AdminWrites => self.cluster.key(MemberId::OPERATOR)?,
+            Kind::RevokedKey => self.past.revoked_key.clone().expect("the past has made one"),
+            _ => self.cluster.key(hostile_member(self.args))?,
+        };
         let order = Order {
             kind,
             replica,
@@ -259,8 +258,9 @@ impl<'a> Assault<'a> {
             client_port: addresses.clients.port(),
             admin_port: addresses.admin.port(),
             ca_certificate: self.cluster.profile().ca_certificate.clone(),
-            key: self.cluster.key(self.hostile_member())?.reveal(),
-            first_link: self.first_link,
+            key: key.reveal(),
+            first_link: self.past.first_link,
+            first_transfer: self.past.first_transfer,
             addresses: self.args.attack_addresses,
         };
         let mut command = Command::new(std::env::current_exe()?);
@@ -278,14 +278,17 @@ impl<'a> Assault<'a> {
     }
 
     /// Sends a newcomer to each replica every second, and then restarts a follower.
-    async fn try_cluster(&self) -> Result<()> {
-        let leader = self.cluster.leader().await?;
+    async fn try_cluster(&self, leader: ReplicaId) -> Result<()> {
+        let cpu_before = monitor::ThreadTimes::read(self.cluster);
         let rounds = (self.attack.length.as_millis() / NEWCOMER_INTERVAL.as_millis()) as u32;
         let arrivals = (1..=rounds).flat_map(|round| self.cluster.ids().map(move |id| (round, id)));
-        let newcomer = async |(round, id): (u32, _)| {
+        let crowd = if self.attack.kinds.contains(&Kind::IdleStrangers) { CROWD } else { 0 };
+        let crowd = (1..=crowd).map(|nth| (rounds, leader, u64::from(rounds) + nth));
+        let arrivals = arrivals.map(|(round, id)| (round, id, round.into())).chain(crowd);
+        let newcomer = async |(round, id, nth): (u32, _, u64)| {
             sleep(round * NEWCOMER_INTERVAL).await;
             self.seen.lock().newcomers.came += 1;
-            let (took_ms, retries) = self.get_in(id, round.into()).await;
+            let (took_ms, retries) = self.get_in(id, nth).await;
             let newcomers = &mut self.seen.lock().newcomers;
             newcomers.answered += 1;
             newcomers.retries += retries;
@@ -293,6 +296,7 @@ impl<'a> Assault<'a> {
         };
         let restart = async {
             sleep(self.attack.length + RESTART_DELAY).await;
+            self.seen.lock().thread_cores = cpu_before.cores_since(self.cluster);
             let follower = self.cluster.ids().find(|&id| id != leader).unwrap_or(leader);
             self.cluster.kill(follower);
             self.cluster.start(follower)?;
@@ -305,7 +309,10 @@ impl<'a> Assault<'a> {
 
     /// Tries new connections until one brings a final answer. Gives the milliseconds and retries.
     async fn get_in(&self, id: ReplicaId, nth: u64) -> (u64, u64) {
-        let member = MemberId(self.hostile_member().0 + 1 + nth % NEWCOMERS);
+        let member = match &self.past.revoked_key {
+            Some(key) => key.identity.member,
+            None => MemberId(hostile_member(self.args).0 + 1 + nth % NEWCOMERS),
+        };
         let request = [Request { seq: Seq(nth + 1), operation: attack::unknown_release() }];
         let attempt = async || {
             let line = self.cluster.direct(id, &self.cluster.key(member)?)?;
@@ -317,6 +324,31 @@ impl<'a> Assault<'a> {
             sleep(RETRY_PAUSE).await;
         }
         (began.elapsed().as_millis() as u64, retries)
+    }
+
+    async fn wrote_through_admin_port(&self) -> Result<bool> {
+        if !self.attack.kinds.contains(&Kind::AdminWrites) {
+            return Ok(false);
+        }
+        let (leader, key) = (self.cluster.leader().await?, self.cluster.key(MemberId::OPERATOR)?);
+        let operator = self.cluster.direct(leader, &key)?;
+        Ok(operator.status(attack::ADMIN_WRITES_CLIENT, Seq(1), None).await?.0.is_some())
+    }
+
+    /// Notes the longest wait for a good health check of one replica.
+    async fn watch_health(&self, id: ReplicaId) -> Infallible {
+        let mut well_at = Instant::now();
+        loop {
+            let is_well = matches!(self.cluster.admin_get(id, "/healthz").await, Ok((200, _)));
+            {
+                let most = &mut self.seen.lock().health_ms_max;
+                *most = (*most).max(well_at.elapsed().as_millis() as u64);
+            }
+            sleep(RETRY_PAUSE).await;
+            if is_well {
+                well_at = Instant::now();
+            }
+        }
     }
 
     /// Notes the replicas' memory, and ends when the attack must.
