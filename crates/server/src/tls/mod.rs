@@ -7,6 +7,9 @@
 //! authority signs it, and only its name keeps it from passing for a replica's.
 
 mod authority;
+#[cfg(test)]
+mod tests;
+mod verifier;
 
 use std::{
     sync::Arc,
@@ -17,7 +20,7 @@ pub use authority::{Authority, Credentials};
 use kestrel_types::{ClusterId, MemberId, ReplicaId};
 use rustls::{
     CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
-    client::{Resumption, verify_server_name},
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::ring::{self, cipher_suite},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier},
@@ -25,6 +28,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use self::verifier::WithoutChain;
 use crate::ConfigError;
 
 const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and bring tls.pem, tls.key \
@@ -93,9 +97,11 @@ impl Tls {
         roots.add_parsable_certificates(certificates("tls.authorities", authorities)?);
         let roots = Arc::new(roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let verifier = verifier.build().map_err(|error| {
-            ConfigError::new("tls.authorities", error, "name the cluster's ca.pem")
-        })?;
+        let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
+        let unusable =
+            |error| ConfigError::new("tls.authorities", error, "name the cluster's ca.pem");
+        let verifier = Arc::new(WithoutChain(verifier.build().map_err(unusable)?));
+        let of_servers: Arc<dyn ServerCertVerifier> = of_servers.build().map_err(unusable)?;
         let chain = certificates("tls.certificate", &own.certificate)?;
         let expiry = check_own(&*verifier, &chain, cluster, id)?;
         let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes())
@@ -119,7 +125,8 @@ impl Tls {
             accept_peer.send_tls13_tickets = 0;
             let mut dial_peer = ClientConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(&[&TLS13])?
-                .with_root_certificates(roots)
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(WithoutChain(of_servers)))
                 .with_client_auth_cert(chain, key)?;
             dial_peer.resumption = Resumption::disabled();
             Ok(Self {
@@ -175,7 +182,7 @@ fn check_own(
 ) -> Result<SystemTime, ConfigError> {
     const YEAR_10000: Duration = Duration::from_secs(253_402_300_800);
     let invalid = |problem: String| ConfigError::new("tls.certificate", problem, REISSUE);
-    let verify = |time| verifier.verify_client_cert(&chain[0], &chain[1..], time);
+    let verify = |time| verifier.verify_client_cert(&chain[0], &[], time);
     verify(UnixTime::now()).map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
     if !names(&chain[0], cluster, id) {
         return Err(invalid(format!("it is not that of replica {id} of this cluster")));
