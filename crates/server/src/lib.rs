@@ -15,6 +15,7 @@ mod api;
 mod arrival;
 mod bootstrap;
 mod budget;
+mod capped;
 mod config;
 mod diagnosis;
 mod failure;

@@ -19,9 +19,9 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
-use crate::{budget::Slots, listener::Listener, tcp, tls, usage::Party};
+use crate::{budget::Slots, capped::Capped, listener::Listener, tcp, tls, usage::Party};
 
-type Greeted = (TlsStream<TcpStream>, Greeting);
+type Greeted = (TlsStream<Capped>, Greeting);
 
 impl Peers {
     /// Runs the handshakes here, on the listener's budget, and hands each link to the runtime `links`.
@@ -52,8 +52,8 @@ impl Peers {
         listener.run(serve).await;
     }
 
-    async fn serve(self: Arc<Self>, mut stream: TlsStream<TcpStream>, greeting: Greeting) {
-        if tcp::register_here(stream.get_mut().0).is_err() {
+    async fn serve(self: Arc<Self>, mut stream: TlsStream<Capped>, greeting: Greeting) {
+        if stream.get_mut().0.adopt().is_err() {
             return;
         }
         let peer = &self.peers[greeting.replica.index()];
@@ -83,7 +83,7 @@ impl Peers {
     }
 
     pub(super) async fn greet(&self, stream: TcpStream) -> Result<Greeted, Broken> {
-        let mut stream = self.tls.accept_peer.accept(stream).await?;
+        let mut stream = self.tls.accept_peer.accept(Capped::new(stream)).await?;
         let greeting = Greeting::read(&mut stream).await;
         // Answered even if they share no version, so that the other end can say so too.
         let lane = greeting.as_ref().map_or(Lane::Urgent, |greeting| greeting.lane);
@@ -95,7 +95,7 @@ impl Peers {
         if !is_proven || !self.others().any(|id| id == greeting.replica) {
             return Err(Broken::Impostor(greeting.replica));
         }
-        tcp::widen(stream.get_ref().0)?;
+        tcp::widen(&stream.get_ref().0.stream)?;
         Ok((stream, greeting))
     }
 

@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use axum::{
@@ -20,7 +20,7 @@ use axum::{
 };
 use bytes::{Buf, Bytes};
 use kestrel_api::Problem;
-use tokio::{runtime::Handle, sync::Semaphore, task::block_in_place, time::timeout};
+use tokio::{runtime::Handle, sync::Semaphore, task::block_in_place};
 use tonic::Status;
 use tower::ServiceExt;
 
@@ -35,8 +35,6 @@ use crate::{
 
 /// Large messages that may be decoded at once. Each can take fifty times its size meanwhile.
 const LARGE_DECODES_MAX: usize = 2;
-/// How long a stranger may take to send its request.
-const STRANGERS_CALL_MAX: Duration = Duration::from_secs(5);
 /// What a chunk of a response takes besides its bytes.
 const CHUNK_BYTES: usize = 256;
 
@@ -134,8 +132,7 @@ impl Call {
         in_turns(work, turn, run).await
     }
 
-    /// The response, or `None` if a stranger took too long.
-    pub(super) async fn respond<B>(&self, mut head: Parts, body: B) -> Option<Response>
+    pub(super) async fn respond<B>(&self, mut head: Parts, body: B) -> Response
     where
         B: http_body::Body<Data = Bytes, Error = Status> + Unpin + Send + 'static,
     {
@@ -146,20 +143,13 @@ impl Call {
             let is_stream = path == "/kestrel.v1.Ledger/Submit" || path.starts_with("/grpc.refl");
             let body = Upload::new(body, Framing::new(is_stream), meter, self.is_large_due.clone());
             head.extensions.insert(meter.clone());
-            let handled =
-                self.api.routes.clone().oneshot(Request::from_parts(head, Body::new(body)));
-            let Ok(response) = match meter.member() {
-                Some(_) => handled.await,
-                None => {
-                    let in_time = timeout(STRANGERS_CALL_MAX, handled).await;
-                    in_time.inspect_err(|_| meter.refused("stalled_call")).ok()?
-                }
-            };
+            let request = Request::from_parts(head, Body::new(body));
+            let Ok(response) = self.api.routes.clone().oneshot(request).await;
             response
         };
         let date = httpdate::fmt_http_date(SystemTime::now());
         response.headers_mut().insert(DATE, date.try_into().expect("a date is ASCII"));
-        Some(response)
+        response
     }
 
     pub(super) fn chunk(&self, bytes: Bytes) -> Chunk {

@@ -51,7 +51,7 @@ async fn answer(
     let work = async move {
         let respond = async {
             let body = body.map_err(|error| Status::from_error(error.into()));
-            let (head, body) = call.respond(head, body).await?.into_parts();
+            let (head, body) = call.respond(head, body).await.into_parts();
             let bytes = body.collect().await.ok()?.to_bytes();
             Some(Response::from_parts(head, Full::new(call.chunk(bytes))))
         };

@@ -11,7 +11,7 @@ use axum::{
 };
 use futures_util::future::poll_fn;
 use h2::{
-    Ping, PingPong, Reason, RecvStream, SendStream,
+    Ping, PingPong, RecvStream, SendStream,
     server::{self, SendResponse},
 };
 use http_body_util::BodyExt;
@@ -29,7 +29,8 @@ use super::{
 use crate::arrival;
 
 const STREAMS_MAX: u32 = 1024;
-/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so the rest are reset.
+/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so one more closes
+/// its connection.
 const STRANGERS_STREAMS_MAX: usize = 16;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -59,8 +60,7 @@ pub(super) async fn serve(
         .initial_window_size(STREAM_WINDOW_BYTES)
         .max_send_buffer_size(UNSENT_BYTES_MAX)
         .handshake(socket);
-    let session = timeout(PING_TIMEOUT, connection.drive(handshake)).await;
-    let mut session: Session = session.ok().and_then(Result::ok).ok_or("failed_handshake")?;
+    let mut session: Session = connection.drive(handshake).await.map_err(|_| "failed_handshake")?;
     let (pings, occupant) =
         (session.ping_pong().expect("nobody else has taken it"), connection.meter.occupant.clone());
     // Dropping the set ends the pings.
@@ -70,10 +70,7 @@ pub(super) async fn serve(
             occupant.evict("silent");
         }
     });
-    match accept(api, connection, session).await {
-        Err(error) if error.is_library() => Err("protocol_error"),
-        _ => Ok(()),
-    }
+    accept(api, connection, session).await
 }
 
 /// Ends with the connection, or once a ping goes unanswered.
@@ -91,12 +88,16 @@ async fn accept(
     api: &Arc<Api>,
     connection: &Arc<Connection>,
     mut session: Session,
-) -> Result<(), h2::Error> {
+) -> Result<(), &'static str> {
     // Dropping the set ends the calls, and frees what they hold.
     let mut calls = JoinSet::new();
     let mut tables = None;
     while let Some(accepted) = connection.drive(session.accept()).await {
-        let (request, mut responder) = accepted?;
+        let (request, responder) = match accepted {
+            Ok(call) => call,
+            Err(error) if error.is_library() => return Err("protocol_error"),
+            Err(_) => break,
+        };
         while calls.try_join_next().is_some() {}
         let (head, body) = request.into_parts();
         let admission = connection.admit(&head).await;
@@ -107,10 +108,7 @@ async fn accept(
             });
             tables.grow_to(calls.len() * TABLES_BYTES);
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
-            connection.meter.refused("too_many_calls");
-            responder.send_reset(Reason::REFUSED_STREAM);
-            connection.call_ended();
-            continue;
+            return Err("too_many_calls");
         }
         let call = Call::new(api, connection, &head, admission);
         let runtime = call.runtime();
@@ -145,7 +143,7 @@ async fn answer(
 ) -> Option<()> {
     let response = tokio::select! {
         biased;
-        response = call.respond(head, body) => response?,
+        response = call.respond(head, body) => response,
         _ = poll_fn(|context| responder.poll_reset(context)) => return None,
     };
     let (head, mut body) = response.into_parts();

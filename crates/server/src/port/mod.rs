@@ -28,20 +28,22 @@ use std::{
 use axum::Router;
 use kestrel_types::ClusterId;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, task::JoinSet, time::timeout};
+use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, task::JoinSet, time::sleep};
 use tokio_rustls::TlsAcceptor;
 
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     budget::{Capacity, Meter, Occupant, Work},
+    capped::Capped,
     listener::{KnownAddresses, Limits, Listener},
     service::Service,
 };
 
 /// Kept for the disk and the peers: a replica that cannot open a file must stop.
 const FILES_RESERVED: usize = 2048;
-const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
+/// From the start of its handshake, a connection has this long to show a good key.
+const STRANGER_LIFE_MAX: Duration = Duration::from_secs(10);
 /// What TLS may hold back for a socket that is full.
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
@@ -102,6 +104,7 @@ impl ClientPort {
             biased;
             ended = &mut conversation => return ended,
             () = connection.identified.notified() => connection.valve.has_moved.store(true, Relaxed),
+            () = sleep(STRANGER_LIFE_MAX) => return Err("no_key_in_time"),
         }
         self.known.add(connection.meter.occupant.address);
         // Dropping the set ends the conversation.
@@ -122,15 +125,12 @@ impl ClientPort {
     ) -> Result<(), &'static str> {
         let limit =
             |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        let handshake = timeout(HANDSHAKE_MAX, Box::pin(self.tls.accept_with(stream, limit))).await;
-        let mut tls = handshake.ok().and_then(Result::ok).ok_or("failed_handshake")?;
+        let handshake = Box::pin(self.tls.accept_with(Capped::new(stream), limit));
+        let mut tls = handshake.await.map_err(|_| "failed_handshake")?;
         connection.keep_certificate(tls.get_ref().1);
         let is_http2 = match tls.get_ref().1.alpn_protocol() {
             Some(protocol) => protocol == b"h2",
-            None => {
-                let first = timeout(HANDSHAKE_MAX, tls.fill_buf()).await;
-                matches!(first, Ok(Ok(bytes)) if bytes.starts_with(b"PRI"))
-            }
+            None => tls.fill_buf().await.is_ok_and(|first| first.starts_with(b"PRI")),
         };
         let socket = Socket { tls, valve: connection.valve.clone() };
         if is_http2 {

@@ -13,13 +13,13 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use tokio::{
-    io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
-};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use crate::arrival::{InputClock, Lag};
+use crate::{
+    arrival::{InputClock, Lag},
+    capped::Capped,
+};
 
 /// A read counts as at least this many bytes, because each TLS record has a cost of its own.
 const READ_BYTES_MIN: usize = 64;
@@ -30,7 +30,7 @@ pub(super) struct Valve {
     pub(super) quantum_left: AtomicUsize,
     /// Whether the last write found the socket full.
     pub(super) is_blocked: AtomicBool,
-    /// The task has moved to another runtime, whose IO driver should now watch the socket.
+    /// A member has shown its key, and the task has moved to another runtime.
     pub(super) has_moved: AtomicBool,
     /// Read and written since they were last recorded.
     pub(super) bytes: AtomicUsize,
@@ -45,7 +45,7 @@ impl Valve {
 }
 
 pub(super) struct Socket {
-    pub(super) tls: TlsStream<TcpStream>,
+    pub(super) tls: TlsStream<Capped>,
     pub(super) valve: Arc<Valve>,
 }
 
@@ -67,7 +67,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         if self.valve.has_moved.load(Relaxed) {
             self.valve.has_moved.store(false, Relaxed);
-            crate::tcp::register_here(self.tls.get_mut().0)?;
+            self.tls.get_mut().0.adopt()?;
         }
         let Self { tls, valve } = &mut *self;
         let left = valve.quantum_left.load(Relaxed);
