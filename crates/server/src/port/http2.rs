@@ -3,7 +3,7 @@
 //! hyper would do this too, but it starts a task for a call before anyone can refuse it, and it
 //! fixes a connection's flow-control window before anyone knows who is on it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     body::HttpBody,
@@ -56,6 +56,7 @@ pub(super) async fn serve(
     let handshake = server::Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_concurrent_reset_streams(RESET_STREAMS_MAX)
+        .header_table_size(0)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .initial_window_size(STREAM_WINDOW_BYTES)
         .max_send_buffer_size(UNSENT_BYTES_MAX)
@@ -96,10 +97,16 @@ async fn accept(
         let (request, responder) = match accepted {
             Ok(call) => call,
             Err(error) if error.is_library() => return Err("protocol_error"),
+            Err(error) if error.get_io().is_some_and(|it| it.kind() == ErrorKind::InvalidData) => {
+                return Err("protocol_error");
+            }
             Err(_) => break,
         };
         while calls.try_join_next().is_some() {}
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        // A copy, because the original keeps alive the whole buffer that it arrived in.
+        let target = head.uri.path_and_query().and_then(|it| it.as_str().parse().ok());
+        head.uri = target.unwrap_or_default();
         let admission = connection.admit(&head).await;
         if connection.meter.member().is_some() {
             let tables = tables.get_or_insert_with(|| {

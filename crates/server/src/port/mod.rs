@@ -10,10 +10,12 @@
 //! ```
 //!
 //! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
-//! [`upload`] keep each poll short, and [`inbound`] holds what a call has not read yet.
+//! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet, and
+//! [`hpack`] keeps `h2` from holding on to old input.
 
 mod call;
 mod connection;
+mod hpack;
 mod http1;
 mod http2;
 mod inbound;
@@ -132,7 +134,11 @@ impl ClientPort {
             Some(protocol) => protocol == b"h2",
             None => tls.fill_buf().await.is_ok_and(|first| first.starts_with(b"PRI")),
         };
-        let socket = Socket { tls, valve: connection.valve.clone() };
+        let socket = Socket {
+            tls,
+            valve: connection.valve.clone(),
+            frames: is_http2.then(hpack::Frames::new),
+        };
         if is_http2 {
             return Box::pin(http2::serve(api, connection, socket)).await;
         }

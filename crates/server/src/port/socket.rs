@@ -13,9 +13,11 @@ use std::{
     task::{Context, Poll, ready},
 };
 
+use bytes::Buf;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
+use super::hpack::Frames;
 use crate::{
     arrival::{InputClock, Lag},
     capped::Capped,
@@ -47,6 +49,8 @@ impl Valve {
 pub(super) struct Socket {
     pub(super) tls: TlsStream<Capped>,
     pub(super) valve: Arc<Valve>,
+    /// If it carries HTTP/2.
+    pub(super) frames: Option<Frames>,
 }
 
 impl Socket {
@@ -69,20 +73,33 @@ impl AsyncRead for Socket {
             self.valve.has_moved.store(false, Relaxed);
             self.tls.get_mut().0.adopt()?;
         }
-        let Self { tls, valve } = &mut *self;
-        let left = valve.quantum_left.load(Relaxed);
-        if left == 0 {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        let Self { tls, valve, frames } = &mut *self;
+        while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
+            let left = valve.quantum_left.load(Relaxed);
+            if left == 0 {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let input = Pin::new(&mut *tls).poll_fill_buf(context);
+            valve.input.note_read(input.is_ready());
+            let input = ready!(input)?;
+            let bytes = input.len().min(buffer.remaining()).min(left);
+            match frames {
+                Some(frames) => frames.push(&input[..bytes])?,
+                None => buffer.put_slice(&input[..bytes]),
+            }
+            Pin::new(&mut *tls).consume(bytes);
+            valve.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
+            valve.bytes.fetch_add(bytes, Relaxed);
+            if bytes == 0 || frames.is_none() {
+                break;
+            }
         }
-        let input = Pin::new(&mut *tls).poll_fill_buf(context);
-        valve.input.note_read(input.is_ready());
-        let input = ready!(input)?;
-        let bytes = input.len().min(buffer.remaining()).min(left);
-        buffer.put_slice(&input[..bytes]);
-        Pin::new(tls).consume(bytes);
-        valve.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
-        valve.bytes.fetch_add(bytes, Relaxed);
+        if let Some(Frames { output, .. }) = frames {
+            let bytes = output.len().min(buffer.remaining());
+            buffer.put_slice(&output[..bytes]);
+            output.advance(bytes);
+        }
         Poll::Ready(Ok(()))
     }
 }
