@@ -1,6 +1,7 @@
 //! Who is on a connection, and which of its calls are let in.
 
 use std::{
+    collections::HashMap,
     pin::pin,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
@@ -9,15 +10,15 @@ use std::{
 use axum::http::request::Parts;
 use futures_util::future::poll_fn;
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_types::{ClusterId, MemberKey};
+use kestrel_types::{ClusterId, Identity, MemberKey};
 use parking_lot::Mutex;
 use rustls::{ServerConnection, pki_types::CertificateDer};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{sync::Notify, task::JoinSet, time::sleep};
 
 use super::socket::Valve;
 use crate::{
     budget::{Lease, Meter},
-    service::{Service, bearer},
+    service::{Revocation, Service, bearer},
     tls,
     usage::Resource,
 };
@@ -33,10 +34,10 @@ const MEMBER_QUANTUM_BYTES: usize = 4 << 10;
 const STRANGER_QUANTUM_BYTES: usize = 1 << 10;
 /// Several times what a first call and its response take.
 const NEWCOMER_BYTES_MAX: usize = 2 << 10;
-/// Traffic is recorded in lumps of this size, and at each check of the key.
+/// Traffic is recorded in lumps of this size, and when the connection ends.
 const RECORDED_BYTES_MIN: usize = 64 << 10;
-/// The longest that the holder of a revoked key can go on spending its member's budget.
-const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A connection outlives a key that it has shown by this long, so that its calls can say why they fail.
+const REVOKED_LIFE_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
     service: Arc<Service>,
@@ -47,8 +48,8 @@ pub(super) struct Connection {
     pub(super) identified: Notify,
     /// The caller's, if the port requires one.
     certificate: OnceLock<CertificateDer<'static>>,
-    /// The last good key that the payer showed.
-    key: Mutex<Option<MemberKey>>,
+    /// Each good key that it has shown, with the task that awaits that key's revocation.
+    keys: Mutex<HashMap<Identity, JoinSet<()>>>,
     /// For the calls that have ended since the socket last took all that there was to write.
     unwritten: Mutex<Vec<Lease>>,
 }
@@ -56,8 +57,8 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(service: Arc<Service>, cluster: ClusterId, meter: Arc<Meter>) -> Self {
         let valve = Arc::new(Valve::new(service.lag().clone()));
-        let (identified, certificate, key, unwritten) = Default::default();
-        Self { service, cluster, meter, valve, identified, certificate, key, unwritten }
+        let (identified, certificate, keys, unwritten) = Default::default();
+        Self { service, cluster, meter, valve, identified, certificate, keys, unwritten }
     }
 
     pub(super) fn keep_certificate(&self, tls: &ServerConnection) {
@@ -141,9 +142,10 @@ impl Connection {
             };
         }
         if payer.is_some() {
-            // Each handler checks the key for itself. Here it only decides who pays.
-            if payer == Some(member) && self.service.knows(&key) {
-                *self.key.lock() = Some(key);
+            // Each handler checks the key for itself. Here it is only watched.
+            let is_new = !self.keys.lock().contains_key(&key.identity);
+            if is_new && let Ok(revocation) = self.service.screen_locally(&key).await {
+                self.close_after(key.identity, revocation);
             }
             return Ok(());
         }
@@ -152,10 +154,10 @@ impl Connection {
             false => self.service.screen_locally(&key).await,
         };
         match checked {
-            Ok(()) => {
+            Ok(revocation) => {
                 self.meter.assign_to(member);
                 self.service.usage().charge(self.meter.party(), Resource::Connections, 1);
-                *self.key.lock() = Some(key);
+                self.close_after(key.identity, revocation);
                 self.identified.notify_one();
                 Ok(())
             }
@@ -173,18 +175,15 @@ impl Connection {
         self.unwritten.lock().push(lease);
     }
 
-    /// Ends once the key that made a member the payer has been revoked.
-    pub(super) async fn until_revoked(&self) {
-        loop {
-            sleep(KEY_CHECK_INTERVAL).await;
-            self.record_bytes();
-            let Some(key) = self.key.lock().clone() else { continue };
-            let is_revoked = self.service.is_revoked(&key).await;
-            if is_revoked && self.key.lock().as_ref().is_some_and(|it| it.identity == key.identity)
-            {
-                return;
-            }
-        }
+    /// Whoever pays for the connection, its calls can hold the quotas of any key that it has shown.
+    fn close_after(&self, identity: Identity, mut revocation: Revocation) {
+        let occupant = self.meter.occupant.clone();
+        // Dropping the set ends the task.
+        self.keys.lock().entry(identity).or_default().spawn(async move {
+            _ = revocation.changed().await;
+            sleep(REVOKED_LIFE_MAX).await;
+            occupant.evict("key_revoked");
+        });
     }
 }
 

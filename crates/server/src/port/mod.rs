@@ -112,10 +112,7 @@ impl ClientPort {
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
-        tokio::select! {
-            Some(ended) = moved.join_next() => ended.unwrap_or(Ok(())),
-            () = connection.until_revoked() => Err("key_revoked"),
-        }
+        moved.join_next().await.and_then(Result::ok).unwrap_or(Ok(()))
     }
 
     /// Fails with the reason why the replica hung up, if it did.

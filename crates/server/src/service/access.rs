@@ -4,19 +4,15 @@
 //! reflect a height at which its key was already revoked. Nor is an older state shown for long to
 //! a key whose revocation the replica has missed: see [`KEY_CHECK_AGE_MAX`].
 
-use std::{
-    collections::HashMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use kestrel_api::{Invalid, Problem, ProblemCode};
 use kestrel_ledger::FinalState;
 use kestrel_replica::Freshness;
-use kestrel_types::{Digest, Finality, Height, Identity, MemberId, MemberKey};
-use parking_lot::RwLock;
+use kestrel_types::{Finality, Height, MemberId, MemberKey};
 
-use super::{Service, Use, keys::KeyChecker, turned_away};
+use super::{Service, Use, lookout::Revocation, turned_away};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -39,26 +35,6 @@ pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {
 
 pub(super) fn bad_key() -> Problem {
     Problem::new(ProblemCode::Unauthenticated, "the key is unknown or has been revoked")
-}
-
-/// The keys that were in force when last looked at. They spare a member's read a trip to the
-/// execution worker before it may wait for the replica; they never let anyone see anything.
-#[derive(Default)]
-pub(super) struct KnownKeys(RwLock<HashMap<Identity, Digest, foldhash::fast::RandomState>>);
-
-impl KnownKeys {
-    fn contains(&self, key: &MemberKey) -> bool {
-        let hash = key.hash();
-        self.0.read().get(&key.identity) == Some(&hash)
-    }
-
-    fn note(&self, key: &MemberKey, is_in_force: bool) {
-        match (self.contains(key), is_in_force) {
-            (false, true) => _ = self.0.write().insert(key.identity, key.hash()),
-            (true, false) => _ = self.0.write().remove(&key.identity),
-            _ => {}
-        }
-    }
 }
 
 /// A member whose key is in force.
@@ -115,37 +91,23 @@ impl Service {
         self.inspect(key, |view| Ok(view.caller)).await
     }
 
-    /// Whether `key` was in force when this replica last looked.
-    pub(crate) fn knows(&self, key: &MemberKey) -> bool {
-        self.known_keys.contains(key)
-    }
-
     /// Turns strangers away before they can take up anything that members need. A key that is
     /// unknown here may be brand new, so it gets a second look once the replica is current.
-    pub(crate) async fn screen(&self, key: &MemberKey) -> Result<(), Problem> {
+    pub(crate) async fn screen(&self, key: &MemberKey) -> Result<Revocation, Problem> {
         match self.screen_locally(key).await {
             Err(problem) if problem.code == ProblemCode::Unauthenticated => {
-                self.check(&self.current_checks, key).await
+                self.current_checks.check(key).await
             }
             decided => decided,
         }
     }
 
     /// Likewise, with no second look, and so with no wait for any other replica.
-    pub(crate) async fn screen_locally(&self, key: &MemberKey) -> Result<(), Problem> {
-        if self.knows(key) { Ok(()) } else { self.check(&self.local_checks, key).await }
-    }
-
-    /// Whether a key that was once in force no longer is.
-    pub(crate) async fn is_revoked(&self, key: &MemberKey) -> bool {
-        let checked = self.check(&self.local_checks, key).await;
-        checked.is_err_and(|problem| problem.code == ProblemCode::Unauthenticated)
-    }
-
-    async fn check(&self, checker: &KeyChecker, key: &MemberKey) -> Result<(), Problem> {
-        let is_in_force = checker.is_in_force(key).await?;
-        self.known_keys.note(key, is_in_force);
-        is_in_force.then_some(()).ok_or_else(bad_key)
+    pub(crate) async fn screen_locally(&self, key: &MemberKey) -> Result<Revocation, Problem> {
+        match self.keys_in_use.find(key) {
+            Some(revocation) => Ok(revocation),
+            None => self.local_checks.check(key).await,
+        }
     }
 
     /// Runs `look` on a final state that reaches `token`, or linearizably if there is none. It
@@ -209,9 +171,6 @@ impl Service {
             let caller = Caller(state.authenticate(&presented)?.member);
             Some(look(View { caller, state, finality }))
         });
-        seen.await.map_err(turned_away)?.unwrap_or_else(|| {
-            self.known_keys.note(key, false);
-            Err(bad_key())
-        })
+        seen.await.map_err(turned_away)?.unwrap_or_else(|| Err(bad_key()))
     }
 }

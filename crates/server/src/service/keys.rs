@@ -13,10 +13,14 @@ use tokio::{
     time::sleep,
 };
 
-use super::{retryable, turned_away};
+use super::{
+    access::bad_key,
+    lookout::{KeysInUse, Revocation},
+    retryable, turned_away,
+};
 use crate::Gateway;
 
-/// More than the strangers' connections, each of which has one key checked at a time.
+/// More than the strangers' connections. A connection has one key checked at a time.
 const QUEUED_MAX: usize = 4096;
 /// A look at this many keeps the execution worker from its blocks for about 100 µs.
 const KEYS_PER_LOOK_MAX: usize = 256;
@@ -33,14 +37,14 @@ pub(super) enum Against {
     Current,
 }
 
-type Check = (MemberKey, oneshot::Sender<Result<bool, Retry>>);
+type Check = (MemberKey, oneshot::Sender<Result<Option<Revocation>, Retry>>);
 
 /// A queue of keys, and the task that checks them. The task is on no caller's CPU budget, so a
 /// caller that must wait for CPU time holds up no other.
 pub(super) struct KeyChecker(mpsc::Sender<Check>);
 
 impl KeyChecker {
-    pub(super) fn start(gateway: Gateway, against: Against) -> Self {
+    pub(super) fn start(gateway: Gateway, in_use: KeysInUse, against: Against) -> Self {
         let (sender, mut receiver) = mpsc::channel(QUEUED_MAX);
         tokio::spawn(async move {
             let mut round = Vec::new();
@@ -52,35 +56,35 @@ impl KeyChecker {
                 };
                 while !round.is_empty() {
                     let checks = round.split_off(round.len().saturating_sub(KEYS_PER_LOOK_MAX));
-                    check(&gateway, checks, ready).await;
+                    check(&gateway, in_use.clone(), checks, ready).await;
                 }
             }
         });
         Self(sender)
     }
 
-    pub(super) async fn is_in_force(&self, key: &MemberKey) -> Result<bool, Problem> {
+    pub(super) async fn check(&self, key: &MemberKey) -> Result<Revocation, Problem> {
         let (sender, verdict) = oneshot::channel();
         self.0.try_send((key.clone(), sender)).map_err(|_| {
             retryable(ProblemCode::Overloaded, "too many unknown keys are being checked")
         })?;
-        verdict.await.unwrap_or(Err(Retry::Draining)).map_err(turned_away)
+        verdict.await.unwrap_or(Err(Retry::Draining)).map_err(turned_away)?.ok_or_else(bad_key)
     }
 }
 
-async fn check(gateway: &Gateway, checks: Vec<Check>, ready: Result<(), Retry>) {
+async fn check(gateway: &Gateway, in_use: KeysInUse, checks: Vec<Check>, ready: Result<(), Retry>) {
     let (keys, senders): (Vec<_>, Vec<_>) = checks.into_iter().unzip();
     let verdicts = match ready {
         Ok(()) => {
             let look = gateway.inspect(move |state, _| {
-                Vec::from_iter(keys.iter().map(|key| state.authenticate(key).is_some()))
+                Vec::from_iter(keys.iter().map(|key| in_use.check(state, key)))
             });
             look.await
         }
         Err(retry) => Err(retry),
     };
     for (nth, sender) in senders.into_iter().enumerate() {
-        _ = sender.send(verdicts.as_ref().map(|all| all[nth]).map_err(|retry| *retry));
+        _ = sender.send(verdicts.as_ref().map(|all| all[nth].clone()).map_err(|retry| *retry));
     }
 }
 

@@ -3,13 +3,14 @@
 //! Blocks become final 500 times a second, and the replica renews its status every 5 ms. If
 //! every stream woke for each, waking would be most of the replica's work. Instead two tasks watch
 //! on behalf of all: one passes on which replicas are serving, when that changes; the other,
-//! a few times a second while the log grows, checks every stream's key in one look at the state.
+//! a few times a second while the log grows, checks every key in use in one look at the state.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use kestrel_api::Problem;
-use kestrel_types::{Height, Identity, MemberKey};
-use parking_lot::Mutex;
+use kestrel_ledger::FinalState;
+use kestrel_types::{Digest, Height, Identity, MemberKey};
+use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use super::{Service, Use};
@@ -25,29 +26,66 @@ pub(super) struct Lookout {
     archived: watch::Receiver<Height>,
     /// The height up to which every stream that is not marked as revoked may see the history.
     cleared: watch::Receiver<Height>,
-    /// Marks the streams of each key as revoked.
-    keys: Mutex<HashMap<Identity, watch::Sender<bool>>>,
+    keys: KeysInUse,
+}
+
+/// Turns true once a key is revoked.
+pub(crate) type Revocation = watch::Receiver<bool>;
+
+/// The good keys that a connection or a stream is using, with their hashes. Clones share them.
+///
+/// They spare a call a trip to the execution worker before it may take its member's quotas, and never
+/// let anyone see anything. A key is added and removed only in a look at the state, so none that was
+/// revoked outlasts the next tick.
+#[derive(Clone, Default)]
+pub(super) struct KeysInUse(Arc<RwLock<HashMap<Identity, KeyInUse, foldhash::fast::RandomState>>>);
+
+struct KeyInUse {
+    hash: Digest,
+    revoked: watch::Sender<bool>,
+}
+
+impl KeysInUse {
+    pub(super) fn find(&self, key: &MemberKey) -> Option<Revocation> {
+        let (hash, keys) = (key.hash(), self.0.read());
+        keys.get(&key.identity).filter(|it| it.hash == hash).map(|it| it.revoked.subscribe())
+    }
+
+    /// Adds `key` if it is good.
+    pub(super) fn check(&self, state: &FinalState<'_>, key: &MemberKey) -> Option<Revocation> {
+        let identity = state.authenticate(key)?;
+        let fresh = || KeyInUse { hash: key.hash(), revoked: watch::Sender::new(false) };
+        Some(self.0.write().entry(identity).or_insert_with(fresh).revoked.subscribe())
+    }
+
+    fn sweep(&self, state: &FinalState<'_>) {
+        self.0.write().retain(|identity, KeyInUse { revoked, .. }| {
+            let is_in_force = state.is_in_force(*identity);
+            if !is_in_force {
+                revoked.send_replace(true);
+            }
+            is_in_force && !revoked.is_closed()
+        });
+    }
 }
 
 /// A stream's right to stay open.
 pub(super) struct Pass {
-    /// Turns true once its key is revoked.
-    pub(super) revoked: watch::Receiver<bool>,
+    pub(super) revoked: Revocation,
     _quota: OwnedSemaphorePermit,
 }
 
 impl Service {
     pub(super) async fn issue_pass(&self, key: &MemberKey) -> Result<Pass, Problem> {
-        let quota = self.reserve(key, Use::Stream).await?;
-        let revoked = self.lookout.keys.lock().entry(key.identity).or_default().subscribe();
-        // Only now, because a tick may be under way without this key.
+        let revoked = self.screen(key).await?;
+        let quota = self.quotas.take(key.identity.member, Use::Stream)?;
         self.authenticate(key).await?;
         Ok(Pass { revoked, _quota: quota })
     }
 }
 
 impl Lookout {
-    pub(super) fn start(gateway: &Gateway) -> Arc<Self> {
+    pub(super) fn start(gateway: &Gateway, keys: KeysInUse) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
         let routing = watch::Sender::new(0);
         let lookout = Arc::new(Self {
@@ -55,7 +93,7 @@ impl Lookout {
             serving: serving.subscribe(),
             archived: gateway.archived(),
             cleared: cleared.subscribe(),
-            keys: Mutex::default(),
+            keys,
         });
         tokio::spawn(follow_status(gateway.clone(), serving, routing));
         tokio::spawn(lookout.clone().tick(gateway.clone(), cleared));
@@ -88,16 +126,8 @@ impl Lookout {
         let mut archived = gateway.archived();
         loop {
             let height = *archived.borrow_and_update();
-            let lookout = self.clone();
-            let checked = gateway.inspect(move |state, _| {
-                lookout.keys.lock().retain(|identity, revoked| {
-                    if !state.is_in_force(*identity) {
-                        revoked.send_replace(true);
-                    }
-                    !revoked.is_closed()
-                });
-            });
-            if checked.await.is_err() {
+            let keys = self.keys.clone();
+            if gateway.inspect(move |state, _| keys.sweep(state)).await.is_err() {
                 return;
             }
             cleared.send_replace(height);

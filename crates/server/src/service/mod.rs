@@ -13,7 +13,7 @@
 //! history   reads of the final history
 //! feed      the history as it grows
 //! backup    snapshots and blocks as they are stored, for the operator
-//! lookout   one coarse tick for all long-lived streams, which also ends those of revoked keys
+//! lookout   one coarse tick for all long-lived streams, which also tells who uses a revoked key
 //! status    the replica's view of itself
 //! ```
 
@@ -34,14 +34,13 @@ use kestrel_api::{Problem, ProblemCode};
 use kestrel_gateway::{SendInterval, retryable, turned_away};
 use parking_lot::Mutex;
 
+pub(crate) use self::{access::bearer, backup::SnapshotFiles, lookout::Revocation, quota::Use};
 use self::{
-    access::KnownKeys,
     feed::LiveFeeds,
     keys::{Against, KeyChecker},
-    lookout::Lookout,
+    lookout::{KeysInUse, Lookout},
     quota::Quotas,
 };
-pub(crate) use self::{access::bearer, backup::SnapshotFiles, quota::Use};
 use crate::{Gateway, arrival::Lag, budget::Budgets, usage::Usage};
 
 /// The largest body of a call that carries one batch.
@@ -52,7 +51,7 @@ pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
 /// The public API of one replica.
 pub(crate) struct Service {
     gateway: Gateway,
-    known_keys: KnownKeys,
+    keys_in_use: KeysInUse,
     quotas: Quotas,
     send_interval: Mutex<SendInterval>,
     lookout: Arc<Lookout>,
@@ -65,14 +64,15 @@ pub(crate) struct Service {
 impl Service {
     /// Must be called on the runtime that is to serve the calls.
     pub(crate) fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
+        let keys = KeysInUse::default();
         Arc::new(Self {
-            lookout: Lookout::start(&gateway),
+            lookout: Lookout::start(&gateway, keys.clone()),
             live_feeds: LiveFeeds::start(gateway.history().clone()),
-            local_checks: KeyChecker::start(gateway.clone(), Against::Local),
-            current_checks: KeyChecker::start(gateway.clone(), Against::Current),
+            local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
+            current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
             quotas: Quotas::new(gateway.usage().clone()),
             gateway,
-            known_keys: KnownKeys::default(),
+            keys_in_use: keys,
             send_interval: Mutex::new(SendInterval::new(Instant::now())),
             budgets,
         })
