@@ -10,7 +10,10 @@
 //! into the kernel, which cannot tell one address from another. Evicting can, but within one address
 //! it favours whoever dials again the fastest. So a connection from a [`KnownAddresses`] entry keeps its
 //! place once it has spoken, and any other can be evicted. Only a flood from a known address makes
-//! accepting pause.
+//! accepting pause. Known addresses also have a queue of their own.
+//!
+//! A connection whose handshake has begun has a second to show who it is. Until the oldest has had
+//! that, a full port lets no other begin, so no number of addresses can turn it over any faster.
 
 use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
@@ -35,12 +38,18 @@ const HANDSHAKE_BURST: Duration = Duration::from_millis(250);
 const GATE_PLACES: usize = 64;
 /// Several for each member that we design for.
 const KNOWN_ADDRESSES_MAX: usize = 1 << 16;
+/// Three round trips across the world.
+const FAIR_CHANCE: Duration = Duration::from_secs(1);
+/// An address's share of the connections that wait is one in this many.
+const SILENT_SHARES: usize = 64;
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
 pub(crate) struct Listener {
     pub(crate) socket: std::net::TcpListener,
-    pub(crate) limits: Limits,
+    silent_max: usize,
+    /// It is for the port to fill these, since only it can tell when a caller is no stranger.
+    pub(crate) strangers: Slots,
     /// For handshakes.
     pub(crate) cpu: Arc<CpuBudget>,
     accepting: CpuBudget,
@@ -72,14 +81,29 @@ impl KnownAddresses {
 pub(crate) struct Limits {
     /// Those that have sent nothing, or whose handshake has yet to begin.
     pub(crate) silent: usize,
-    /// The others. It is for the port to apply this, since only it can tell who they are.
+    /// The others.
     pub(crate) strangers: usize,
+    /// As many of those as honest callers open at once from one address.
+    pub(crate) strangers_share: usize,
 }
 
 impl Limits {
     /// For a port that is open to anyone, in a process that may have this many files open.
+    ///
+    /// A peer opens a few connections, so a flood is told by its address early.
     pub(crate) fn public(files_max: usize) -> Self {
-        Self { silent: (files_max / 6).min(8192), strangers: (files_max / 10).min(2048) }
+        let strangers = (files_max / 10).min(2048);
+        Self {
+            silent: (files_max / 6).min(8192),
+            strangers,
+            strangers_share: strangers.div_ceil(64),
+        }
+    }
+
+    /// The same, where hundreds of members may be behind one address.
+    pub(crate) fn for_members(files_max: usize) -> Self {
+        let public = Self::public(files_max);
+        Self { strangers_share: public.strangers / 2, ..public }
     }
 }
 
@@ -95,7 +119,8 @@ impl Listener {
         let budget = || CpuBudget::new(cores, HANDSHAKE_BURST);
         Self {
             socket,
-            limits,
+            silent_max: limits.silent,
+            strangers: Slots::new(limits.strangers, limits.strangers_share),
             cpu: Arc::new(budget()),
             accepting: budget(),
             usage,
@@ -108,14 +133,16 @@ impl Listener {
         self,
         serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
     ) {
-        let Self { socket, limits, cpu, accepting, usage, known } = self;
+        let Self { socket, silent_max, strangers, cpu, accepting, usage, known } = self;
         let socket = TcpListener::from_std(socket).expect("the runtime has an IO driver");
-        let gate = Arc::new(Gate { cpu, usage, known, places: Semaphore::new(GATE_PLACES) });
+        let places = [(); 2].map(|()| Semaphore::new(GATE_PLACES));
+        let gate = Arc::new(Gate { cpu, strangers, usage, known, places });
         let serve = Arc::new(serve);
         // An evicted connection keeps its file until its task has run, and accepting can be faster.
         // So evicting begins before the files run out, and then accepting waits for it.
-        let files = Arc::new(Semaphore::new(limits.silent));
-        let silent = Slots::new(limits.silent - limits.silent.div_ceil(8));
+        let files = Arc::new(Semaphore::new(silent_max));
+        let silent =
+            Slots::new(silent_max - silent_max.div_ceil(8), silent_max.div_ceil(SILENT_SHARES));
         loop {
             let file = files.clone().acquire_owned().await.expect("it is never closed");
             let (stream, address) = match accepting.meter(socket.accept()).await {
@@ -145,9 +172,11 @@ impl Listener {
 /// Lets connections begin their handshakes, in the order in which they spoke.
 struct Gate {
     cpu: Arc<CpuBudget>,
+    strangers: Slots,
     usage: Usage,
     known: KnownAddresses,
-    places: Semaphore,
+    /// For other addresses, and for known ones.
+    places: [Semaphore; 2],
 }
 
 impl Gate {
@@ -162,12 +191,14 @@ impl Gate {
         let mut slot = Some(slot);
         let queue = async {
             stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
-            slot.take_if(|_| self.known.contains(occupant.address));
-            self.places.acquire().await.ok()
+            let is_known = self.known.contains(occupant.address);
+            slot.take_if(|_| is_known);
+            self.places[usize::from(is_known)].acquire().await.ok()
         };
         let _place = occupant.unless_evicted(queue).await?.ok_or(HUNG_UP)?;
         // The head of the queue is the oldest, and would be evicted before its turn came.
         drop(slot);
+        self.strangers.until_room(FAIR_CHANCE).await;
         drop(self.cpu.turn().await);
         let is_open = stream.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed());
         (is_open && stream.set_nodelay(true).is_ok()).then_some(()).ok_or(HUNG_UP)
@@ -191,7 +222,8 @@ mod tests {
     {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         rustix::net::listen(&socket, 1024).unwrap();
-        let (address, limits) = (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0 });
+        let (address, limits) =
+            (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0, strangers_share: 0 });
         let listener = Listener::new(socket, limits, 1.0, Usage::default());
         listener.known.add(Ipv4Addr::LOCALHOST.into());
         let (cpu, (sender, mut served)) = (listener.cpu.clone(), mpsc::unbounded_channel());

@@ -25,7 +25,7 @@ use crate::{
     admin::Admin,
     api,
     bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget},
+    budget::{Budgets, CpuBudget, Slots},
     failure, host,
     inbox::Inbox,
     listener::{Limits, Listener},
@@ -49,7 +49,7 @@ const STAND_INS_MAX: usize = 8;
 /// The share of the threads for chores that each port's strangers may use.
 const PUBLIC_PORT_SHARE: f64 = 0.45;
 const ADMIN_PORT_SHARE: f64 = 0.1;
-const ADMIN_CONNECTIONS: Limits = Limits { silent: 64, strangers: 256 };
+const ADMIN_CONNECTIONS: Limits = Limits { silent: 64, strangers: 256, strangers_share: 4 };
 
 /// Runs a replica until SIGTERM or SIGINT has drained it. Once it has started, a failure ends the
 /// process instead of returning: see [`Failure::exit`].
@@ -94,8 +94,8 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let listener = |socket, limits, share| {
         Listener::new(socket, limits, share * chore_threads as f64, gateway.usage().clone())
     };
-    let [for_peers, for_clients] = [for_peers, for_clients]
-        .map(|it| listener(it, Limits::public(files_max), PUBLIC_PORT_SHARE));
+    let for_peers = listener(for_peers, Limits::public(files_max), PUBLIC_PORT_SHARE);
+    let for_clients = listener(for_clients, Limits::for_members(files_max), PUBLIC_PORT_SHARE);
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_SHARE);
 
     chores.spawn(bootstrap::retire(board.clone()));
@@ -103,7 +103,9 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     let stopped = settling.block_on(async {
         let capacity = port::capacity(files_max, config.client_threads());
-        let service = Service::start(gateway, Budgets::new(capacity, for_clients.cpu.clone()));
+        let budgets =
+            Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
+        let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
         let port = ClientPort {
@@ -151,7 +153,8 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     board.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
     let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
-    Ok(api::routes(&Service::start(gateway, Budgets::new(port::capacity(0, 1), no_handshakes))))
+    let budgets = Budgets::new(port::capacity(0, 1), Slots::new(0, 0), no_handshakes);
+    Ok(api::routes(&Service::start(gateway, budgets)))
 }
 
 fn connect(

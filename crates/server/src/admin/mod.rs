@@ -40,8 +40,8 @@ use tokio::time::{sleep, timeout};
 
 use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, budget::Slots, host, listener::Listener, port,
-    switchboard::Switchboard, write_secret,
+    Config, Gateway, LinkDown, Report, host, listener::Listener, port, switchboard::Switchboard,
+    write_secret,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -103,7 +103,7 @@ impl Admin {
             .route("/vouch", post(vouch))
             .layer(middleware::from_fn_with_state(self.hosts.clone(), hosts::check))
             .with_state(self);
-        let (connections, cpu) = (Slots::new(listener.limits.strangers), listener.cpu.clone());
+        let (connections, cpu) = (listener.strangers.clone(), listener.cpu.clone());
         let serve = move |stream, occupant| {
             let (slot, cpu) = (connections.take(&occupant), cpu.clone());
             let routes = TowerToHyperService::new(routes.clone());

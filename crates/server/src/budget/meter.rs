@@ -223,9 +223,8 @@ mod tests {
     use crate::budget::{Capacity, MEMBER_BYTES, STRANGERS_BYTES};
 
     fn budgets() -> Arc<Budgets> {
-        let capacity =
-            Capacity { strangers_connections: 4, members_connections: 5, settling_threads: 1 };
-        Budgets::new(capacity, Arc::new(CpuBudget::new(1.0, Duration::ZERO)))
+        let capacity = Capacity { members_connections: 5, settling_threads: 1 };
+        Budgets::new(capacity, Slots::new(4, 4), Arc::new(CpuBudget::new(1.0, Duration::ZERO)))
     }
 
     fn connect(budgets: &Arc<Budgets>, member: Option<u64>) -> Arc<Meter> {

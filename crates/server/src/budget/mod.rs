@@ -64,7 +64,6 @@ struct Limits {
 /// How many connections a port's budgets allow, and how many threads settle.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
-    pub(crate) strangers_connections: usize,
     /// For all members together.
     pub(crate) members_connections: usize,
     pub(crate) settling_threads: usize,
@@ -103,10 +102,14 @@ struct Memory {
 
 impl Budgets {
     /// `newcomers` pays for handshakes, and for each connection's first calls.
-    pub(crate) fn new(capacity: Capacity, newcomers: Arc<CpuBudget>) -> Arc<Self> {
+    pub(crate) fn new(
+        capacity: Capacity,
+        strangers: Slots,
+        newcomers: Arc<CpuBudget>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             capacity,
-            strangers: Memory::new(STRANGERS_BYTES, capacity.strangers_connections),
+            strangers: Memory::new(STRANGERS_BYTES, strangers),
             newcomers,
             lingerers: CpuBudget::new(LINGERERS_CORES, READING_BURST),
             members: Mutex::default(),
@@ -126,7 +129,7 @@ impl Budgets {
             id,
             settling: CpuBudget::new(cores * settling_threads as f64, SETTLING_BURST),
             reading: CpuBudget::new(cores, READING_BURST),
-            memory: Memory::new(bytes, MEMBER_CONNECTIONS_MAX),
+            memory: Memory::new(bytes, Slots::new(MEMBER_CONNECTIONS_MAX, 0)),
         };
         self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()
     }
@@ -146,8 +149,8 @@ impl Budgets {
 }
 
 impl Memory {
-    fn new(limits: Limits, connections_max: usize) -> Self {
-        Self { limits, held_bytes: AtomicUsize::new(0), connections: Slots::new(connections_max) }
+    fn new(limits: Limits, connections: Slots) -> Self {
+        Self { limits, held_bytes: AtomicUsize::new(0), connections }
     }
 
     fn has_room(&self, bytes: usize) -> bool {

@@ -4,7 +4,8 @@
 //! keep every member and peer out by opening sockets and saying nothing.
 //!
 //! While an address has more than its share, the one that has most loses its oldest instead. So a
-//! flood from a few addresses evicts nobody else.
+//! flood from a few addresses evicts nobody else. The share must hold all that honest callers behind
+//! one address open at once, or they would evict each other and leave the flood alone.
 
 use std::{
     cmp::Reverse,
@@ -14,19 +15,18 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::usage::Party;
-
-/// An address's share is one slot in this many.
-const SHARES: usize = 64;
 
 /// What the budgets know of one connection.
 pub(crate) struct Occupant {
     pub(crate) address: IpAddr,
+    since: Instant,
     /// The memory that is leased to it.
     pub(super) held_bytes: AtomicUsize,
     eviction: OnceLock<&'static str>,
@@ -36,7 +36,7 @@ pub(crate) struct Occupant {
 impl Occupant {
     pub(crate) fn new(address: IpAddr) -> Arc<Self> {
         let (held_bytes, eviction, evicted) = Default::default();
-        Arc::new(Self { address, held_bytes, eviction, evicted })
+        Arc::new(Self { address, since: Instant::now(), held_bytes, eviction, evicted })
     }
 
     /// Runs `work` to its end, or else says why the connection must close.
@@ -66,6 +66,8 @@ impl Occupant {
 #[derive(Clone)]
 pub(crate) struct Slots {
     max: usize,
+    /// For each address.
+    share: usize,
     taken: Arc<Mutex<Taken>>,
 }
 
@@ -103,15 +105,15 @@ impl Taken {
         }
     }
 
-    fn next_to_go(&self, share: usize) -> Option<u64> {
-        match self.by_count.last()? {
-            (count, origin) if *count > share => self.by_address[origin].first().copied(),
-            _ => self.by_arrival.keys().next().copied(),
-        }
+    /// The oldest of the address that has the most, if that is over its share.
+    fn over_share(&self, share: usize) -> Option<u64> {
+        let (_, origin) = self.by_count.last().filter(|(count, _)| *count > share)?;
+        self.by_address[origin].first().copied()
     }
 
-    fn evict_oldest(&mut self, max: usize) {
-        self.evict(self.next_to_go(max.div_ceil(SHARES)), "too_many_connections");
+    fn evict_oldest(&mut self, share: usize) {
+        let oldest = self.over_share(share).or_else(|| self.by_arrival.keys().next().copied());
+        self.evict(oldest, "too_many_connections");
     }
 
     fn evict(&mut self, arrival: Option<u64>, reason: &'static str) {
@@ -126,15 +128,30 @@ pub(crate) struct Slot {
 }
 
 impl Slots {
-    pub(crate) fn new(max: usize) -> Self {
-        Self { max, taken: Arc::default() }
+    pub(crate) fn new(max: usize, share: usize) -> Self {
+        Self { max, share, taken: Arc::default() }
+    }
+
+    /// Waits until one more would evict nobody who is younger than `age` and within its share.
+    pub(crate) async fn until_room(&self, age: Duration) {
+        while let Some(left) = self.oldest_at_risk().and_then(|it| age.checked_sub(it.elapsed())) {
+            // A connection may leave by itself meanwhile.
+            sleep(left.min(age / 100)).await;
+        }
+    }
+
+    fn oldest_at_risk(&self) -> Option<Instant> {
+        let taken = self.taken.lock();
+        let is_at_risk =
+            taken.by_arrival.len() >= self.max && taken.over_share(self.share).is_none();
+        taken.by_arrival.values().next().filter(|_| is_at_risk).map(|oldest| oldest.since)
     }
 
     pub(crate) fn take(&self, occupant: &Arc<Occupant>) -> Slot {
         let taken = &mut *self.taken.lock();
         taken.insert(occupant.clone());
         if taken.by_arrival.len() > self.max {
-            taken.evict_oldest(self.max);
+            taken.evict_oldest(self.share);
         }
         Slot { arrival: taken.arrivals, slots: self.clone() }
     }
@@ -144,7 +161,7 @@ impl Slots {
     }
 
     pub(super) fn evict_oldest(&self) {
-        self.taken.lock().evict_oldest(self.max);
+        self.taken.lock().evict_oldest(self.share);
     }
 
     /// The memory that is leased to the connections that have not been evicted.
@@ -179,25 +196,43 @@ impl Occupant {
 mod tests {
     use std::net::Ipv4Addr;
 
+    use futures_util::FutureExt;
+
     use super::*;
 
     #[test]
     fn a_flood_from_one_address_evicts_only_its_own_and_leaves_nothing_behind() {
-        let slots = Slots::new(2 * SHARES);
+        let slots = Slots::new(128, 2);
         let from = |host| Occupant::new(Ipv4Addr::new(192, 0, 2, host).into());
         let (early, late) = (from(1), from(2));
         let flood = || Vec::from_iter((0..1000).map(|_| slots.take(&from(66))));
         let held = (flood(), slots.take(&early), flood(), slots.take(&late), flood());
         assert!(!early.is_evicted() && !late.is_evicted());
-        assert_eq!(slots.taken.lock().by_arrival.len(), 2 * SHARES);
+        assert_eq!(slots.taken.lock().by_arrival.len(), 128);
         drop(held);
         let taken = slots.taken.lock();
         assert!(taken.by_address.is_empty() && taken.by_count.is_empty());
     }
 
+    #[tokio::test]
+    async fn nobody_within_its_share_is_evicted_before_it_has_had_its_time() {
+        const AGE: Duration = Duration::from_millis(50);
+        let (slots, began) = (Slots::new(4, 2), Instant::now());
+        let take = |host| slots.take(&Occupant::new(Ipv4Addr::new(192, 0, 2, host).into()));
+        let has_room = || slots.until_room(Duration::from_secs(3600)).now_or_never().is_some();
+        let mut held = Vec::from([1, 2, 2].map(take));
+        assert!(has_room());
+        held.push(take(2));
+        assert!(has_room(), "an address that is over its share loses a connection at once");
+        held.push(take(3));
+        assert!(!has_room());
+        slots.until_room(AGE).await;
+        assert!(began.elapsed() >= AGE);
+    }
+
     #[test]
     fn a_set_stays_bounded_after_an_eviction_from_outside() {
-        let slots = Slots::new(2);
+        let slots = Slots::new(2, 1);
         let take = || slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
         let _first = [take(), take()];
         slots.evict_oldest();
@@ -207,7 +242,7 @@ mod tests {
 
     #[test]
     fn a_full_set_evicts_the_oldest_that_is_still_in_it() {
-        let slots = Slots::new(2);
+        let slots = Slots::new(2, 1);
         let occupants = [(); 4].map(|()| Occupant::new(Ipv4Addr::LOCALHOST.into()));
         drop(slots.take(&occupants[0]));
         let _held = [1, 2, 3].map(|nth| slots.take(&occupants[nth]));

@@ -19,14 +19,14 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
-use crate::{budget::Slots, capped::Capped, listener::Listener, tcp, tls, usage::Party};
+use crate::{capped::Capped, listener::Listener, tcp, tls, usage::Party};
 
 type Greeted = (TlsStream<Capped>, Greeting);
 
 impl Peers {
     /// Runs the handshakes here, on the listener's budget, and hands each link to the runtime `links`.
     pub(super) async fn keep_accepting(self: Arc<Self>, listener: Listener, links: Handle) {
-        let strangers = Slots::new(listener.limits.strangers);
+        let strangers = listener.strangers.clone();
         let shared =
             Arc::new((listener.cpu.clone(), listener.usage.clone(), listener.known.clone(), links));
         let serve = move |stream, occupant| {

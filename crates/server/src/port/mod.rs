@@ -61,11 +61,11 @@ pub(crate) struct ClientPort {
 
 /// What the port's budgets allow, in a process that may have this many files open.
 pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
-    let Limits { silent, strangers } = Limits::public(files_max);
+    let Limits { silent, strangers, .. } = Limits::public(files_max);
     // The peer port has as many of both.
     let for_others = FILES_RESERVED.min(files_max / 4) + 2 * (silent + strangers);
     let members_connections = files_max - for_others;
-    Capacity { strangers_connections: strangers, members_connections, settling_threads }
+    Capacity { members_connections, settling_threads }
 }
 
 impl ClientPort {
