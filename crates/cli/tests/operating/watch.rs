@@ -1,5 +1,9 @@
 //! Metrics, alerts, logs, and who may use the console.
 
+use kestrel_api::pb;
+use kestrel_types::{HoldId, Request, Seq};
+use prost::Message;
+
 use super::*;
 
 #[tokio::test]
@@ -70,13 +74,24 @@ async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> R
     let [operator, member] = [0, 1].map(|id| cluster.key(MemberId(id)).unwrap().reveal());
     let forged = member.replace("kestrel_1_", "kestrel_0_");
     for (key, expected) in [(&operator[..], 200), (&member, 401), (&forged, 401), ("", 401)] {
-        for path in ["/console/overview", "/v1/accounts/10"] {
+        for path in ["/console/overview", "/v1/clients/1/requests/1"] {
             let get = ureq::get(url(path)).header("authorization", format!("Bearer {key}"));
             assert_eq!(code(get.call()), expected, "{path}");
         }
     }
     let post = ureq::post(url("/v1/batches")).header("authorization", format!("Bearer {operator}"));
-    assert_eq!(code(post.send("{}")), 405);
+    assert_eq!(code(post.send("{}")), 404);
+
+    // gRPC pays no heed to the method. This is a batch of client 7 that releases a hold.
+    let batch = pb::SubmitBatchRequest {
+        client: 7,
+        requests: vec![(&Request { seq: Seq(1), operation: Operation::Release(HoldId(0)) }).into()],
+    };
+    let body = [&[0, 0, 0, 0, batch.encoded_len() as u8], &batch.encode_to_vec()[..]].concat();
+    let get = ureq::get(url("/kestrel.v1.Ledger/SubmitBatch")).force_send_body();
+    assert_eq!(code(get.header("authorization", format!("Bearer {operator}")).send(&body)), 404);
+    let line = cluster.direct(ReplicaId(0), &cluster.key(MemberId::OPERATOR)?)?;
+    assert_eq!(line.status(7, Seq(1), None).await?.0, None);
     Ok(())
 }
 

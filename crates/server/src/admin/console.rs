@@ -1,21 +1,22 @@
 //! The operator's console: a page compiled into the binary, and what it asks for.
 //!
-//! The page itself is public and empty. All that fills it takes the operator's key, and only GET
-//! is let through, so the console cannot change anything.
+//! The page itself is public and empty. All that fills it takes the operator's key, and reaches only
+//! the reads that [`API_READS`] lists, so the console cannot change anything.
 
 use std::sync::Arc;
 
 use axum::{
     Json, Router,
     extract::{Request, State},
-    http::{Method, StatusCode, header},
+    http::{StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::get,
+    routing::{get, get_service},
 };
 use kestrel_types::{MemberId, MemberKey};
 use serde_json::json;
 use tokio::task::spawn_blocking;
+use tower::ServiceExt;
 
 use super::{Admin, bearer};
 use crate::{Diagnosis, Report};
@@ -41,12 +42,21 @@ const ASSETS: [(&str, &str, &str); 8] = assets! {
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 
+/// All of the API that this port serves. The method alone would not do: gRPC submits on a GET too.
+const API_READS: [&str; 3] =
+    ["/v1/receipts/{height}/{index}", "/v1/clients/{client}/requests/{seq}", "/v1/operator/log"];
+
 /// `api` is what the client port serves.
 pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {
-    let guarded = Router::new()
+    // The API has its own use for a path's parameters, and would see those of both routers.
+    let api = api.map_request(|mut request: Request| {
+        request.extensions_mut().clear();
+        request
+    });
+    let guarded = (API_READS.into_iter())
+        .fold(Router::new(), |router, path| router.route(path, get_service(api.clone())))
         .route("/console/overview", get(overview))
-        .fallback_service(api)
-        .layer(middleware::from_fn_with_state(admin.clone(), only_the_operator_reading));
+        .route_layer(middleware::from_fn_with_state(admin.clone(), only_the_operator));
     ASSETS.into_iter().fold(guarded, |router, (path, kind, text)| {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
         router.route(path, get((headers, text)))
@@ -55,20 +65,17 @@ pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {
 
 /// The key is checked against this replica's own final state, however old that is: the console is
 /// needed most when the cluster is stalled. The API checks it again before it shows any member's data.
-async fn only_the_operator_reading(
+async fn only_the_operator(
     State(admin): State<Arc<Admin>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let refuse = |status, detail| (status, Json(json!({ "detail": detail }))).into_response();
-    if request.method() != Method::GET {
-        return refuse(StatusCode::METHOD_NOT_ALLOWED, "The console only reads.");
-    }
+    let refusal = Json(json!({ "detail": "That is not a key of the operator's." }));
     let key = bearer(request.headers()).and_then(|text| text.parse::<MemberKey>().ok());
     let caller = admin.gateway.inspect(move |state, _| state.authenticate(&key?)).await;
     match caller {
         Ok(Some(caller)) if caller.member == MemberId::OPERATOR => next.run(request).await,
-        _ => refuse(StatusCode::UNAUTHORIZED, "That is not a key of the operator's."),
+        _ => (StatusCode::UNAUTHORIZED, refusal).into_response(),
     }
 }
 
