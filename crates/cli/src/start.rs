@@ -44,7 +44,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             kill_process(getpid(), Signal::TERM)
         });
     }
-    match config.map_err(Failure::from).and_then(|config| kestrel_server::run(&config)) {
+    let run = |config| kestrel_server::run(&config, || mimalloc::collect(true));
+    match config.map_err(Failure::from).and_then(run) {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(failure) => failure.exit(),
     }

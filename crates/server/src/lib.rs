@@ -42,6 +42,7 @@ pub mod usage;
 
 pub use admin::token_path;
 pub use bootstrap::BOOTSTRAP_HASH_FILE;
+pub use budget::ReleaseMemory;
 pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};
 pub use diagnosis::{Diagnosis, Health, name_replicas};
 pub use failure::Failure;

@@ -25,7 +25,7 @@ use crate::{
     admin::Admin,
     api,
     bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget, Slots},
+    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
     failure, host,
     inbox::Inbox,
     listener::{Limits, Listener},
@@ -48,12 +48,12 @@ const HISTORY_THREADS_MAX: usize = 4;
 const STAND_INS_MAX: usize = 8;
 /// The share of the threads for chores that each port's strangers may use.
 const PUBLIC_PORT_SHARE: f64 = 0.45;
-const ADMIN_PORT_SHARE: f64 = 0.1;
+const ADMIN_PORT_CORES: f64 = 0.2;
 const ADMIN_CONNECTIONS: Limits = Limits { silent: 64, strangers: 256, strangers_share: 4 };
 
 /// Runs a replica until SIGTERM or SIGINT has drained it. Once it has started, a failure ends the
 /// process instead of returning: see [`Failure::exit`].
-pub fn run(config: &Config) -> Result<(), Failure> {
+pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure> {
     failure::exit_on_panic();
     let epoch = Epoch(Instant::now());
     let files_max = host::raise_file_limit();
@@ -88,15 +88,17 @@ pub fn run(config: &Config) -> Result<(), Failure> {
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
     let settling = pool("clients", config.client_threads(), STAND_INS_MAX)?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
-    // Handshakes and the admin port are slow or open to anyone, so no transfer waits behind them.
+    // Handshakes are slow and open to anyone, so no transfer waits behind them.
     let chore_threads = (cores() / 2).clamp(1, 2);
     let chores = pool("chores", chore_threads, HISTORY_THREADS_MAX)?;
-    let listener = |socket, limits, share| {
-        Listener::new(socket, limits, share * chore_threads as f64, gateway.usage().clone())
-    };
-    let for_peers = listener(for_peers, Limits::public(files_max), PUBLIC_PORT_SHARE);
-    let for_clients = listener(for_clients, Limits::for_members(files_max), PUBLIC_PORT_SHARE);
-    let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_SHARE);
+    // Nor does a health check, which would have the operator restart a replica that is only under attack.
+    let watching = pool("admin", 1, 1)?;
+    let public_cores = PUBLIC_PORT_SHARE * chore_threads as f64;
+    let listener =
+        |socket, limits, cores| Listener::new(socket, limits, cores, gateway.usage().clone());
+    let for_peers = listener(for_peers, Limits::public(files_max), public_cores);
+    let for_clients = listener(for_clients, Limits::for_members(files_max), public_cores);
+    let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_CORES);
 
     chores.spawn(bootstrap::retire(board.clone()));
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
@@ -105,6 +107,11 @@ pub fn run(config: &Config) -> Result<(), Failure> {
         let capacity = port::capacity(files_max, config.client_threads());
         let budgets =
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
+        watching.spawn(keep_memory_under(
+            config.memory_bytes_max(),
+            budgets.clone(),
+            release_memory,
+        ));
         let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
@@ -121,11 +128,13 @@ pub fn run(config: &Config) -> Result<(), Failure> {
             known: for_clients.known.clone(),
         };
         chores.spawn(port.serve(for_clients));
-        chores.spawn(admin.clone().keep_reporting());
-        chores.spawn(admin.serve(for_admin, routes));
+        watching.spawn(admin.clone().keep_reporting());
+        watching.spawn(admin.serve(for_admin, routes));
         drain_on_signal(&board).await
     });
-    [settling, reading, chores].into_iter().for_each(runtime::Runtime::shutdown_background);
+    [settling, reading, chores, watching]
+        .into_iter()
+        .for_each(runtime::Runtime::shutdown_background);
     Ok(stopped?)
 }
 

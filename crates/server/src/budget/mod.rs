@@ -10,8 +10,10 @@
 //! | Memory | a [`Lease`] for each call, message and unread response | new calls are refused; further over, the connection that holds the most is closed |
 //! | Connections | [`Slots`] | the oldest is closed |
 //!
+//! A [`backstop`] on the measured memory covers what these miss.
 //! `docs/operating.md` gives the figures, and `journal/budgets.md` the reasons for them.
 
+mod backstop;
 mod cpu;
 mod meter;
 mod slots;
@@ -28,7 +30,9 @@ use std::{
 use kestrel_types::MemberId;
 use parking_lot::Mutex;
 
+pub use self::backstop::ReleaseMemory;
 pub(crate) use self::{
+    backstop::keep_memory_under,
     cpu::{CpuBudget, Turn, in_turns},
     meter::{Lease, Meter, Work},
     slots::{Occupant, Slot, Slots},

@@ -164,6 +164,13 @@ impl Slots {
         self.taken.lock().evict_oldest(self.share);
     }
 
+    pub(super) fn evict_all(&self, reason: &'static str) {
+        let taken = &mut *self.taken.lock();
+        while let Some(arrival) = taken.by_arrival.keys().next().copied() {
+            taken.evict(Some(arrival), reason);
+        }
+    }
+
     /// The memory that is leased to the connections that have not been evicted.
     pub(super) fn held_bytes(&self) -> usize {
         self.taken.lock().by_arrival.values().map(|one| one.held_bytes.load(Relaxed)).sum()

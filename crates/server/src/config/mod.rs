@@ -146,6 +146,7 @@ struct Timers {
     place_leader: Option<bool>,
     client_threads: Option<NonZeroUsize>,
     link_mbit: Option<u32>,
+    memory_mib: Option<NonZeroUsize>,
 }
 
 /// How a replica logs, to standard error.
@@ -273,6 +274,12 @@ impl Config {
     /// One is cheapest: it is often still awake when the next message comes.
     pub(crate) fn client_threads(&self) -> usize {
         self.tuning.client_threads.map_or(1, NonZeroUsize::get)
+    }
+
+    /// The size past which the replica closes connections. The rest is left for the kernel.
+    pub(crate) fn memory_bytes_max(&self) -> usize {
+        let set = self.tuning.memory_mib.map(|mib| mib.get().saturating_mul(1 << 20));
+        set.unwrap_or_else(|| crate::host::memory_bytes() / 4 * 3)
     }
 
     pub(crate) fn link_mbit(&self) -> u32 {
