@@ -108,6 +108,14 @@ impl CpuBudget {
         (result, spent)
     }
 
+    /// Likewise, on a thread whose time counts `weight` times.
+    pub(crate) fn spend_weighted<T>(&self, weight: u32, work: impl FnOnce() -> T) -> T {
+        let watch = Stopwatch::start();
+        let result = work();
+        self.charge(watch.started, watch.cpu_time() * weight);
+        result
+    }
+
     fn charge(&self, at: Instant, spent: Duration) {
         let at_ns = (at - self.epoch).as_nanos() as u64;
         let cost_ns = (spent.as_nanos() as f64 / self.cores) as u64;

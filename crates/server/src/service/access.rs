@@ -18,6 +18,10 @@ use super::{Service, Use, lookout::Revocation, turned_away};
 /// still read at a replica that is cut off. It outlasts any failover many times.
 const KEY_CHECK_AGE_MAX: Duration = Duration::from_secs(10);
 
+/// Blocks wait while the execution worker looks at the state, so its time counts this many times in
+/// a member's budget for reads. That leaves one member a tenth of the worker.
+const LOOK_WEIGHT: u32 = 5;
+
 /// Whether a check against a state that was current at this moment still counts.
 pub(super) fn is_recent(current_at: Instant) -> bool {
     current_at.elapsed() < KEY_CHECK_AGE_MAX
@@ -165,11 +169,13 @@ impl Service {
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         let turn = self.quotas.wait_for(key.identity.member, Use::Look).await;
-        let presented = key.clone();
+        let (presented, budget) = (key.clone(), self.budgets.of(key.identity.member));
         let seen = self.gateway.inspect(move |state, finality| {
             let _turn = turn;
-            let caller = Caller(state.authenticate(&presented)?.member);
-            Some(look(View { caller, state, finality }))
+            budget.reading.spend_weighted(LOOK_WEIGHT, || {
+                let caller = Caller(state.authenticate(&presented)?.member);
+                Some(look(View { caller, state, finality }))
+            })
         });
         seen.await.map_err(turned_away)?.unwrap_or_else(|| Err(bad_key()))
     }
