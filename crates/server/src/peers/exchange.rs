@@ -111,11 +111,14 @@ impl Peers {
         }
     }
 
-    /// Takes packets from the socket of the path to `peer`.
-    pub(super) fn on_packets(&self, peer: ReplicaId, packets: &[&[u8]]) {
+    /// Takes packets from the socket of the path to `peer`. Says about how many were not genuine.
+    pub(super) fn on_packets(&self, peer: ReplicaId, packets: &[&[u8]]) -> u64 {
+        let mut strays = packets.len() as u64;
         self.with_exchange(|Exchange { transport, connections, .. }, now| {
             let Some(Driven { connection, due }) = &mut connections[peer.index()] else { return };
+            let frames_before = connection.frames_received();
             packets.iter().for_each(|packet| connection.on_packet(self.epoch + now, packet));
+            strays = strays.saturating_sub(connection.frames_received() - frames_before);
             *due = Some(self.epoch + now);
             transport.set_path(peer, connection.estimate());
 
@@ -128,6 +131,7 @@ impl Peers {
                 tracing::error!(peer = peer.0, %why, "dropped a message that came in datagrams");
             }
         });
+        strays
     }
 
     /// Takes a message from a stream, with the room that it has waited for.

@@ -212,7 +212,7 @@ impl Peers {
         self.turned_away.load(Ordering::Relaxed)
     }
 
-    /// How many UDP packets have come to the peer port with no invitation.
+    /// How many UDP packets have come to the peer port with no invitation, or have closed a path.
     pub(crate) fn stray_packets(&self) -> u64 {
         self.stray_packets.load(Ordering::Relaxed)
     }

@@ -3,6 +3,7 @@
 //! Of two replicas, the one with the lower id dials, for as long as its urgent link to the other
 //! lasts. Each path has a connected socket, to which the kernel hands only that peer's packets. So
 //! a stranger's flood reaches only the listening socket, which is read slowly and never answers.
+//! Whoever can forge the peer's address reaches the path's own socket, and the path is then given up.
 
 use std::{
     convert::Infallible,
@@ -10,7 +11,7 @@ use std::{
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::{Arc, atomic::Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use kestrel_types::ReplicaId;
@@ -29,6 +30,9 @@ const PACKET_BYTES_MAX: usize = 1500;
 const TURN_PACKETS_MAX: usize = 64;
 /// The listening socket rests this long after each turn, and the kernel drops what does not fit.
 const LISTENING_PAUSE: Duration = Duration::from_millis(10);
+/// A path that brings more forgeries than this in one [`RETRY_WAIT`] is closed, and TCP carries on.
+/// Reading it more slowly would hold back the genuine packets, on which the transport relies.
+const FORGERIES_MAX: u64 = 1024;
 /// Room for a new leader's backlog, where `net.core.rmem_max` allows it.
 const BUFFER_BYTES: usize = 4 << 20;
 
@@ -118,7 +122,7 @@ impl Peers {
         };
         tokio::select! {
             biased;
-            never = self.read_packets(id, &socket) => match never {},
+            () = self.read_packets(id, &socket) => Err(io::Error::other("too many forged packets")),
             () = closed => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }
@@ -132,9 +136,11 @@ impl Peers {
         }
     }
 
-    async fn read_packets(&self, id: ReplicaId, socket: &UdpSocket) -> Infallible {
+    /// Ends only if too many are forged.
+    async fn read_packets(&self, id: ReplicaId, socket: &UdpSocket) {
         let mut buffer = vec![0; TURN_PACKETS_MAX * PACKET_BYTES_MAX];
-        loop {
+        let (mut forgeries, mut since) = (0, Instant::now());
+        while forgeries <= FORGERIES_MAX {
             let mut packets = Vec::new();
             for space in buffer.chunks_mut(PACKET_BYTES_MAX) {
                 // An error reports an ICMP message, which anyone could have sent.
@@ -145,10 +151,15 @@ impl Peers {
                 let Ok(length) = read else { break };
                 packets.push(&space[..length]);
             }
-            self.on_packets(id, &packets);
+            let strays = self.on_packets(id, &packets);
+            if strays > 0 && since.elapsed() > RETRY_WAIT {
+                (forgeries, since) = (0, Instant::now());
+            }
+            forgeries += strays;
             if packets.len() == TURN_PACKETS_MAX {
                 tokio::task::yield_now().await;
             }
         }
+        self.stray_packets.fetch_add(forgeries, Ordering::Relaxed);
     }
 }

@@ -104,6 +104,12 @@ impl Connection {
         Self { socket, remote, name, is_authenticated: false, endpoint, handle, quic, scratch }
     }
 
+    /// Every genuine packet adds at least one to this, but for a few in a connection's life.
+    pub(super) fn frames_received(&self) -> u64 {
+        let frames = self.quic.stats().frame_rx;
+        frames.datagram + frames.acks + frames.ping
+    }
+
     /// Takes any bytes that came to the socket.
     pub(super) fn on_packet(&mut self, now: Instant, packet: &[u8]) {
         let Self { endpoint, remote, scratch, .. } = self;
