@@ -36,10 +36,14 @@ const JSON: &str = "json-batches+json-feed";
 
 /// Returns the report of the attack.
 fn withstands(kinds: &str, seconds: u64) -> Value {
+    withstands_beside(SMALL, kinds, seconds)
+}
+
+fn withstands_beside(load: &str, kinds: &str, seconds: u64) -> Value {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
     let timing = format!("--seconds {} --patience 120 --attack 0:{seconds}", seconds + 2);
-    let args = format!("bench --json {SMALL} {timing}:{kinds}");
+    let args = format!("bench --json {load} {timing}:{kinds}");
     let lab =
         Command::new(env!("CARGO_BIN_EXE_kestrel-lab")).args(args.split(' ')).output().unwrap();
     let [json, errors] = [&lab.stdout, &lab.stderr].map(|text| String::from_utf8_lossy(text));
@@ -113,7 +117,9 @@ fn callers_who_fill_header_tables() {
 
 #[test]
 fn a_revoked_key_does_not_keep_its_member_out() {
-    withstands(REVOKED, 4);
+    let attack = withstands(REVOKED, 4);
+    // A member that is kept out tries ten times a second. An election can cost each newcomer a few.
+    assert!(attack["newcomers"]["retries"].as_u64().unwrap() < 60, "{attack:#}");
 }
 
 #[test]
@@ -131,7 +137,9 @@ fn cores(attack: &Value, thread: &str) -> f64 {
 #[test]
 fn a_members_reads_take_little_of_the_execution_thread() {
     // A member's budget allows a tenth, and the honest load and the waking take less than that.
-    let attack = withstands(READS, 4);
+    // A read is dear only while many members have requests in speculative blocks.
+    let load = "--replicas 3 --accounts 5000 --members 900 --threads 2 --rate 5000";
+    let attack = withstands_beside(load, READS, 4);
     assert!(cores(&attack, "execution") < 0.2, "{attack:#}");
 }
 

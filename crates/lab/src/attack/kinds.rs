@@ -27,8 +27,6 @@ pub(crate) const PAST_LINKS: u64 = 1024;
 /// Its further numbers up to this are small requests, spread over many blocks.
 pub(crate) const PAST_REQUESTS: u64 = 16 * 1024;
 
-/// The hostile member's client that has used only every other number.
-pub(crate) const GAPPED_CLIENT: u64 = 2;
 /// The operator's client that [`Kind::AdminWrites`] sends as.
 pub(crate) const ADMIN_WRITES_CLIENT: u64 = 66;
 /// How many transfers each call of [`Kind::JsonBatches`] holds.
@@ -85,7 +83,7 @@ pub enum Kind {
     AdminWrites,
     /// A member fills the HTTP/2 header tables of 1,000 connections, and leaves them idle
     PinnedByMember,
-    /// A member reads the used numbers of a client with a thousand gaps, 1,000 times at once
+    /// A member reads a client's used numbers, 1,000 times at once
     ClientReads,
     /// An honest bank sends JSON batches of 1,000 transfers, 8 at once
     JsonBatches,
@@ -174,7 +172,7 @@ pub(super) fn launch(attacker: &Arc<Attacker>) -> Result<()> {
         Kind::RevokedKey => flood(member(ping()), 16, 1000, StallBriefly),
         Kind::AdminWrites => admin_writes(&order.key).launch(attacker),
         Kind::PinnedByMember => flood(member(Call::get("/v1/ping")), 1000, 1, Pin),
-        Kind::ClientReads => flood(member(get_gapped_client()), 1, 1000, Read),
+        Kind::ClientReads => flood(member(get_client()), 1, 1000, Read),
         Kind::JsonBatches => flood(member(json_batches(client)), 1, 8, Read),
         Kind::JsonFeed => {
             flood(member(json_feed(order.first_transfer.unwrap_or_default())), 1, 2, Read)
@@ -263,8 +261,9 @@ fn ping() -> Call {
     Call::ledger("Ping", always(framed(&pb::PingRequest::default())))
 }
 
-fn get_gapped_client() -> Call {
-    let request = pb::GetClientRequest { client: GAPPED_CLIENT, member: None, token: Some(0) };
+/// The answer is tiny, but finding it takes a pass over all that the speculative blocks have changed.
+fn get_client() -> Call {
+    let request = pb::GetClientRequest { client: 0, member: None, token: Some(0) };
     Call::ledger("GetClient", always(framed(&request)))
 }
 

@@ -39,8 +39,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 pub(crate) use self::kinds::{
-    ADMIN_WRITES_CLIENT, GAPPED_CLIENT, PAST_CLIENT, PAST_LINKS, PAST_REQUESTS, long_link,
-    plain_transfer, unknown_release,
+    ADMIN_WRITES_CLIENT, PAST_CLIENT, PAST_LINKS, PAST_REQUESTS, long_link, plain_transfer,
+    unknown_release,
 };
 pub use self::{forgery::can_forge_packets, kinds::Kind};
 use crate::cluster::raise_open_files_limit;

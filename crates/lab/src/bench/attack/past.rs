@@ -15,7 +15,7 @@ use crate::{
 
 /// The hostile member's client for its plain transfers.
 const TRANSFERS_CLIENT: u64 = 3;
-/// As many as fill a page of the feed, and as a read of a client's numbers shows.
+/// As many as fill a page of the feed.
 const PAGE: u64 = 1024;
 
 /// Each part is made only if an attack needs it.
@@ -37,11 +37,6 @@ impl Past {
             let client = cluster.client(hostile)?;
             let send = |seq| client.submit(TRANSFERS_CLIENT, Seq(seq), attack::plain_transfer());
             past.first_transfer = Some(try_join_all((1..=PAGE).map(send)).await?[0].place);
-        }
-        if kinds.contains(&Kind::ClientReads) {
-            let client = cluster.client(hostile)?;
-            let send = |seq| client.submit(attack::GAPPED_CLIENT, seq, attack::unknown_release());
-            try_join_all((1..PAGE).map(|nth| send(Seq(2 * nth)))).await?;
         }
         if kinds.contains(&Kind::RevokedKey) {
             past.revoked_key = Some(revoke_a_key(cluster, MemberId(hostile.0 + 1)).await?);
