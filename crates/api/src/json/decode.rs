@@ -1,35 +1,40 @@
-//! From JSON to a message, strictly.
+//! From JSON to a message, strictly, by way of its protobuf encoding.
+//!
+//! It is written as the JSON is read, so no tree is built, and reading ends at the first mistake.
 
 use std::{fmt, str::FromStr};
 
-use prost::Name;
-use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor, Value as Field};
+use prost::{
+    Name,
+    encoding::{WireType, encode_key, encode_varint},
+};
+use prost_reflect::{FieldDescriptor, Kind};
+use serde::de::{
+    DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
+};
 use serde_json::Value;
 
-use super::{alternatives, descriptor, is_required, short_name};
+use super::layout::{Field, Layout, Shape};
 
 /// JSON that is not the form of the expected message.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {complaint}", if path.is_empty() { "the input" } else { path.trim_start_matches('.') })]
 pub struct Mismatch {
     path: String,
     complaint: String,
 }
 
-impl Mismatch {
-    fn new(complaint: impl Into<String>) -> Self {
-        Self { path: String::new(), complaint: complaint.into() }
-    }
-
-    fn within(self, step: fmt::Arguments<'_>) -> Self {
-        Self { path: format!("{step}{}", self.path), ..self }
-    }
-}
-
 /// The message whose JSON form is `value`.
 pub fn decode<M: Name + Default>(value: &Value) -> Result<M, Mismatch> {
-    let message = object(descriptor::<M>(), value)?;
-    Ok(message.transcode_to().expect("a message matches its own descriptor"))
+    read(value)
+}
+
+/// Likewise from text, which is several times quicker than [parsing](super::parse) it first.
+pub fn decode_text<M: Name + Default>(text: &[u8]) -> Result<M, Mismatch> {
+    if let Err(error) = serde_json::from_slice::<IgnoredAny>(text) {
+        return Err(Mismatch { path: String::new(), complaint: format!("is not JSON: {error}") });
+    }
+    read(&mut serde_json::Deserializer::from_slice(text))
 }
 
 /// What the text of a URL's parameter stands for in JSON, as the value of `field`.
@@ -40,62 +45,223 @@ pub fn parameter(field: &FieldDescriptor, text: String) -> Value {
     }
 }
 
-fn object(of: MessageDescriptor, value: &Value) -> Result<DynamicMessage, Mismatch> {
-    let entries = value.as_object().ok_or_else(|| Mismatch::new("must be an object"))?;
-    let mut message = DynamicMessage::new(of.clone());
-    for (name, value) in entries {
-        let within = |mismatch: Mismatch| mismatch.within(format_args!(".{name:.40}"));
-        let unknown = || within(Mismatch::new("is not a field here"));
-        let field = of.get_field_by_name(name).ok_or_else(unknown)?;
-        let read = if field.is_list() { list } else { single };
-        message.set_field(&field, read(&field.kind(), value).map_err(within)?);
+fn read<'de, M: Name + Default>(from: impl Deserializer<'de>) -> Result<M, Mismatch> {
+    let mut writer = Writer::default();
+    if from.deserialize_map(Object(Layout::of::<M>(), &mut writer)).is_err() {
+        writer.expected("an object");
+        return Err(writer.mismatch);
     }
-    let is_given = |field: &FieldDescriptor| entries.contains_key(field.name());
-    if let Some(missing) = of.fields().find(|field| !is_given(field) && is_required(field)) {
-        return Err(Mismatch::new("is missing").within(format_args!(".{}", missing.name())));
-    }
-    let alternatives = alternatives(&of);
-    if !alternatives.is_empty() && alternatives.iter().filter(|it| is_given(it)).count() != 1 {
-        let names: Vec<_> = alternatives.iter().map(FieldDescriptor::name).collect();
-        return Err(Mismatch::new(format!("needs exactly one of {}", names.join(", "))));
-    }
-    Ok(message)
+    Ok(M::decode(&writer.encoded[..]).expect("a message matches its own descriptor"))
 }
 
-fn list(kind: &Kind, value: &Value) -> Result<Field, Mismatch> {
-    let items = value.as_array().ok_or_else(|| Mismatch::new("must be an array"))?;
-    let item = |(nth, item)| single(kind, item).map_err(|it| it.within(format_args!("[{nth}]")));
-    items.iter().enumerate().map(item).collect::<Result<_, _>>().map(Field::List)
+/// Serde's errors only unwind the reading. What they mean is collected here.
+#[derive(Default)]
+struct Writer {
+    encoded: Vec<u8>,
+    mismatch: Mismatch,
 }
 
-fn single(kind: &Kind, value: &Value) -> Result<Field, Mismatch> {
-    const WIDE: &str = r#"a string of decimal digits that fits 64 bits, such as "100""#;
-    let text = value.as_str();
-    let (field, expected) = match kind {
-        Kind::Message(of) => return object(of.clone(), value).map(Field::Message),
-        Kind::Bool => (value.as_bool().map(Field::Bool), "true or false"),
-        Kind::Uint32 => {
-            // To JSON Schema, 7.0 is an integer too.
-            let number = value.as_f64().filter(|number| f64::from(*number as u32) == *number);
-            (number.map(|number| Field::U32(number as u32)), "a whole number that fits 32 bits")
+impl Writer {
+    fn complain<E: Error>(&mut self, complaint: String) -> E {
+        self.mismatch.complaint = complaint;
+        E::custom("")
+    }
+
+    /// Explains a failure, unless something further in has.
+    fn expected(&mut self, what: &str) {
+        if self.mismatch.complaint.is_empty() {
+            self.mismatch.complaint = format!("must be {what}");
         }
-        Kind::Uint64 => (text.and_then(digits).map(Field::U64), WIDE),
-        Kind::Sint64 => (text.and_then(digits).map(Field::I64), WIDE),
-        Kind::String => (text.map(|text| Field::String(text.into())), "a string"),
-        Kind::Bytes => {
-            let bytes = text.and_then(|it| hex::decode(it).ok().filter(|b| hex::encode(b) == it));
-            (bytes.map(|bytes| Field::Bytes(bytes.into())), "a string of lower-case hex digits")
+    }
+
+    fn within(&mut self, step: fmt::Arguments<'_>) {
+        self.mismatch.path.insert_str(0, &step.to_string());
+    }
+
+    fn varint(&mut self, field: &Field, value: u64) {
+        encode_key(field.number, WireType::Varint, &mut self.encoded);
+        encode_varint(value, &mut self.encoded);
+    }
+
+    fn bytes(&mut self, field: &Field, bytes: &[u8]) {
+        encode_key(field.number, WireType::LengthDelimited, &mut self.encoded);
+        encode_varint(bytes.len() as u64, &mut self.encoded);
+        self.encoded.extend_from_slice(bytes);
+    }
+}
+
+struct Object<'a>(&'a Layout, &'a mut Writer);
+/// The name of a field, which is read as its position.
+struct Key<'a>(&'a Layout, &'a mut Writer);
+struct List<'a>(&'a Field, &'a mut Writer);
+struct Single<'a>(&'a Field, &'a mut Writer);
+
+/// The start of a visitor. Nobody sees what serde says that it expected.
+macro_rules! gives {
+    ($value:ty) => {
+        type Value = $value;
+
+        fn expecting(&self, _: &mut fmt::Formatter<'_>) -> fmt::Result {
+            Ok(())
         }
-        Kind::Enum(of) => {
-            let known = of.values().skip(1).find(|known| Some(&*short_name(known)) == text);
-            (known.map(|known| Field::EnumNumber(known.number())), "one of the documented names")
-        }
-        _ => unreachable!("the contract has no {kind:?}"),
     };
-    field.ok_or_else(|| Mismatch::new(format!("must be {expected}")))
+}
+
+impl<'de> Visitor<'de> for Object<'_> {
+    gives!(());
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
+        let (Self(layout, writer), mut given) = (self, 0u64);
+        while let Some(nth) = entries.next_key_seed(Key(layout, writer))? {
+            let field = &layout.0[nth];
+            if given & 1 << nth != 0 {
+                return Err(writer.complain(format!("`{}` is repeated", field.name)));
+            }
+            given |= 1 << nth;
+            let read = match field.is_list {
+                true => entries.next_value_seed(List(field, writer)),
+                false => entries.next_value_seed(Single(field, writer)),
+            };
+            read.inspect_err(|_| writer.within(format_args!(".{}", field.name)))?;
+        }
+        let fields = || (0..).zip(&layout.0).map(|(nth, field)| (field, given & 1 << nth != 0));
+        if let Some((missing, _)) = fields().find(|(it, is_given)| it.is_required && !is_given) {
+            writer.within(format_args!(".{}", missing.name));
+            return Err(writer.complain("is missing".into()));
+        }
+        let alternatives = || fields().filter(|(field, _)| field.is_alternative);
+        if alternatives().next().is_some() && alternatives().filter(|it| it.1).count() != 1 {
+            let names = Vec::from_iter(alternatives().map(|(field, _)| &*field.name));
+            return Err(writer.complain(format!("needs exactly one of {}", names.join(", "))));
+        }
+        Ok(())
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Key<'_> {
+    type Value = usize;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<usize, D::Error> {
+        from.deserialize_str(self)
+    }
+}
+
+impl Visitor<'_> for Key<'_> {
+    gives!(usize);
+
+    fn visit_str<E: Error>(self, name: &str) -> Result<usize, E> {
+        let Self(Layout(fields), writer) = self;
+        fields.iter().position(|field| field.name == name).ok_or_else(|| {
+            writer.within(format_args!(".{name:.40}"));
+            writer.complain("is not a field here".into())
+        })
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for List<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<(), D::Error> {
+        let Self(field, writer) = self;
+        from.deserialize_seq(List(field, writer)).inspect_err(|_| writer.expected("an array"))
+    }
+}
+
+impl<'de> Visitor<'de> for List<'_> {
+    gives!(());
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        let Self(field, writer) = self;
+        for nth in 0.. {
+            let item = items.next_element_seed(Single(field, writer));
+            if item.inspect_err(|_| writer.within(format_args!("[{nth}]")))?.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Single<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<(), D::Error> {
+        let Self(field, writer) = self;
+        let expected = match field.shape {
+            Shape::Bool => "true or false",
+            Shape::Uint32 => "a whole number that fits 32 bits",
+            Shape::Uint64 | Shape::Sint64 => {
+                r#"a string of decimal digits that fits 64 bits, such as "100""#
+            }
+            Shape::String => "a string",
+            Shape::Bytes => "a string of lower-case hex digits",
+            Shape::Enum(_) => "one of the documented names",
+            Shape::Message(_) => "an object",
+        };
+        from.deserialize_any(Single(field, writer)).inspect_err(|_| writer.expected(expected))
+    }
+}
+
+impl Single<'_> {
+    fn varint<E: Error>(self, value: Option<u64>) -> Result<(), E> {
+        value.map(|value| self.1.varint(self.0, value)).ok_or_else(|| E::custom(""))
+    }
+}
+
+impl<'de> Visitor<'de> for Single<'_> {
+    gives!(());
+
+    fn visit_bool<E: Error>(self, flag: bool) -> Result<(), E> {
+        let fits = matches!(self.0.shape, Shape::Bool);
+        self.varint(fits.then_some(flag.into()))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<(), E> {
+        self.visit_f64(number as f64)
+    }
+
+    /// To JSON Schema, 7.0 is an integer too.
+    fn visit_f64<E: Error>(self, number: f64) -> Result<(), E> {
+        let fits = matches!(self.0.shape, Shape::Uint32) && f64::from(number as u32) == number;
+        self.varint(fits.then_some(number as u64))
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        let Self(field, writer) = self;
+        let varint = match &field.shape {
+            Shape::Uint64 => digits(text),
+            Shape::Sint64 => digits::<i64>(text).map(|it| (it << 1 ^ it >> 63) as u64),
+            Shape::Enum(known) => {
+                known[1..].iter().find(|(_, name)| name == text).map(|(number, _)| *number as u64)
+            }
+            Shape::String => {
+                writer.bytes(field, text.as_bytes());
+                return Ok(());
+            }
+            Shape::Bytes => {
+                let bytes = hex::decode(text).ok().filter(|bytes| hex::encode(bytes) == text);
+                return bytes.map(|it| writer.bytes(field, &it)).ok_or_else(|| E::custom(""));
+            }
+            Shape::Bool | Shape::Uint32 | Shape::Message(_) => None,
+        };
+        Self(field, writer).varint(varint)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<(), A::Error> {
+        let Shape::Message(layout) = &self.0.shape else {
+            return Err(Error::invalid_type(Unexpected::Map, &self));
+        };
+        let Self(field, writer) = self;
+        let outer = std::mem::take(&mut writer.encoded);
+        Object(layout, writer).visit_map(entries)?;
+        let inner = std::mem::replace(&mut writer.encoded, outer);
+        writer.bytes(field, &inner);
+        Ok(())
+    }
 }
 
 /// The number that is written exactly so: no plus sign, and no leading zero.
-fn digits<T: FromStr + ToString>(text: &str) -> Option<T> {
-    text.parse().ok().filter(|number: &T| number.to_string() == text)
+fn digits<T: FromStr>(text: &str) -> Option<T> {
+    let is_plain = text == "0" || !text.trim_start_matches('-').starts_with(['0', '+']);
+    text.parse().ok().filter(|_| is_plain)
 }

@@ -16,13 +16,14 @@
 
 mod decode;
 mod encode;
+mod layout;
 mod parse;
 pub mod schema;
 
 use std::sync::LazyLock;
 
-pub use decode::{Mismatch, decode, parameter};
-pub use encode::encode;
+pub use decode::{Mismatch, decode, decode_text, parameter};
+pub use encode::{encode, encode_text};
 pub use parse::parse;
 use prost::Name;
 use prost_reflect::{DescriptorPool, EnumValueDescriptor};
@@ -86,6 +87,20 @@ mod tests {
         let path = pb::Path { index: 3, siblings: vec![vec![0xab, 1]] };
         let text = json!({ "index": 3, "siblings": ["ab01"] });
         assert_eq!((encode(&path), decode(&text)), (text, Ok(path)));
+    }
+
+    #[test]
+    fn text_has_the_same_form_with_lists_signs_and_extremes() {
+        let balances = vec![0, -1, i64::MIN, i64::MAX];
+        let page =
+            pb::ListBalancesResponse { accounts: vec![], balances, next: Some(0), height: 0 };
+        let text = r#"{"accounts":[],"balances":["0","-1","-9223372036854775808","9223372036854775807"],"next":"0","height":"0"}"#;
+        assert_eq!(str::from_utf8(&encode_text(&page)), Ok(text));
+        assert_eq!(decode_text(text.as_bytes()), Ok(page));
+        for (good, bad) in [("-1", "-01"), ("-1", "-0"), (r#""0""#, r#""00""#), ("}", "}{}")] {
+            let text = text.replace(good, bad);
+            assert!(decode_text::<pb::ListBalancesResponse>(text.as_bytes()).is_err(), "{text}");
+        }
     }
 
     #[test]

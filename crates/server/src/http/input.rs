@@ -60,9 +60,7 @@ pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejec
             Problem::new(ProblemCode::Invalid, too_long()),
         )
     })?;
-    let value = json::parse(&bytes);
-    json::decode(&value.map_err(|error| malformed(format!("the body is not JSON: {error}")))?)
-        .map_err(malformed)
+    json::decode_text(&bytes).map_err(malformed)
 }
 
 /// A parameter of a GET.

@@ -11,10 +11,11 @@ mod problem;
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Router,
     body::Bytes,
     extract::{Request, State},
     http::{Method, StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, get, on},
 };
 use kestrel_api::{
@@ -74,7 +75,7 @@ fn endpoints() -> Vec<Endpoint> {
         is_open: true,
         input: json::descriptor::<pb::PingRequest>(),
         output: Some(json::descriptor::<pb::PingResponse>()),
-        handler: get(async |State(it): State<Arc<Service>>| Json(json::encode(&it.ping()))),
+        handler: get(async |State(it): State<Arc<Service>>| reply(&it.ping())),
     });
     endpoints
 }
@@ -99,6 +100,10 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
         ))
         .fallback(lost(StatusCode::NOT_FOUND, ProblemCode::NotFound, "there is no such path"))
         .with_state(service.clone())
+}
+
+fn reply(message: &impl Name) -> Response {
+    ([(CONTENT_TYPE, "application/json")], json::encode_text(message)).into_response()
 }
 
 /// One row of the table.
@@ -135,7 +140,7 @@ impl Endpoint {
             } else {
                 (None, input::parameters(request).await?)
             };
-            Ok::<_, Rejection>(Json(json::encode(&call(service, key, input).await?)))
+            Ok::<_, Rejection>(reply(&call(service, key, input).await?))
         };
         let filter = if method == Method::POST { MethodFilter::POST } else { MethodFilter::GET };
         let (input, output) = (json::descriptor::<In>(), Some(json::descriptor::<Out>()));
