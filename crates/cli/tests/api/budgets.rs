@@ -131,3 +131,63 @@ async fn a_connection_whose_key_is_revoked_stops_spending_its_members_budget() {
     assert!(timeout(PATIENCE, stolen).await.expect("it is hung up on").unwrap().is_err());
     assert!(timeout(Duration::from_millis(500), own).await.is_err());
 }
+
+#[tokio::test]
+async fn a_revoked_key_closes_a_connection_that_another_member_pays_for() {
+    let cluster = launch(1).await;
+    let (operator, accomplice) = (Caller::new(&cluster, 0, 0), Caller::new(&cluster, 0, 2));
+    accomplice.balance(20).await;
+    let stolen = cluster.key(MemberId(1)).unwrap();
+    let thief = accomplice.with_authorization(Some(format!("Bearer {}", stolen.reveal())));
+    // It holds one of member 1's batches in flight.
+    let stalled = tokio::spawn(thief.start("POST", "/kestrel.v1.Ledger/SubmitBatch", endless()));
+    thief.balance(10).await;
+
+    let revoke = json!({ "revoke_key": { "member": "1", "key": stolen.identity.key.0 } });
+    operator.operate(1, json!({ "admin": revoke })).await;
+    assert!(timeout(PATIENCE, stalled).await.expect("it is hung up on").unwrap().is_err());
+}
+
+#[tokio::test]
+async fn a_connection_that_shows_no_key_is_closed_however_lively_it_is() {
+    let cluster = launch(1).await;
+    let stranger = Caller::new(&cluster, 0, 1).with_authorization(None);
+    let body = Body::new(http_body_util::Full::new(Bytes::from_static(&[0; 5])));
+    let watching = stranger.start("POST", "/grpc.health.v1.Health/Watch", body).await.unwrap();
+    let ended = timeout(PATIENCE, http_body_util::BodyExt::collect(watching.into_body())).await;
+    assert!(ended.expect("it is hung up on").is_err());
+}
+
+/// The limit is so low that a member passes it within its budget, as it would by an unseen cost.
+#[tokio::test]
+async fn past_its_memory_limit_a_replica_sheds_the_heaviest_member_and_keeps_a_light_one() {
+    let cluster = launch(1).await;
+    let id = ReplicaId(0);
+    send_long_links(&Caller::new(&cluster, 0, 1)).await;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(id).unwrap()));
+    let status = status.unwrap();
+    let kib =
+        status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    let limit_mib = kib.unwrap().parse::<u64>().unwrap() / 1024 + 64;
+    cluster.kill(id);
+    cluster.set(id, &format!("tuning.memory_mib={limit_mib}"));
+    cluster.start(id).unwrap();
+    cluster.ready().await.unwrap();
+
+    let (sender, mut responses) = Caller::new(&cluster, 0, 2).submit().await.unwrap();
+    let mut unread = Vec::new();
+    while !cluster.log(id).contains("of the 1 heaviest members") {
+        assert!(unread.len() < 1000, "nobody was shed");
+        let line = Caller::with_window(&cluster, 0, 1, Some(1024));
+        let ask = |_| line.start("GET", "/v1/feed?cursor.height=1", Body::empty());
+        unread.push(join_all((0..10).map(ask)).await);
+    }
+    let oldest = unread.swap_remove(0).swap_remove(0).unwrap().into_body();
+    assert!(http_body_util::BodyExt::collect(oldest).await.is_err());
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)] }).await.unwrap();
+    while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
+}
+
+fn endless() -> Body {
+    Body::new(StreamBody::new(stream::pending::<Result<Frame<Bytes>, Status>>()))
+}

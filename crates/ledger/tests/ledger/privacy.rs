@@ -42,10 +42,15 @@ impl Neighbourhood {
 
     /// The hash of the victim's account, from a proof of the spy's own.
     fn spy(&self) -> Digest {
+        self.siblings()[0]
+    }
+
+    /// The hashes of accounts 2 and 3, and of the empty place after them.
+    fn siblings(&self) -> [Digest; 3] {
         let header = *self.0.final_header();
         let certificate = Certificate { claim: Claim::of(&header), signatures: Vec::new() };
         let finality = Finality { header, descendants: Vec::new(), certificate };
-        self.0.final_state().prove_balance(AccountId(SPY), &finality).unwrap().path.siblings[0][0]
+        self.0.final_state().prove_balance(AccountId(SPY), &finality).unwrap().path.siblings[0]
     }
 }
 
@@ -107,4 +112,14 @@ fn a_request_that_its_payee_does_not_see_leaves_the_hash_of_the_account_alone() 
     ledger.settle(SPY, Operation::Hold(Box::new(hold)));
     ledger.settle(SPY, Operation::Release(HoldId(1)));
     assert_eq!(ledger.spy(), before);
+}
+
+/// This is no defence but the leak that SECURITY.md admits. Whoever closes it should correct that page.
+#[test]
+fn on_a_quiet_ledger_a_neighbour_sees_which_two_accounts_a_payment_was_between() {
+    let mut ledger = Neighbourhood::new();
+    let before = ledger.siblings();
+    ledger.settle(VICTIM, Operation::Transfer(transfer(VICTIM, 3, 37)));
+    let after = ledger.siblings();
+    assert_eq!([0, 1, 2].map(|nth| before[nth] != after[nth]), [true, true, false]);
 }
