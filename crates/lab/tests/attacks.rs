@@ -138,7 +138,7 @@ fn cores(attack: &Value, thread: &str) -> f64 {
 fn a_members_reads_take_little_of_the_execution_thread() {
     // A member's budget allows a tenth, and the honest load and the waking take less than that.
     // A read is dear only while many members have requests in speculative blocks.
-    let load = "--replicas 3 --accounts 5000 --members 900 --threads 2 --rate 5000";
+    let load = "--replicas 3 --accounts 5000 --members 900 --threads 2 --rate 20000";
     let attack = withstands_beside(load, READS, 4);
     assert!(cores(&attack, "execution") < 0.2, "{attack:#}");
 }
