@@ -11,6 +11,7 @@
 //! | Connections | [`Slots`] | the oldest is closed |
 //!
 //! A [`backstop`] on the measured memory covers what these miss.
+//!
 //! `docs/operating.md` gives the figures, and `journal/budgets.md` the reasons for them.
 
 mod backstop;

@@ -29,8 +29,8 @@ use super::{
 use crate::arrival;
 
 const STREAMS_MAX: u32 = 1024;
-/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so one more closes
-/// its connection.
+/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so it is not read until one
+/// has ended. Closing its connection would turn every flood of calls into a flood of handshakes.
 const STRANGERS_STREAMS_MAX: usize = 16;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -115,7 +115,8 @@ async fn accept(
             });
             tables.grow_to(calls.len() * TABLES_BYTES);
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
-            return Err("too_many_calls");
+            connection.meter.refused("too_many_calls");
+            calls.join_next().await;
         }
         let call = Call::new(api, connection, &head, admission);
         let runtime = call.runtime();
