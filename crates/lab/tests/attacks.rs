@@ -112,7 +112,10 @@ fn strangers_who_offer_long_chains() {
 
 #[test]
 fn callers_who_fill_header_tables() {
-    withstands(PINNED, 15);
+    // The replica takes under 200 MiB, and each of 3,000 connections under 200 KiB. With full tables
+    // it passes this within seconds, though 1.5 GiB would take it longer.
+    let attack = withstands(PINNED, 15);
+    assert!(attack["replica_rss_mb_max"].as_f64().unwrap() < 800.0, "{attack:#}");
 }
 
 #[test]
