@@ -68,7 +68,35 @@ that a bank's file of a million goes through. For those first seconds the attack
 `refused-links` also writes its 140 MB, which with seven copies of history and log on one disk ends the run before the restart. We did not shrink the default burst to
 pass: that would hold back the file. An operator who lowers a member's rate lowers its burst with it.
 
-Not measured: several hostile members at once, attacks that last for minutes, and floods of more than 10,000 connections a second to each replica.
+Not measured: several hostile members at once, these 28 for more than seconds, and floods of more than 10,000 connections a second to each replica.
+
+## After the second review
+
+The table above missed what libraries spend before a budget sees it, and what takes minutes. [Hard bounds](hard-bounds.md) has ten further attacks, with their
+harm before. These are single runs on `650a1b4`, as above but for 10 s each. The last five repeat attacks that the new bounds touch, for 5 s. Every honest
+transfer was answered, and every newcomer got in at its first try. "Health" is the longest wait for `/healthz`, in ms.
+
+| Attack | p99 | MiB | Newcomers | Rejoin | Health |
+|---|--:|--:|--:|--:|--:|
+| `long-chains` | 127 | 615 | 133 | 1,533 | 16 |
+| `pinned-headers` | **154** | 797 | 480 | 1,819 | 20 |
+| `pinned-by-member` | 134 | 697 | 137 | 1,472 | 16 |
+| `revoked-key` | 123 | 585 | 128 | 1,471 | 13 |
+| `idle-strangers`, with 900 newcomers at once | 131 | 655 | 332 | 1,467 | 17 |
+| `admin-writes` | 130 | 619 | 133 | 1,841 | 21 |
+| `client-reads` | 122 | 609 | 125 | 1,467 | 21 |
+| `forged-packets` | 128 | 615 | 129 | 1,508 | 13 |
+| `json-batches` | 134 | 670 | 135 | 1,514 | 17 |
+| `json-feed` | 139 | 647 | 132 | 1,494 | 13 |
+| The first four at once, **for ten minutes** | **152** | 1,031 | 1,204 | 1,450 | 43 |
+| `fake-key` | 129 | 759 | 129 | 1,179 | 12 |
+| `stalled-calls` | 126 | 855 | 127 | 1,187 | 12 |
+| `slow-headers` | 132 | 670 | 136 | 1,296 | 12 |
+| `handshakes` | 139 | 593 | 139 | 1,354 | 13 |
+| `peer-handshakes` | 139 | 597 | 147 | 1,324 | 10 |
+
+Two rows miss the p99, and were not run again. In the ten minutes the 28 attackers, the load and the replicas together kept 25 of the machine's 32 cores busy, so
+the attackers' own CPU time may be the cause. We have not shown that.
 
 ## Wrong guesses
 

@@ -89,6 +89,10 @@ gateway's share of the peak, the settling thread still took 5 to 12% more than w
 
 Each new test was seen to fail with its defence taken out.
 
+## Since then
+
+A second review found costs that these budgets do not see, and ways to turn eviction against members. [Hard bounds](hard-bounds.md) has what changed.
+
 ## Client certificates
 
 The cluster's authority signs them, and the name says which member. A separate authority would keep a member's certificate from the peer port
