@@ -199,3 +199,5 @@ bounded, a refusal of any other member fails the test too.
 | In a third of the simulator's seeds with a retention, only some replicas have it. Heartbeats and workers carry floors, so schedules move. A read may fail as "kept elsewhere", and `too old` may name a height below the replica's own floor | All replicas had the same retention, and one floor excused `too old` | `too old` needs all that it did, and a majority too. "Kept elsewhere" needs a block below the floor, and counts as given up where "expired" did. Both must be exact once all is healed | Not yet reviewed. |
 | The timed scenarios' large machines cost what the real ledger does. The controller's unit tests follow its new rules, and `a_slowdown_holds_back…` expects each block to be reported by itself | A linear cost [hid the regression](streaming-executor.md) | No scenario's limit changed. A block of 120 now costs 0.6 ms where it cost 0.26, and one of 10,000 costs 8.8 where it cost 5.2 | not yet reviewed |
 | `the_console_shows_data_to_the_operator_alone_and_changes_nothing` reads a request in place of an account, and expects 404 in place of 405 for a POST of a batch. The unit tests of `Slots`, `Meter` and `Listener` pass a share | The admin port now serves [only the three reads that the console makes](hard-bounds.md), and the share became a parameter | The same four keys must get the same answers. New: a gRPC batch in a GET must be refused, and leave no trace in the ledger. The unit tests have the shares that they had | not yet reviewed |
+| The timed simulation's stand-in for the resolver takes one batch at a time, where it charged each when it was queued, and a batch whose caller has gone costs it a batch's time and no lookup. The simulated port can cancel a stream | It must do [what the real resolver now does](contract.md) | No limit, load, time or seed moved, though schedules do. New: a batch may be dropped only if its stream has ended, and some fault seed must drop one | Not yet reviewed |
+| Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | Not yet reviewed |

@@ -51,7 +51,7 @@ class Network:
                 if replica.stream is Stream.OPENING:
                     self.route.opened(now, replica)
                 elif replica.pinged_at is not None and replica.pinged_at + round_trip <= now:
-                    self.say(replica.id, pong=True)
+                    self.say(replica.id, pong=0)
                 elif replica.batches_owed and replica.quiet_since + 0.05 <= now:
                     self.say(replica.id)
             actions = self.route.poll(now)
@@ -105,12 +105,31 @@ def test_a_silent_gateway_is_left_after_the_timeout_and_sooner_on_the_others_wor
     assert network.pause_gateway() == pytest.approx(2 + 75, abs=2)
 
 
+def test_batches_are_abandoned_only_when_they_can_go_elsewhere() -> None:
+    for round_trips_ms, owed in ([2, 10], 0), ([2], 1):
+        network = Network(round_trips_ms)
+        network.pause_gateway()
+        network.run(4000)
+        assert (network.route.replicas[0].batches_owed, 0 in network.open()) == (owed, True)
+
+
+def test_a_gateway_that_was_left_for_silence_is_used_again_a_second_after_it_speaks() -> None:
+    network = Network([2, 10, 20])
+    network.pause_gateway()
+    network.run(3000)
+    network.paused.clear()
+    network.run(990)
+    assert network.gateway() == 1
+    network.run(20)
+    assert network.gateway() == 0
+
+
 def test_a_false_alarm_doubles_the_timeout_for_a_while() -> None:
     for rest_ms, timeout_ms in (0, 2 * 300), (2000, 300), (8000, 170):
         network = Network([2, 10, 20])
         network.run(2 + 300 - network.pause_gateway())
         network.paused.clear()
-        network.say(0, replies=[BatchReply()])
+        network.say(0, pong=0)
         network.run(rest_ms)
         round_trip_ms = network.round_trips_ms[network.gateway()]
         assert network.pause_gateway() == pytest.approx(round_trip_ms + timeout_ms + 20, abs=4)
@@ -172,18 +191,16 @@ def test_a_refusal_makes_no_room_and_its_retry_goes_first() -> None:
     assert sent(outbox, 0.06, gateway) == [[1, 2], [3]]
 
 
-def test_only_what_a_retry_names_is_sent_again_and_a_late_reply_finds_nothing() -> None:
+def test_only_what_a_retry_names_is_sent_again() -> None:
     outbox, first, second = Outbox(), Replica(0, credit=9), Replica(1, credit=9)
     batch = add(outbox, 1, 2, 3)
     assert sent(outbox, 0, first) == [[1, 2, 3]]
-    outbox.recall(lambda replica: replica is second)
+    outbox.recall(first)
     assert sent(outbox, 0, second) == [[1, 2, 3]]
-    outbox.on_reply(0, first, BatchReply(id=batch.id, problem=OVERLOADED, retry=Retry()))
     assert sent(outbox, 0, second) == []
     answers = [Answer(height=height) for height in (5, 0, 5)]
     partial = BatchReply(id=batch.id, answers=answers, retry=Retry(requests=[1]))
-    for replica in second, first:
-        outbox.on_reply(0, replica, partial)
+    outbox.on_reply(0, second, partial)
     assert sent(outbox, 0, second) == [[2]]
     outbox.on_reply(0, second, BatchReply(id=batch.id, answers=[Answer(height=6)]))
     assert batch.ends == {0: Answer(height=5), 1: Answer(height=6), 2: Answer(height=5)}

@@ -107,6 +107,11 @@ impl Driver {
                     let endpoint = self.endpoints[id.index()].clone();
                     *slot = Some(Link::dial(endpoint, self.bearer.clone()));
                 }
+                Command::Reopen => {
+                    slot.iter_mut().for_each(|link| link.reopen(&self.bearer));
+                    // The new stream starts only once it is polled.
+                    wake_at = Some(now);
+                }
                 Command::HangUp => *slot = None,
                 Command::Send(message) => {
                     if slot.take_if(|link| !link.send(message)).is_some() {

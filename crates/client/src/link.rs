@@ -71,17 +71,23 @@ fn trouble(status: Status) -> Trouble {
     }
 }
 
-type Opening = Pin<Box<dyn Future<Output = Result<Open, Trouble>> + Send>>;
-
-struct Open {
-    channel: Channel,
-    requests: mpsc::Sender<pb::SubmitRequest>,
-    responses: Streaming<pb::SubmitResponse>,
-}
+type Requests = mpsc::Sender<pb::SubmitRequest>;
+type Responses = Streaming<pb::SubmitResponse>;
+type Pending<T> = Pin<Box<dyn Future<Output = Result<T, Trouble>> + Send>>;
 
 enum State {
-    Opening(Opening),
-    Open(Box<Open>),
+    Opening(Pending<(Channel, Requests, Responses)>),
+    /// The replica has yet to accept the stream that took another's place.
+    Reopening(Channel, Requests, Pending<Responses>),
+    Open(Channel, Requests, Box<Responses>),
+}
+
+/// Starts a stream, which takes messages before the replica has accepted it.
+fn submit(channel: &Channel, bearer: &Bearer) -> (Requests, Pending<Responses>) {
+    let (requests, unsent) = mpsc::channel(2 * BATCHES_MAX);
+    let (mut ledger, request) = (ledger(channel.clone()), bearer.sign(ReceiverStream::new(unsent)));
+    let call = async move { Ok(ledger.submit(request).await.map_err(trouble)?.into_inner()) };
+    (requests, Box::pin(call))
 }
 
 /// A connection. Dropping it hangs up.
@@ -92,42 +98,58 @@ impl Link {
         Self(State::Opening(Box::pin(async move {
             let connected = endpoint.connect().await;
             let channel = connected.map_err(|error| Trouble::Unreachable(root_cause(&error)))?;
-            let (requests, unsent) = mpsc::channel(2 * BATCHES_MAX);
-            let responses = ledger(channel.clone())
-                .submit(bearer.sign(ReceiverStream::new(unsent)))
-                .await
-                .map_err(trouble)?;
-            Ok(Open { channel, requests, responses: responses.into_inner() })
+            let (requests, responses) = submit(&channel, &bearer);
+            Ok((channel, requests, responses.await?))
         })))
+    }
+
+    /// Cancels the stream by dropping both its ends, and starts another.
+    pub(crate) fn reopen(&mut self, bearer: &Bearer) {
+        if let Some(channel) = self.channel() {
+            let (requests, responses) = submit(&channel, bearer);
+            self.0 = State::Reopening(channel, requests, responses);
+        }
     }
 
     /// The connection, for reads.
     pub(crate) fn channel(&self) -> Option<Channel> {
         match &self.0 {
             State::Opening(_) => None,
-            State::Open(open) => Some(open.channel.clone()),
+            State::Reopening(channel, ..) | State::Open(channel, ..) => Some(channel.clone()),
         }
     }
 
     /// False if the replica has stopped reading.
     pub(crate) fn send(&self, message: pb::SubmitRequest) -> bool {
-        matches!(&self.0, State::Open(open) if open.requests.try_send(message).is_ok())
+        match &self.0 {
+            State::Opening(_) => false,
+            State::Reopening(_, requests, _) | State::Open(_, requests, _) => {
+                requests.try_send(message).is_ok()
+            }
+        }
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context<'_>) -> Poll<Event> {
-        Poll::Ready(match &mut self.0 {
-            State::Opening(opening) => match ready!(opening.as_mut().poll(context)) {
-                Ok(open) => {
-                    self.0 = State::Open(Box::new(open));
-                    Event::Opened
-                }
-                Err(trouble) => Event::Closed(trouble),
-            },
-            State::Open(open) => match ready!(Pin::new(&mut open.responses).poll_next(context)) {
-                Some(Ok(response)) => Event::Response(response),
-                Some(Err(status)) => Event::Closed(trouble(status)),
-                None => Event::Closed(Trouble::Unreachable("it ended the stream".into())),
-            },
-        })
+        self.try_poll(context).map(|event| event.unwrap_or_else(Event::Closed))
+    }
+
+    fn try_poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, Trouble>> {
+        match &mut self.0 {
+            State::Opening(opening) => {
+                let (channel, requests, responses) = ready!(opening.as_mut().poll(context))?;
+                self.0 = State::Open(channel, requests, Box::new(responses));
+                Poll::Ready(Ok(Event::Opened))
+            }
+            State::Reopening(channel, requests, call) => {
+                let responses = Box::new(ready!(call.as_mut().poll(context))?);
+                self.0 = State::Open(channel.clone(), requests.clone(), responses);
+                self.try_poll(context)
+            }
+            State::Open(_, _, responses) => Pin::new(responses).poll_next(context).map(|next| {
+                let next =
+                    next.ok_or_else(|| Trouble::Unreachable("it ended the stream".into()))?;
+                next.map(Event::Response).map_err(trouble)
+            }),
+        }
     }
 }

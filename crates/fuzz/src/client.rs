@@ -33,8 +33,9 @@ pub(crate) fn submissions() -> Vec<Vec<u8>> {
         requests: batch.requests.iter().map(Into::into).collect(),
     };
     let all: Vec<_> = batches().iter().map(batch).collect();
-    let seed =
-        |batches: &[pb::Batch]| pb::SubmitRequest { batches: batches.into() }.encode_to_vec();
+    let seed = |batches: &[pb::Batch]| {
+        pb::SubmitRequest { batches: batches.into(), ping: 0 }.encode_to_vec()
+    };
     all.chunks(1).map(seed).chain([seed(&all)]).collect()
 }
 

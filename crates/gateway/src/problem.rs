@@ -19,7 +19,9 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
-        Retry::Stalled | Retry::NotInRules => (ProblemCode::Stalled, RETRY_AFTER),
+        Retry::Stalled | Retry::NotInRules | Retry::Abandoned => {
+            (ProblemCode::Stalled, RETRY_AFTER)
+        }
     };
     Problem { code, detail: retry.to_string(), retry_after }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kestrel_api::{KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, STREAM_REQUESTS_MAX, pb};
-use kestrel_replica::Status;
+use kestrel_replica::{Interest, Listener, Status};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX};
 
 /// A stream lets the others have their turn once it has read or answered this many requests.
@@ -48,15 +48,16 @@ pub struct Taken {
     requests: usize,
 }
 
-/// The gateway's end of one stream.
+/// The gateway's end of one stream. Dropping it abandons the batches that it owes.
 #[derive(Default)]
 pub struct Session {
+    listener: Listener,
     /// What was taken in and has no reply yet.
     owed_batches: usize,
     owed_requests: usize,
     /// For the next response.
     replies: Vec<pb::BatchReply>,
-    is_pinged: bool,
+    pong: Option<u64>,
     /// What it has cost in its present turn, in requests.
     spent: usize,
     /// The last response, or when something became owed.
@@ -69,6 +70,11 @@ impl Session {
     /// Whether any batch has had no reply yet.
     pub fn owes(&self) -> bool {
         self.owed_batches > 0
+    }
+
+    /// To go with each batch that it takes.
+    pub fn interest(&self) -> Interest {
+        self.listener.interest()
     }
 
     /// Whether more may be read from the stream.
@@ -93,8 +99,9 @@ impl Session {
     pub fn receive(&mut self, message: &pb::SubmitRequest) -> bool {
         self.spent +=
             MESSAGE_REQUESTS + message.batches.iter().map(|it| it.requests.len()).sum::<usize>();
-        self.is_pinged |= message.batches.is_empty();
-        message.batches.is_empty()
+        let is_ping = message.batches.is_empty();
+        self.pong = is_ping.then_some(message.ping).or(self.pong);
+        is_ping
     }
 
     /// Takes one batch of that message.
@@ -136,7 +143,7 @@ impl Session {
         let spread = (SPREAD_PER_CONNECTION * connections).min(SPREAD_MAX);
         pb::SubmitResponse {
             replies: mem::take(&mut self.replies),
-            pong: mem::take(&mut self.is_pinged),
+            pong: self.pong.take(),
             not_serving: !status.is_serving_at(monotonic),
             credit: (status.credit * u64::from(weight)).clamp(1, credit_max) as u32,
             send_interval_us: send_interval.as_micros() as u32,

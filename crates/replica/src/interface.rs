@@ -4,7 +4,10 @@
 //! the order they were issued and reports back with an [`Event`]; nothing else about their timing
 //! matters.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kestrel_types::{
@@ -28,6 +31,29 @@ pub struct Clock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
+/// Held by a caller for as long as it will read the answers to its batches. Dropping it abandons them.
+#[derive(Debug, Default)]
+pub struct Listener(Arc<()>);
+
+/// Shows whether the [`Listener`] of a batch is still there. By default it always is. Only the
+/// resolver looks, so the replica remains a function of its events.
+#[derive(Clone, Debug, Default)]
+pub struct Interest(Option<Weak<()>>);
+
+impl Listener {
+    /// To go with each of its batches.
+    pub fn interest(&self) -> Interest {
+        Interest(Some(Arc::downgrade(&self.0)))
+    }
+}
+
+impl Interest {
+    /// Whether nobody will read the answer.
+    pub fn is_gone(&self) -> bool {
+        self.0.as_ref().is_some_and(|listener| listener.strong_count() == 0)
+    }
+}
+
 /// An authenticated batch, encoded by the caller so that the replica's thread need not.
 #[derive(Clone, Debug)]
 pub struct Submission {
@@ -39,6 +65,7 @@ pub struct Submission {
     /// The oldest rules that can read it.
     pub(crate) rules_min: RulesVersion,
     pub(crate) bytes: Bytes,
+    pub(crate) interest: Interest,
 }
 
 impl Submission {
@@ -46,13 +73,19 @@ impl Submission {
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, transfers) = (batch.client.member, transfers_in(batch));
         let (rules_min, bytes) = (batch.rules_min(), codec::encode(batch).into());
-        Self { call, member, weight: 1, transfers, rules_min, bytes }
+        Self { call, member, weight: 1, transfers, rules_min, bytes, interest: Interest::default() }
     }
 
     /// Gives its member this share of the capacity under overload.
     #[must_use]
     pub fn weighted(self, weight: u32) -> Self {
         Self { weight, ..self }
+    }
+
+    /// Lets its caller abandon it.
+    #[must_use]
+    pub fn while_wanted(self, interest: Interest) -> Self {
+        Self { interest, ..self }
     }
 
     /// The length of the encoded batch, in bytes.
@@ -172,7 +205,7 @@ pub enum Reply {
     Answered(CallId, Vec<Answer>),
     /// The final state and the history now reach this height, which is fresh enough for the read.
     Readable(CallId, Height),
-    /// This call recorded nothing. Send it again, here or elsewhere.
+    /// Send the call again, here or elsewhere. It recorded nothing, unless it was abandoned.
     Retry(CallId, Retry),
 }
 
@@ -197,6 +230,9 @@ pub enum Retry {
         "the rules in force here lack an operation of this batch: newer ones must be activated"
     )]
     NotInRules,
+    /// The batch is final, but its caller had gone, so its repeats were not looked up.
+    #[error("the batch was abandoned")]
+    Abandoned,
 }
 
 /// Work on the log.
@@ -264,6 +300,8 @@ pub struct Unresolved {
     pub first: Place,
     /// One for each request.
     pub effects: Vec<Effect>,
+    /// Whether anybody still waits for the answers.
+    pub interest: Interest,
 }
 
 /// Work on snapshots.

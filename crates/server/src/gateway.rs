@@ -13,7 +13,9 @@ use kestrel_api::{Problem, pb};
 use kestrel_gateway::turned_away;
 use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
-use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Status, Submission};
+use kestrel_replica::{
+    CallId, Event, Freshness, Interest, Listener, Reply, Retry, Status, Submission,
+};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height, MemberId, MemberLimits};
 use parking_lot::Mutex;
@@ -58,17 +60,25 @@ impl Gateway {
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
-    /// future may wait for as long as the stall lasts.
+    /// future may wait for as long as the stall lasts. Dropping it abandons the batch.
     pub fn submit(&self, batch: &Batch) -> impl Future<Output = Submitted> + use<> {
-        let (sender, receiver) = oneshot::channel();
-        self.submit_with(batch, |submitted| drop(sender.send(submitted)));
-        async { receiver.await.unwrap_or_else(|_| Err(turned_away(Retry::Draining))) }
+        let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
+        self.submit_with(batch, listener.interest(), |submitted| drop(sender.send(submitted)));
+        async {
+            let _listener = listener;
+            receiver.await.unwrap_or_else(|_| Err(turned_away(Retry::Draining)))
+        }
     }
 
     /// Like [`submit`](Self::submit), without a task for each batch. `done` runs exactly once,
     /// mostly on the replica's own thread but perhaps before this returns,
     /// so it should do no more than push onto a channel.
-    pub fn submit_with(&self, batch: &Batch, done: impl FnOnce(Submitted) + Send + 'static) {
+    pub fn submit_with(
+        &self,
+        batch: &Batch,
+        interest: Interest,
+        done: impl FnOnce(Submitted) + Send + 'static,
+    ) {
         let (member, requests) = (batch.client.member, batch.requests.len() as u64);
         self.usage().charge(Party::Member(member), Resource::Requests, requests);
         let is_serving = || self.board.status.borrow().serving;
@@ -86,7 +96,7 @@ impl Gateway {
         let call =
             self.board.calls.open(Caller::Submitter(member, arrival::current(), Box::new(done)));
         let submission = Submission::new(call, batch).weighted(self.limits(member).weight);
-        self.ask(call, submission.size(), Event::Submit(submission));
+        self.ask(call, submission.size(), Event::Submit(submission.while_wanted(interest)));
     }
 
     /// Waits until the final state and the history are fresh enough, and says how far they reach.

@@ -140,6 +140,7 @@ impl Metrics {
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
             Retry::NotInRules => "not_in_rules",
+            Retry::Abandoned => "abandoned",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }

@@ -286,6 +286,9 @@ impl World {
             }
             (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
             (Reply::Retry(_, Retry::NotInRules), _) => self.marks.hit(Mark::BatchUnread),
+            (Reply::Retry(_, Retry::Abandoned), Call::OnStream(_)) => {
+                self.marks.hit(Mark::Abandoned)
+            }
             (Reply::Retry(..), _) => {}
             (reply, _) => return Promise::NeverLost.broken(format!("{reply:?} is the wrong kind")),
         }

@@ -125,6 +125,8 @@ marks! {
     BatchUnread,
     /// A real client gave up on the gateway that it was using.
     ClientFailedOver,
+    /// A repeat was not looked up, because that client had cancelled its stream.
+    Abandoned,
     /// Its deadline passed, and the application sent the same again.
     ClientDeadline,
     /// A hold expired, and both its limits were checked.

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use kestrel_client::{Completion, Decision, Error};
-use kestrel_replica::{Event, Reply, Status, Submission};
+use kestrel_replica::{Event, Reply, Status};
 use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request};
 
 use crate::{
@@ -148,8 +148,7 @@ impl World {
         if members.failovers() > failovers {
             self.marks.hit(Mark::ClientFailedOver);
         }
-        for Submitted { gateway, call, batch, weight } in mem::take(&mut members.submitted) {
-            let submission = Submission::new(call, &batch).weighted(weight);
+        for Submitted { gateway, call, batch, submission } in mem::take(&mut members.submitted) {
             self.process(gateway).calls.insert(call, Call::OnStream(batch));
             self.tell(gateway, Event::Submit(submission));
         }

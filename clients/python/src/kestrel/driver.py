@@ -9,7 +9,7 @@ import random
 import threading
 import time
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -17,11 +17,12 @@ from google.protobuf.message import Message
 from . import errors
 from .outbox import End, Outbox
 from .profile import Profile
-from .route import Action, Replica, Route
+from .route import Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 
 M = TypeVar("M", bound=Message)
+Responses: TypeAlias = "grpc._CallIterator[SubmitResponse]"
 
 # How often time is looked at while a batch is unanswered, and otherwise.
 TICK_S, IDLE_TICK_S = 0.005, 0.1
@@ -47,10 +48,19 @@ class Link:
         ]
         self._channel = grpc.secure_channel(address, tls, options)
         self._metadata = (("authorization", f"Bearer {key}"),)
+        self._open()
+
+    def _open(self) -> None:
         self.unsent = queue.SimpleQueue[SubmitRequest | None]()
         self.responses = self._channel.stream_stream(
             "/kestrel.v1.Ledger/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
         )(iter(self.unsent.get, None), metadata=self._metadata)
+
+    def reopen(self) -> None:
+        """Cancels the stream, and opens another on the same connection."""
+        self.responses.cancel()
+        self.unsent.put(None)
+        self._open()
 
     def start(self, method: str, request: Message, reply: type[M]) -> "grpc._CallFuture[M]":
         call: grpc.UnaryUnaryMultiCallable[Message, M] = self._channel.unary_unary(
@@ -176,28 +186,32 @@ class Driver:
                 self._advance()
                 self._got_busy.wait(TICK_S if self._outbox.batches else IDLE_TICK_S)
 
-    def _listen(self, replica: Replica, link: Link) -> None:
-        """Reads one stream to its end. What comes after the route has hung up is ignored."""
+    def _listen(self, replica: Replica, link: Link, responses: Responses) -> None:
+        """Reads one stream to its end. What comes after the route has given it up is ignored."""
+
+        def is_kept() -> bool:
+            return self._links.get(replica.id) is link and link.responses is responses
+
         trouble, denial = "it ended the stream", None
         try:
-            link.responses.initial_metadata()
+            responses.initial_metadata()
             with self._lock:
-                if self._links.get(replica.id) is link:
+                if is_kept() and replica.stream is Stream.OPENING:
                     self._route.opened(time.monotonic(), replica)
                     link.unsent.put(SubmitRequest())
-            for response in link.responses:
+            for response in responses:
                 with self._lock:
-                    if self._links.get(replica.id) is link:
+                    if is_kept():
                         self._on_response(replica, response)
         except grpc.RpcError:
             trouble = "unreachable"
-            if _problem(link.responses):
-                trouble = str(link.responses.details())
-                denial = trouble if _problem(link.responses) == "unauthenticated" else None
+            if _problem(responses):
+                trouble = str(responses.details())
+                denial = trouble if _problem(responses) == "unauthenticated" else None
         finally:
             with self._lock:
-                if self._links.get(replica.id) is link:
-                    self._links.pop(replica.id).close()
+                if is_kept():
+                    self._hang_up(replica)
                     replica.close(time.monotonic(), trouble)
                     self._denials |= {replica.id: denial} if denial else {}
                     self._advance()
@@ -219,7 +233,6 @@ class Driver:
         if error := self._hopeless():
             for batch in list(outbox.batches.values()):
                 outbox.fail(batch, error)
-        outbox.recall(lambda replica: route.is_relied_on(now, replica))
         while route.gateway and (message := outbox.next_message(now, route.gateway)):
             self._send(now, route.gateway, message)
         if route.gateway and not had_gateway:
@@ -229,12 +242,26 @@ class Driver:
         match action:
             case Action.DIAL:
                 address = self._profile.replicas[replica.id].address
-                link = self._links[replica.id] = Link(replica.id, address, self._tls, self._key)
-                threading.Thread(target=self._listen, args=(replica, link), daemon=True).start()
+                self._links[replica.id] = Link(replica.id, address, self._tls, self._key)
+                self._start_listening(replica)
             case Action.PING:
                 self._links[replica.id].unsent.put(SubmitRequest())
+            case Action.REOPEN:
+                self._outbox.recall(replica)
+                self._links[replica.id].reopen()
+                self._links[replica.id].unsent.put(SubmitRequest())
+                self._start_listening(replica)
             case Action.HANG_UP:
-                self._links.pop(replica.id).close()
+                self._hang_up(replica)
+
+    def _start_listening(self, replica: Replica) -> None:
+        link = self._links[replica.id]
+        arguments = (replica, link, link.responses)
+        threading.Thread(target=self._listen, args=arguments, daemon=True).start()
+
+    def _hang_up(self, replica: Replica) -> None:
+        self._outbox.recall(replica)
+        self._links.pop(replica.id).close()
 
     def _send(self, now: float, replica: Replica, message: SubmitRequest) -> None:
         replica.sent(now, len(message.batches))

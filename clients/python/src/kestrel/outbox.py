@@ -6,7 +6,7 @@ These are the rules for sending and retrying, from the comment on `Submit` in le
 import itertools
 import math
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from . import errors
@@ -57,7 +57,6 @@ class Outbox:
         return batch
 
     def _insert(self, batch: Batch) -> None:
-        """Gives it a new id, so that a late reply to more requests finds nothing."""
         requests = batch.requests.values()
         batch.id = next(self._ids)
         batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
@@ -70,10 +69,10 @@ class Outbox:
             batch.ends |= dict.fromkeys(batch.requests, error)
             batch.is_done.set()
 
-    def recall(self, is_relied_on: Callable[[Replica], bool]) -> None:
-        """Stops waiting for the replicas that have been given up."""
+    def recall(self, replica: Replica) -> None:
+        """The stream to `replica` has ended, so the batches on it must be sent again."""
         for batch in self.batches.values():
-            if batch.held_by and not is_relied_on(batch.held_by):
+            if batch.held_by is replica:
                 batch.held_by = None
 
     def next_message(self, now: float, gateway: Replica) -> ledger_pb2.SubmitRequest | None:
@@ -100,7 +99,7 @@ class Outbox:
         return message if message.batches else None
 
     def on_reply(self, now: float, replica: Replica, reply: ledger_pb2.BatchReply) -> None:
-        """Takes answers from any replica, but a refusal only from the one that holds the batch."""
+        """Takes the reply to a batch, whose caller may have stopped waiting."""
         if not (batch := self.batches.get(reply.id)):
             return
         if reply.answers:
@@ -110,10 +109,8 @@ class Outbox:
             code = problem_pb2.ProblemCode.Name(reply.problem.code)
             error = errors.LASTING.get(code.removeprefix("PROBLEM_CODE_").lower(), errors.Unknown)
             return self.fail(batch, error(reply.problem.detail))
-        elif batch.held_by is replica:
-            batch.obstacle = f"replica {replica.id} said: {reply.problem.detail}"
         else:
-            return
+            batch.obstacle = f"replica {replica.id} said: {reply.problem.detail}"
         batch.held_by, batch.retry_at = None, now + reply.retry.after_ms / 1e3
 
     def _take_answers(self, batch: Batch, answers: Sequence[Answer], again: set[int]) -> None:

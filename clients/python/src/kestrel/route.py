@@ -1,7 +1,7 @@
 """Which replica to send to, and which streams to keep. No IO: time is passed in, in seconds.
 
-These are the rules for connecting, failing over and reconnecting, from the comment on `Submit` in
-ledger.proto.
+These are the options for choosing a gateway, keeping a spare and noticing silence, from the comment
+on `Submit` in ledger.proto.
 """
 
 import math
@@ -35,6 +35,8 @@ class Action(Enum):
 
     DIAL = auto()
     PING = auto()
+    # Cancel it, which abandons its batches. Open another on the same connection, and ping that.
+    REOPEN = auto()
     HANG_UP = auto()
 
 
@@ -140,10 +142,6 @@ class Route:
         usable = (replica for replica in self.replicas if replica.is_usable())
         return sorted(usable, key=lambda replica: (replica is not self.gateway, replica.cost()))
 
-    def is_relied_on(self, now: float, replica: Replica) -> bool:
-        """Whether the batches that a replica holds are better left with it than sent elsewhere."""
-        return replica.is_usable() and (replica is self.gateway or replica.probation_until <= now)
-
     def keep(self, now: float, replicas: int) -> None:
         """A read needs streams to this many replicas. Transfers stay where they are."""
         self._needed_until[replicas] = now + KEPT_FOR_READS_S
@@ -170,7 +168,7 @@ class Route:
         for other in self.replicas if is_passed_over else []:
             if now < other.probation_until < math.inf:
                 other.probation_until = now + PROBATION_S
-        if response.pong and replica.pinged_at is not None:
+        if response.HasField("pong") and replica.pinged_at is not None:
             replica.round_trips.append(now - replica.pinged_at)
             replica.pinged_at, replica.measured_at = None, now
             replica.redial_pause_s, replica.hang_up_after_s = 0.0, HANG_UP_MIN_S
@@ -252,6 +250,10 @@ class Route:
                 replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
                 replica.close(now, "timed out")
                 return Action.HANG_UP
+        if replica.batches_owed and replica.trouble and self.gateway:
+            # The silence runs on, so that the pong shows how long it lasted.
+            replica.batches_owed, replica.pinged_at = 0, now
+            return Action.REOPEN
         is_measured = len(replica.round_trips) == SAMPLES
         if replica.stream is not Stream.OPEN or replica.pinged_at is not None:
             return None

@@ -26,7 +26,7 @@ async fn send_long_links(member: &Caller) {
     let requests = (1..=1024).map(|seq| pb::Request { seq, operation: Some(link.clone()) });
     let batches = vec![pb::Batch { id: 1, client: 1, requests: requests.collect() }];
     let (sender, mut responses) = member.submit().await.unwrap();
-    sender.send(pb::SubmitRequest { batches }).await.unwrap();
+    sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
 }
 

@@ -20,13 +20,15 @@ async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
     let (sender, mut responses) = member.submit().await.unwrap();
     let empty = pb::Batch { requests: Vec::new(), ..batch(2, 10, 20, 1) };
     let batches = vec![batch(1, 10, 20, 1), empty, batch(3, 10, 20, 5000)];
-    sender.send(pb::SubmitRequest { batches }).await.unwrap();
-    sender.send(pb::SubmitRequest::default()).await.unwrap();
+    sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+    for ping in [7, 0] {
+        sender.send(pb::SubmitRequest { batches: Vec::new(), ping }).await.unwrap();
+    }
     drop(sender);
 
-    let (mut replies, mut pongs) = (Vec::new(), 0);
+    let (mut replies, mut pongs) = (Vec::new(), Vec::new());
     while let Some(response) = next(&mut responses).await.unwrap() {
-        pongs += usize::from(response.pong);
+        pongs.extend(response.pong);
         replies.extend(response.replies);
     }
     replies.sort_by_key(|reply| reply.id);
@@ -34,7 +36,7 @@ async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
     assert_eq!(settled.answers[0].verdict(), pb::Verdict::Settled);
     assert_eq!(invalid.problem.as_ref().unwrap().code(), ProblemCode::Invalid);
     assert_eq!(refused.answers[0].refusal(), pb::Refusal::InsufficientFunds);
-    assert_eq!(pongs, 1);
+    assert_eq!(pongs, [7, 0]);
 }
 
 #[tokio::test]
@@ -50,7 +52,7 @@ async fn a_replica_without_a_majority_says_so_keeps_talking_and_answers_later() 
     let mut health = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
     while next(&mut health).await.unwrap().unwrap().status() != ServingStatus::NotServing {}
 
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)] }).await.unwrap();
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ping: 0 }).await.unwrap();
     for _ in 0..5 {
         let keep_alive = next(&mut responses).await.unwrap().unwrap();
         let pb::SubmitResponse { credit, reconnect_spread_ms, .. } = keep_alive;

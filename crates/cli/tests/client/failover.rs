@@ -101,3 +101,24 @@ async fn without_a_majority_calls_end_as_unknown_and_a_retry_pays_once() {
     assert_eq!(bank.submit(7, Seq(1), pay(5)).await.unwrap().outcome, Outcome::Settled);
     assert_eq!(bank.balance(PAYER, Freshness::Linearizable).await.unwrap().balance.0, FUNDS - 5);
 }
+
+/// The gateway that is cut off still holds the batch, and has it ordered once it is back.
+#[tokio::test]
+async fn a_replica_that_it_left_looks_nothing_up_for_it() {
+    let spec = Spec { network: Delays::reference().into(), ..spec(3) };
+    let cluster = Cluster::launch(spec).await.unwrap();
+    let bank = cluster.client(BANK).unwrap();
+    uses(&bank, NEAREST).await;
+    cluster.network().partition(&[NEAREST]);
+    assert_eq!(bank.submit(7, Seq(1), pay(5)).await.unwrap().outcome, Outcome::Settled);
+    cluster.network().heal();
+
+    let dropped = eventually(|| async {
+        let (_, metrics) = cluster.admin_get(NEAREST, "/metrics").await.unwrap();
+        metrics.contains(r#"kestrel_retries_total{reason="abandoned"} 1"#).then_some(())
+    });
+    assert!(dropped.await.is_some());
+    uses(&bank, NEAREST).await;
+    assert_eq!(bank.submit(7, Seq(2), pay(5)).await.unwrap().outcome, Outcome::Settled);
+    assert_eq!(bank.balance(PAYER, Freshness::Session).await.unwrap().balance.0, FUNDS - 10);
+}

@@ -56,6 +56,9 @@ pub enum Command {
     Dial,
     /// Send this on its stream.
     Send(pb::SubmitRequest),
+    /// Cancel its stream, which abandons the batches on it, and open another that takes messages
+    /// at once. No more events may come from the old one.
+    Reopen,
     /// Close it.
     HangUp,
 }
@@ -213,13 +216,19 @@ impl Protocol {
     }
 
     fn close(&mut self, now: Instant, id: ReplicaId, trouble: Trouble) {
-        self.commands.push((id, Command::HangUp));
+        self.abandon(id, Command::HangUp);
         self.route.replica(id).fail(now, trouble);
     }
 
-    /// Sends batches, or a ping if there are none.
+    /// Ends the stream to replica `id` by `command`, and takes back the batches that were on it.
+    fn abandon(&mut self, id: ReplicaId, command: Command) {
+        self.commands.push((id, command));
+        self.outbox.recall(id);
+    }
+
+    /// Sends batches, or a ping if there are none. Pings go one at a time, and so need no number.
     fn send(&mut self, id: ReplicaId, batches: Vec<pb::Batch>) {
-        self.commands.push((id, Command::Send(pb::SubmitRequest { batches })));
+        self.commands.push((id, Command::Send(pb::SubmitRequest { batches, ping: 0 })));
     }
 
     fn on_response(&mut self, now: Instant, id: ReplicaId, response: pb::SubmitResponse) {
@@ -258,10 +267,10 @@ impl Protocol {
             }
             Some(Problem { code: ProblemCode::Overloaded, .. }) => {
                 self.shared.overloads.fetch_add(1, Ordering::Relaxed);
-                self.outbox.retry(id, reply.id, retry_at, Obstacle::Overloaded);
+                self.outbox.retry(reply.id, retry_at, Obstacle::Overloaded);
             }
             Some(Problem { detail, .. }) => {
-                self.outbox.retry(id, reply.id, retry_at, Obstacle::TurnedAway(id, detail.into()));
+                self.outbox.retry(reply.id, retry_at, Obstacle::TurnedAway(id, detail.into()));
             }
         }
         Some(())
@@ -292,9 +301,8 @@ impl Protocol {
 
     /// Lets the route tend the connections, and takes batches back from replicas that it gave up.
     fn steer(&mut self, now: Instant) -> Option<Instant> {
-        let ids = (0..self.replicas).map(ReplicaId);
         let doubted = self.shared.doubted.swap(0, Ordering::Relaxed);
-        for id in ids.clone().filter(|id| doubted >> id.0 & 1 == 1) {
+        for id in (0..self.replicas).map(ReplicaId).filter(|id| doubted >> id.0 & 1 == 1) {
             if self.route.replica(id).doubt(now) {
                 self.send(id, Vec::new());
             }
@@ -307,15 +315,16 @@ impl Protocol {
         for (id, action) in actions {
             match action {
                 Action::Ping => self.send(id, Vec::new()),
-                Action::HangUp => self.commands.push((id, Command::HangUp)),
+                Action::Reopen => {
+                    self.abandon(id, Command::Reopen);
+                    self.send(id, Vec::new());
+                }
+                Action::HangUp => self.abandon(id, Command::HangUp),
                 Action::Dial => self.commands.push((id, Command::Dial)),
             }
         }
-        if before.is_some_and(|id| !self.route.is_relied_on(id)) {
+        if before.is_some_and(|id| !self.route.replica(id).is_usable()) {
             self.shared.failovers.fetch_add(1, Ordering::Relaxed);
-        }
-        for id in ids.filter(|&id| !self.route.is_relied_on(id)) {
-            self.outbox.recall(id);
         }
         wake_at
     }

@@ -1,8 +1,8 @@
 //! Batches from their first send to their answer. No IO: time is passed in.
 //!
 //! A batch keeps its requests until each has a final answer or the deadline passes, and is sent
-//! again as it stands whenever the replica that held it is given up. The ledger applies a number
-//! at most once, so sending again is always safe, and whichever replica answers first is right.
+//! again whenever the stream that it was on ends. So it is on at most one stream at a time. The
+//! ledger applies a number at most once, so sending again is always safe.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -111,8 +111,7 @@ impl Outbox {
     }
 
     /// Packs many small batches that wait into few. They were cut one by one over a whole trip,
-    /// and the gateway that takes over would pay for each at once. A late reply to an old one finds
-    /// nothing.
+    /// and the gateway that takes over would pay for each at once.
     fn merge_waiting(&mut self, obstacle: &Obstacle) {
         if self.waiting.len() < MERGED_FROM {
             return;
@@ -172,7 +171,7 @@ impl Outbox {
         Some(pb::Batch { id, client: batch.draft.client, requests })
     }
 
-    /// Stops waiting for `replica`. Its batches will be sent again in their first order.
+    /// The stream to `replica` has ended. Its batches will be sent again in their first order.
     pub(crate) fn recall(&mut self, replica: ReplicaId) {
         if std::mem::take(&mut self.in_flight[replica.index()]) == 0 {
             return;
@@ -185,17 +184,10 @@ impl Outbox {
         self.merge_waiting(&Obstacle::Unanswered(replica));
     }
 
-    /// `replica` turned a batch away, and asks for it again no sooner than `until`. That is void if
-    /// the batch has been sent elsewhere since.
-    pub(crate) fn retry(
-        &mut self,
-        replica: ReplicaId,
-        id: u64,
-        until: Instant,
-        obstacle: Obstacle,
-    ) {
+    /// A batch was turned away, and is to be sent again no sooner than `until`.
+    pub(crate) fn retry(&mut self, id: u64, until: Instant, obstacle: Obstacle) {
         let Some(batch) = self.batches.get_mut(&id) else { return };
-        if batch.held_by.take_if(|holder| *holder == replica).is_some() {
+        if let Some(replica) = batch.held_by.take() {
             batch.obstacle = obstacle;
             self.in_flight[replica.index()] -= batch.transfers;
             self.paused.insert((until, id));
@@ -223,8 +215,7 @@ impl Outbox {
     }
 
     /// Completes the requests that have a final answer, after telling `acknowledge` the highest
-    /// block among them. The rest are sent again at `retry_at` as a new batch, so that a late reply to the old one, which
-    /// has more answers, finds nothing.
+    /// block among them. The rest are sent again at `retry_at` as a new batch.
     pub(crate) fn answer(
         &mut self,
         id: u64,

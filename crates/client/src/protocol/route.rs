@@ -94,13 +94,6 @@ impl Route {
         usable.into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Whether the batches that a replica holds are better left with it than sent elsewhere.
-    pub(crate) fn is_relied_on(&self, id: ReplicaId) -> bool {
-        self.replicas[id.index()].as_ref().is_some_and(|replica| {
-            replica.is_usable() && (self.current == Some(id) || !replica.is_on_probation())
-        })
-    }
-
     pub(crate) fn troubles(&self) -> Vec<(ReplicaId, Trouble)> {
         self.all().filter_map(|(id, replica)| Some((id, replica.trouble.clone()?))).collect()
     }
@@ -124,7 +117,7 @@ impl Route {
         let replica = self.replicas[id.index()].as_mut().expect("only allowed replicas speak");
         replica.heard(now, !response.not_serving, &mut self.detector);
         replica.credit = (response.credit as usize).max(1);
-        if response.pong {
+        if response.pong.is_some() {
             replica.ponged(now);
         }
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
@@ -178,6 +171,9 @@ impl Route {
         let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
+            if self.current.is_some() && replica.abandon_if_unusable(now) {
+                actions.push((id, Action::Reopen));
+            }
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
             let is_near = (replica.cost(), id) <= reach;
             let need = match (is_near && !can_wait) || self.current == Some(id) {

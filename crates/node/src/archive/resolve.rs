@@ -2,14 +2,15 @@
 //!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
 //! the history. Members take turns of equal work (round-robin fair queuing), so one that replays
-//! last year's traffic delays the retries of another by one turn.
+//! last year's traffic delays the retries of another by one turn. Nothing is looked up for a batch
+//! whose caller has gone, or a client that failed over and came back would wait behind its own copies.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use kestrel_replica::{Event, Reply, Unresolved};
+use kestrel_replica::{Event, Reply, Retry, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Finder, Unavailable},
@@ -101,6 +102,12 @@ impl Queue {
         // The first lookup reads the index that the others reuse, and may alone cost a whole turn.
         let mut cost_max = None;
         while let Some(pending) = self.batches.front_mut() {
+            if pending.unresolved.interest.is_gone() {
+                self.bytes -= pending.bytes();
+                pending.abandon(out);
+                self.batches.pop_front();
+                continue;
+            }
             pending.answer_a_repeat(finder);
             let is_over = finder.cost() >= *cost_max.get_or_insert(finder.cost() + TURN_BYTES);
             if let Some(done) = self.batches.pop_front_if(Pending::answer_up_to_a_repeat) {
@@ -156,6 +163,11 @@ impl Pending {
             });
         }
         true
+    }
+
+    fn abandon(&self, out: &mut dyn FnMut(Work)) {
+        out(Work::Reply(Reply::Retry(self.unresolved.call, Retry::Abandoned)));
+        out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }
 
     fn reply(self, out: &mut dyn FnMut(Work)) {

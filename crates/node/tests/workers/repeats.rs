@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use kestrel_node::{Resolver, Work, Worker};
-use kestrel_replica::{CallId, Reply, Unresolved};
+use kestrel_replica::{CallId, Event, Listener, Reply, Retry, Unresolved};
 use kestrel_store::{History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 
@@ -47,6 +47,7 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         batch: codec::encode(batch).into(),
         first: Place { height: Height(BLOCKS), index: 0 },
         effects: vec![Effect::Duplicate; batch.requests.len()],
+        interest: Default::default(),
     }
 }
 
@@ -96,4 +97,24 @@ fn scattered_repeats_delay_another_member_by_one_turn() {
     // A turn is 256 KiB, and the lookup before it and the one that ends it a batch each at most.
     assert!(matches!(replies[0], (CallId(0), _, ..400_000)), "{:?}", (replies[0].0, replies[0].2));
     assert_eq!(replies.len(), 5);
+}
+
+/// The caller goes while its batches wait, one of them half done.
+#[test]
+fn nothing_more_is_read_for_batches_whose_caller_has_gone() {
+    let disk = SimDisk::new();
+    let history = overloaded(&disk);
+    let scattered = batch(1, (0..FULL).map(|nth| nth * 29 % BLOCKS * FULL + nth));
+    let (mut resolver, listener) = (Resolver::new(history.reader()), Listener::default());
+    let job = |call| Unresolved { interest: listener.interest(), ..repeat(call, &scattered) };
+    let (jobs, mut done) = (Vec::from_iter((0..100).map(job)), Vec::new());
+    assert!(resolver.run(Duration::ZERO, jobs, &mut |_| {}).unwrap().is_some());
+
+    drop(listener);
+    let before = disk.bytes_read();
+    assert_eq!(resolver.run(Duration::ZERO, vec![], &mut |work| done.push(work)).unwrap(), None);
+    assert_eq!(disk.bytes_read(), before);
+    let count = |is_it: fn(&&Work) -> bool| done.iter().filter(is_it).count();
+    assert_eq!(count(|it| matches!(it, Work::Reply(Reply::Retry(_, Retry::Abandoned)))), 100);
+    assert_eq!(count(|it| matches!(it, Work::Replica(Event::Resolved(_)))), 100);
 }

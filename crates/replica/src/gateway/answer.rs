@@ -71,10 +71,13 @@ impl Gateway {
             self.release(&batch);
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let job =
-                Unresolved { call, batch: batch.bytes.clone(), first, effects: effects.into() };
+            let (bytes, interest) = (batch.bytes.clone(), batch.interest.clone());
+            let job = Unresolved { call, batch: bytes, first, effects: effects.into(), interest };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
+            }
+            if self.unarchived.back().is_none_or(|(height, _)| *height < first.height) {
+                self.unarchived.push_back((first.height, cx.now));
             }
             self.resolving.insert(call, batch);
             cx.command(Command::Archive(ArchiveJob::Resolve(job)));

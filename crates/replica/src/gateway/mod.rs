@@ -10,7 +10,10 @@ mod answer;
 mod forward;
 mod read;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kestrel_types::{Height, RulesVersion};
 
@@ -28,6 +31,7 @@ use crate::{
 const RETRY_AFTER: Duration = Duration::from_millis(60);
 /// A history that has shown no sign of work on its repeats for this long is stuck. One that is only
 /// slow, or busy with another member's, reports after each turn, and a turn may wait for a cold disk.
+/// So is one that takes this long to append a repeat's block, which no member's lookups can delay.
 const HISTORY_STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Gateway {
@@ -39,6 +43,8 @@ pub(crate) struct Gateway {
     resolving: BTreeMap<CallId, Submission>,
     /// When the history last worked on any of those, or was given the first.
     resolving_moved_at: Duration,
+    /// The blocks of those batches that are not yet archived, and since when each is final.
+    unarchived: VecDeque<(Height, Duration)>,
     reads: Reads,
 }
 
@@ -50,6 +56,7 @@ impl Gateway {
             forwarder: Forwarder::new(me, tuning),
             resolving: BTreeMap::new(),
             resolving_moved_at: Duration::ZERO,
+            unarchived: VecDeque::new(),
             reads: Reads::new(archived),
         }
     }
@@ -83,6 +90,7 @@ impl Gateway {
     }
 
     pub(crate) fn on_archived(&mut self, height: Height, cx: &mut Context<'_>) {
+        while self.unarchived.pop_front_if(|(waiting, _)| *waiting <= height).is_some() {}
         self.reads.on_archived(height, cx);
     }
 
@@ -112,8 +120,10 @@ impl Gateway {
     /// Whether it holds batches for which nothing is being done. Clients wait for a slow answer for as
     /// long as it takes, so they must be told.
     pub(crate) fn is_stalled(&self, now: Duration) -> bool {
+        let resolver = (!self.resolving.is_empty()).then_some(self.resolving_moved_at);
+        let archive = self.unarchived.front().map(|(_, final_at)| *final_at);
         let is_history_stuck =
-            !self.resolving.is_empty() && self.resolving_moved_at + HISTORY_STUCK_AFTER <= now;
+            resolver.into_iter().chain(archive).any(|since| since + HISTORY_STUCK_AFTER <= now);
         is_history_stuck || self.forwarder.is_stalled(now)
     }
 

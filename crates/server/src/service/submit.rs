@@ -207,7 +207,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
             let lease = self.meter.as_ref().map(|meter| meter.lease(bytes));
             let finish = move |end| _ = done.send((taken, end, lease));
             match batch(self.identity, message.client, message.requests) {
-                Ok(batch) => self.service.gateway.submit_with(&batch, finish),
+                Ok(batch) => {
+                    self.service.gateway.submit_with(&batch, self.session.interest(), finish)
+                }
                 Err(invalid) => finish(Err(invalid.into())),
             }
         }

@@ -58,8 +58,16 @@ enum StepKind {
 }
 
 enum Packet {
-    Connect { client: usize, id: ClientId, delay: Duration },
+    Connect {
+        client: usize,
+        id: ClientId,
+        delay: Duration,
+    },
     HandshakeDone,
+    /// This stream takes the place of another on the same connection.
+    Reopen {
+        old: StreamId,
+    },
     Message(pb::SubmitRequest),
     Close,
 }
@@ -80,6 +88,7 @@ pub(crate) struct Members {
     clients: Vec<Client>,
     ports: Vec<Port>,
     streams_opened: u64,
+    handshakes: u64,
     sink: Sink,
     /// The ends of all requests, with the tags that they were submitted with.
     pub(crate) completions: mpsc::Receiver<Completion>,
@@ -105,6 +114,7 @@ impl Members {
             clients: Vec::new(),
             ports: (0..replicas as u8).map(|id| Port::new(ReplicaId(id), costs, clock)).collect(),
             streams_opened: 0,
+            handshakes: 0,
             sink: Arc::new(sink),
             completions,
             submitted: Vec::new(),
@@ -154,7 +164,7 @@ impl Members {
 
     /// How many handshakes the replicas were asked for.
     pub(crate) fn handshakes(&self) -> u64 {
-        self.streams_opened
+        self.handshakes
     }
 
     /// `cpus` are the replicas', by id.
@@ -202,11 +212,17 @@ impl Members {
             };
             match (command, *slot) {
                 (Command::Send(message), Some(open)) => send(open, delay, Packet::Message(message)),
-                (Command::Send(_), None) => {}
+                (Command::Reopen, Some(old)) => {
+                    self.streams_opened += 1;
+                    let stream = *slot.insert(StreamId(self.streams_opened));
+                    send(stream, delay, Packet::Reopen { old });
+                }
+                (Command::Send(_) | Command::Reopen, None) => {}
                 (command @ (Command::HangUp | Command::Dial), _) => {
                     slot.take().into_iter().for_each(|open| send(open, delay, Packet::Close));
                     if matches!(command, Command::Dial) {
                         self.streams_opened += 1;
+                        self.handshakes += 1;
                         let stream = *slot.insert(StreamId(self.streams_opened));
                         let after = delay * (2 * HANDSHAKE_ROUND_TRIPS + 1);
                         send(stream, after, Packet::Connect { client, id: *id, delay });

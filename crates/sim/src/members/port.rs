@@ -9,7 +9,7 @@ use std::{
 use kestrel_api::{Problem, pb};
 use kestrel_client::protocol::Event;
 use kestrel_gateway::{Conditions, SendInterval, Session, Taken, turned_away};
-use kestrel_replica::{CallId, Reply, Status};
+use kestrel_replica::{CallId, Reply, Retry, Status, Submission};
 use kestrel_types::{Answer, Batch, ClientId, KeyId, MemberId, ReplicaId};
 
 use super::{Epoch, Packet, Step, StepKind, reset};
@@ -29,7 +29,7 @@ pub(crate) struct Submitted {
     pub(crate) gateway: ReplicaId,
     pub(crate) call: CallId,
     pub(crate) batch: Batch,
-    pub(crate) weight: u32,
+    pub(crate) submission: Submission,
 }
 
 pub(crate) struct Port {
@@ -58,6 +58,8 @@ struct Stream {
     /// Whether it is to get a response even if no batch has finished.
     has_news: bool,
     is_open: bool,
+    /// It ends once all is read. A real replica may notice sooner, but need not.
+    is_cancelled: bool,
     is_ready: bool,
     keep_alive_at: Option<Moment>,
 }
@@ -105,12 +107,14 @@ impl Port {
     }
 
     pub(crate) fn reply<H: From<Step>>(&mut self, reply: Reply, agenda: &mut Agenda<H>) {
+        let is_abandoned = matches!(reply, Reply::Retry(_, Retry::Abandoned));
         let (call, end) = match reply {
             Reply::Answered(call, answers) => (call, Ok(answers)),
             Reply::Retry(call, retry) => (call, Err(turned_away(retry))),
             Reply::Readable(..) => unreachable!("streams carry no reads"),
         };
         let (id, taken) = self.calls.remove(&call).expect("a call gets one reply");
+        assert!(!is_abandoned || !self.streams.contains_key(&id), "its caller still waits");
         self.rouse(id, agenda, |stream| stream.finished.push_back((taken, end)));
     }
 
@@ -131,6 +135,14 @@ impl Port {
                 let done = cpu.charge(now, Thread::Handshakes, self.costs.handshake);
                 let (gateway, packet) = (self.id, Packet::HandshakeDone);
                 agenda.at(done, Step(StepKind::ToGateway { gateway, stream: id, packet }).into());
+            }
+            Packet::Reopen { old } => {
+                let Some(&Stream { client, id: owner, delay, .. }) = self.streams.get(&old) else {
+                    return;
+                };
+                self.rouse(old, agenda, |stream| stream.is_cancelled = true);
+                self.streams
+                    .insert(id, Stream { is_open: true, ..Stream::new(client, owner, delay) });
             }
             Packet::HandshakeDone => self.rouse(id, agenda, |_| {}),
             Packet::Message(message) => self.rouse(id, agenda, |it| it.unread.push_back(message)),
@@ -203,8 +215,15 @@ impl Port {
                 let requests = kestrel_api::requests(batch.requests).expect("the client checks");
                 let client = ClientId { number: batch.client, ..stream.id };
                 let batch = Batch { client, key: KeyId(1), requests };
-                submitted.push(Submitted { gateway: self.id, call, batch, weight });
+                let submission = Submission::new(call, &batch).weighted(weight);
+                let submission = submission.while_wanted(stream.session.interest());
+                submitted.push(Submitted { gateway: self.id, call, batch, submission });
             }
+        }
+        if stream.is_cancelled && stream.unread.is_empty() {
+            cpu.charge(agenda.now(), Thread::Members, cost);
+            self.streams.remove(&id);
+            return;
         }
         if std::mem::take(&mut stream.has_news) || !stream.finished.is_empty() {
             while let Some((taken, end)) = stream.finished.pop_front() {
@@ -284,6 +303,7 @@ impl Stream {
             finished: VecDeque::new(),
             has_news: false,
             is_open: false,
+            is_cancelled: false,
             is_ready: false,
             keep_alive_at: None,
         }

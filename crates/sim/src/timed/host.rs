@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, RaftKind,
-    RaftMessage, Reply, SnapshotJob, Submission, WriteId,
+    RaftMessage, Reply, SnapshotJob, WriteId,
 };
 use kestrel_transport::Output;
 use kestrel_types::{Block, Digest, Height, Record, ReplicaId};
 
-use super::{Cluster, packets::Fate, workers};
+use super::{Cluster, packets::Fate};
 use crate::{
     agenda::Moment,
     cpu::Thread,
@@ -33,6 +33,8 @@ pub(super) enum Happening {
     /// What a peer's transport sent arrives.
     Packets(usize, ReplicaId, Output),
     Fate(usize, Fate),
+    /// A site's resolver is free for the next batch.
+    Lookup(usize),
     Members(Step),
 }
 
@@ -62,17 +64,15 @@ impl Cluster {
             }
             Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
             Happening::Fate(site, fate) => self.learn_fate(site, fate),
+            Happening::Lookup(site) => self.look_up(site),
             Happening::Transmit(site) => self.transmit(site),
             Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {
                 self.members.step(step, &mut self.cpus, &mut self.agenda);
-                for Submitted { gateway, call, batch, weight } in
+                for Submitted { gateway, submission, .. } in
                     std::mem::take(&mut self.members.submitted)
                 {
-                    self.tell(
-                        gateway.index(),
-                        Event::Submit(Submission::new(call, &batch).weighted(weight)),
-                    );
+                    self.tell(gateway.index(), Event::Submit(submission));
                 }
                 self.collect_answers();
             }
@@ -182,13 +182,7 @@ impl Cluster {
                 let done = self.cpus[id].charge(now, Thread::Archive, cost);
                 self.deliver_at(done, id, Event::Archived(height));
             }
-            ArchiveJob::Resolve(batch) => {
-                let done = self.cpus[id].charge(now, Thread::Resolver, costs.lookup);
-                let answers = workers::resolve(&batch, site.lacks_history);
-                let reply = Command::Reply(Reply::Answered(batch.call, answers));
-                self.agenda.at(done, Happening::Obey(id, vec![reply]));
-                self.deliver_at(done, id, Event::Resolved(batch.call));
-            }
+            ArchiveJob::Resolve(batch) => self.queue_lookup(id, batch),
             ArchiveJob::Serve(route, after) => {
                 let run = site.history.iter().skip(after.0 as usize);
                 let blocks = run.clone().map(|block| block.executed.block.clone()).collect();

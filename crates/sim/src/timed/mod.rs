@@ -227,6 +227,11 @@ impl Cluster {
         self.cpus[site].charge(self.now, Thread::Resolver, time);
     }
 
+    /// Keeps a replica from appending to its history for a while.
+    pub fn hold_up_archive(&mut self, site: usize, time: Duration) {
+        self.cpus[site].charge(self.now, Thread::Archive, time);
+    }
+
     /// Keeps a replica's executor from running for a while, as a busy host does.
     pub fn hold_up_execution(&mut self, site: usize, time: Duration) {
         self.cpus[site].charge(self.now, Thread::Execution, time);

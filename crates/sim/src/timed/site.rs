@@ -1,8 +1,8 @@
 //! One machine of a timed cluster, with the knobs that scenarios turn.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning};
+use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning, Unresolved};
 use kestrel_types::{
     Claim, FinalBlock, Generations, Header, Incarnation, Promise, Provenance, ReplicaId, Signature,
     Verifier,
@@ -45,6 +45,8 @@ pub struct Site {
     /// Every header from genesis, speculative ones too.
     pub(super) headers: Vec<Header>,
     pub(super) history: Vec<FinalBlock>,
+    /// What waits for the resolver. A lookup is on the agenda while there is any.
+    pub(super) unresolved: VecDeque<Unresolved>,
 }
 
 /// Takes every signature for good. Forged ones are the fault simulator's business.
@@ -112,6 +114,7 @@ impl Site {
             synced_at: Moment::ZERO,
             headers: vec![Header::default()],
             history: Vec::new(),
+            unresolved: VecDeque::new(),
         }
     }
 }

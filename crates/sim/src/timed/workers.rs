@@ -3,10 +3,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kestrel_replica::Unresolved;
+use kestrel_replica::{Command, Event, Reply, Retry, Unresolved};
 use kestrel_types::{
     Answer, Block, BlockId, ClientId, Digest, Effect, Executed, Header, Outcome, Place, Seq,
 };
+
+use super::{Cluster, host::Happening};
+use crate::cpu::Thread;
 
 /// The requests of clients with this number are never taken for repeats.
 pub(super) const UNCOUNTED: u64 = 0;
@@ -67,8 +70,35 @@ impl Results {
     }
 }
 
+impl Cluster {
+    pub(super) fn queue_lookup(&mut self, site: usize, batch: Unresolved) {
+        if self.sites[site].unresolved.is_empty() {
+            let free_at = self.cpus[site].free_at(Thread::Resolver).max(self.now);
+            self.agenda.at(free_at, Happening::Lookup(site));
+        }
+        self.sites[site].unresolved.push_back(batch);
+    }
+
+    /// Resolves the oldest batch. As in the real resolver, one whose caller has gone costs no lookup.
+    pub(super) fn look_up(&mut self, id: usize) {
+        let (site, cpu) = (&mut self.sites[id], &mut self.cpus[id]);
+        let batch = site.unresolved.pop_front().expect("a lookup is planned only for a batch");
+        let (costs, call) = (self.setup.costs, batch.call);
+        let (cost, reply) = match batch.interest.is_gone() {
+            true => (costs.batch, Reply::Retry(call, Retry::Abandoned)),
+            false => (costs.lookup, Reply::Answered(call, resolve(&batch, site.lacks_history))),
+        };
+        let done = cpu.charge(self.now, Thread::Resolver, cost);
+        if !site.unresolved.is_empty() {
+            self.agenda.at(done, Happening::Lookup(id));
+        }
+        self.agenda.at(done, Happening::Obey(id, vec![Command::Reply(reply)]));
+        self.deliver_at(done, id, Event::Resolved(call));
+    }
+}
+
 /// The answers to a batch that holds repeats.
-pub(super) fn resolve(batch: &Unresolved, lacks_history: bool) -> Vec<Answer> {
+fn resolve(batch: &Unresolved, lacks_history: bool) -> Vec<Answer> {
     if lacks_history {
         return vec![Answer::HistoryMissing; batch.effects.len()];
     }

@@ -143,3 +143,16 @@ fn a_repeat_counts_until_the_history_has_answered_it() {
         assert!(cluster.calls[afterwards].latency().is_some());
     }
 }
+
+/// A repeat is looked up only once its block is archived. The resolver's work on earlier ones must
+/// not hide that the archive is ever further behind.
+#[test]
+fn a_gateway_does_not_serve_while_its_repeats_wait_5_s_for_the_archive() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.hold_up_archive(6, 7000 * MS);
+    cluster.submit_repeats(6, 1, 10);
+    for (time_ms, serves) in [(4900, true), (500, false), (2000, true)] {
+        cluster.run(time_ms * MS, |it| it.tell(6, kestrel_replica::Event::Resolving));
+        assert_eq!(cluster.status(6).serving, serves, "{time_ms}");
+    }
+}

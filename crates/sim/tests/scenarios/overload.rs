@@ -61,3 +61,20 @@ fn slow_lookups_cause_no_storm_of_repeats() {
     let copies = 2 + cluster.status(0).term.0 - term.0;
     assert!(cluster.status(0).final_header.requests_total <= copies * 10 * 1024);
 }
+
+/// The member leaves a small batch for each millisecond until its gateway says that it is cut off.
+/// Looking those up would take over ten seconds. The limit is a transfer's time and one lookup.
+#[test]
+fn a_member_that_comes_back_does_not_wait_behind_the_batches_that_it_abandoned() {
+    let costs = Costs { lookup: 100 * MS, ..Costs::MEASURED };
+    let mut cluster = Cluster::with(Setup { costs, members: 1, ..seed::setup() });
+    let gateway = cluster.site_of(1);
+    cluster.sites[gateway].cut_off = true;
+    cluster.run(1000 * MS, |it| it.pay(1, 1));
+    cluster.sites[gateway].cut_off = false;
+    cluster.run(3000 * MS, |_| {});
+    assert_eq!((cluster.unanswered(), cluster.failovers()), (0, 1));
+    cluster.pay_again(1);
+    cluster.run(122 * MS + costs.lookup, |_| {});
+    assert_eq!(cluster.unanswered(), 0);
+}

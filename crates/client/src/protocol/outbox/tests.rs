@@ -85,7 +85,6 @@ fn a_failover_sends_again_in_order_and_the_first_answer_counts_once() {
     bench.submit(1, &[3]);
     bench.outbox.recall(HERE);
     assert_eq!(bench.flush(0, THERE), [(0, vec![1]), (1, vec![2]), (2, vec![3])]);
-    bench.outbox.retry(HERE, 1, bench.now, Obstacle::Overloaded);
     assert_eq!(bench.flush(0, THERE), []);
     assert_eq!(bench.answer(0, &[SETTLED]), [(0, true)]);
     assert_eq!(bench.answer(0, &[SETTLED]), []);
@@ -98,7 +97,7 @@ fn a_refused_batch_waits_as_it_is_told_and_keeps_its_credit_meanwhile() {
     bench.submit(1, &[1, 2]);
     bench.submit(2, &[1, 2]);
     bench.flush(0, HERE);
-    bench.outbox.retry(HERE, 1, bench.now + Duration::from_millis(40), Obstacle::Overloaded);
+    bench.outbox.retry(1, bench.now + Duration::from_millis(40), Obstacle::Overloaded);
     bench.credit = 2;
     bench.answer(0, &[SETTLED; 2]);
     bench.submit(3, &[1, 2]);

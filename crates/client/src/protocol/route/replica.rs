@@ -42,6 +42,8 @@ const WARMING_MAX: Duration = Duration::from_secs(1);
 pub(crate) enum Action {
     Dial,
     Ping,
+    /// Cancel the stream, open another on the same connection, and ping that.
+    Reopen,
     HangUp,
 }
 
@@ -120,7 +122,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn is_usable(&self) -> bool {
+    pub(crate) fn is_usable(&self) -> bool {
         self.connection == Connection::Open && self.trouble.is_none()
     }
 
@@ -203,6 +205,16 @@ impl Replica {
             self.ping(now);
         }
         idle
+    }
+
+    /// Notes that its stream is to be reopened, if it is unusable and owes batches. Its silence runs
+    /// on, so that the pong shows how long that lasted.
+    pub(super) fn abandon_if_unusable(&mut self, now: Instant) -> bool {
+        let is_due = self.owed > 0 && !self.is_usable();
+        if is_due {
+            (self.owed, self.pinged_at) = (0, Some(now));
+        }
+        is_due
     }
 
     pub(crate) fn sent(&mut self, now: Instant) {

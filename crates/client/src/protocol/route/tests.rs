@@ -107,6 +107,7 @@ impl World {
         if health == Health::Paused || !(pong || tick) {
             return false;
         }
+        let pong = pong.then_some(0);
         let response =
             pb::SubmitResponse { not_serving: health != Health::Well, pong, ..self.response() };
         self.route.heard(now, id, &response);
@@ -123,7 +124,7 @@ impl World {
         match action {
             Action::Dial => self.route.replica(id).opened(self.now),
             Action::Ping => self.pings += 1,
-            Action::HangUp => self.owed[id.index()] = 0,
+            Action::Reopen | Action::HangUp => self.owed[id.index()] = 0,
         }
     }
 }
@@ -147,7 +148,7 @@ fn it_leaves_a_paused_replica_within_200_ms_and_warms_another_spare() {
     assert_eq!(world.route.current(), Some(NEAREST));
     world.run(30);
     assert_eq!(world.route.current(), Some(SPARE));
-    assert!(!world.route.is_relied_on(NEAREST));
+    assert_eq!(world.owed[NEAREST.index()], 0, "its batch is abandoned");
     world.run(20);
     assert_eq!(world.connected(), [0, 1, 2]);
     world.run(80);
@@ -240,7 +241,7 @@ fn it_waits_for_its_turn_at_a_replica_that_serves() {
     world.health[NEAREST.index()] = Health::CutOff;
     world.run(50);
     assert_eq!(world.route.current(), Some(SPARE));
-    assert!(!world.route.is_relied_on(NEAREST));
+    assert_eq!(world.owed[NEAREST.index()], 0, "its batch is abandoned");
 }
 
 /// Pauses the current replica for `pause_ms`, and says whether the client stays with it.
@@ -249,7 +250,7 @@ fn stays_through(world: &mut World, pause_ms: u64) -> bool {
     world.health[current.index()] = Health::Paused;
     world.send();
     world.run(pause_ms);
-    let stays = world.route.is_relied_on(current);
+    let stays = world.route.replica(current).is_usable();
     world.health[current.index()] = Health::Well;
     world.run(100);
     stays
@@ -346,4 +347,21 @@ fn it_keeps_more_replicas_only_while_reads_need_them_and_sends_as_before() {
     }
     world.run(1_010);
     assert_eq!(world.connected(), [1, 2]);
+}
+
+#[test]
+fn it_abandons_batches_only_at_an_unusable_replica_and_only_once_they_can_go_elsewhere() {
+    let mut world = World::settled();
+    world.answering = false;
+    world.send();
+    world.route.pass_over(world.now, NEAREST);
+    world.run(500);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(SPARE), 1));
+
+    world.health = [Health::Dead, Health::CutOff, Health::Dead, Health::Dead];
+    world.run(3_000);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (None, 1));
+    world.health[SPARE.index()] = Health::Well;
+    world.run(2_100);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(SPARE), 0));
 }
