@@ -67,7 +67,9 @@ def test_the_examples_do_what_the_document_says(document: Path, tmp_path: Path) 
     examples = steps(document.read_text())
     assert examples, "no example was found"
     (tmp_path / "target").symlink_to(KESTREL.parent.parent)
-    path = f"{KESTREL.parent}:{os.environ['PATH']}"
+    for name in "clients", "proto":
+        (tmp_path / name).symlink_to(ROOT / name)
+    path = f"{KESTREL.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
     environment = os.environ | {"XDG_STATE_HOME": str(tmp_path), "PATH": path}
     with dev(tmp_path, replicas=7) as cluster:
         script = PRELUDE + "".join(f"{command}\necho '{MARK}'\n" for command, _ in examples)

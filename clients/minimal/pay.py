@@ -1,0 +1,94 @@
+"""Usage: pay.py PROFILE KEY_FILE CLIENT. It has the required rules of `Submit` in ledger.proto.
+
+Reads lines of `seq from to amount`, and prints `seq verdict height:index` for each, in any order.
+"""
+
+import contextlib
+import itertools
+import queue
+import sys
+import threading
+import time
+import tomllib
+from collections import deque
+from pathlib import Path
+
+import grpc
+
+from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2
+
+profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
+metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
+waiting = deque()  # The requests that have no answer and are on no stream.
+
+
+def read_input():
+    for seq, payer, payee, amount in (map(int, line.split()) for line in sys.stdin):
+        transfer = {"from": payer, "to": payee, "amount": amount}
+        waiting.append(operation_pb2.Request(seq=seq, transfer=transfer))
+
+
+def read_stream(stream, responses):
+    with contextlib.suppress(grpc.RpcError):
+        responses.extend(stream)
+
+
+def take_reply(reply, requests):
+    again = (reply.retry.requests or range(len(requests))) if reply.HasField("retry") else ()
+    for index, request in enumerate(requests):
+        if index in again:
+            waiting.append(request)  # Rules 1 and 3: it keeps its number.
+        elif reply.answers:
+            answer = reply.answers[index]
+            verdict = operation_pb2.Verdict.Name(answer.verdict)
+            print(request.seq, verdict, f"{answer.height}:{answer.index}", flush=True)
+        else:
+            print(request.seq, "UNKNOWN", reply.problem.detail, flush=True)
+
+
+def use(channel, timeout_s):
+    """Pays through one gateway until it must be left. Returns whether any batch had a reply."""
+    outgoing, responses = queue.SimpleQueue(), deque()
+    stream = ledger_pb2_grpc.LedgerStub(channel).Submit(iter(outgoing.get, None), metadata=metadata)
+    (listener := threading.Thread(target=read_stream, args=(stream, responses))).start()
+    sent, ids, credit, resume_at, heard_at = {}, itertools.count(), 1, 0, 0
+    had_reply = must_leave = False
+    while not must_leave and (reader.is_alive() or waiting or sent):
+        now = time.monotonic()
+        heard_at = now if responses or not sent else heard_at
+        if responses:
+            response = responses.popleft()
+            credit, must_leave = response.credit, response.not_serving
+            for reply in response.replies:
+                take_reply(reply, sent.pop(reply.id))
+                resume_at = max(resume_at, now + reply.retry.after_ms / 1000)
+                had_reply, must_leave = True, must_leave or reply.retry.elsewhere
+        elif waiting and now >= resume_at and sum(map(len, sent.values())) < credit:  # Rule 2
+            id = next(ids)
+            sent[id] = [waiting.popleft() for _ in range(min(len(waiting), 1024))]
+            batch = ledger_pb2.Batch(id=id, client=client, requests=sent[id])
+            outgoing.put(ledger_pb2.SubmitRequest(batches=[batch]))
+        else:
+            time.sleep(0.001)
+            must_leave = not listener.is_alive() or now > heard_at + timeout_s  # Rule 4
+    stream.cancel()  # Rule 5
+    outgoing.put(None)
+    waiting.extendleft(reversed(list(itertools.chain(*sent.values()))))
+    if stream.code().name in ("UNAUTHENTICATED", "INVALID_ARGUMENT", "OUT_OF_RANGE"):
+        sys.exit(stream.details())
+    time.sleep(max(resume_at - time.monotonic(), 0))
+    return had_reply
+
+
+(reader := threading.Thread(target=read_input, daemon=True)).start()
+tls, failures = grpc.ssl_channel_credentials(profile["ca_certificate"].encode()), 0
+for id, replica in itertools.cycle(enumerate(profile["replica"])):  # Rule 4
+    backoff = 2 ** min(failures // len(profile["replica"]), 4)
+    options = {"grpc.ssl_target_name_override": f"replica-{id}.kestrel"}
+    options |= {"grpc.max_receive_message_length": 16 << 20, "grpc.use_local_subchannel_pool": 1}
+    with grpc.secure_channel(replica["address"], tls, options.items()) as channel:
+        failures = 0 if use(channel, 2 * backoff) else failures + 1
+    if not (reader.is_alive() or waiting):
+        break
+    print(f"leaving replica {id}", file=sys.stderr, flush=True)
+    time.sleep(0.05 * backoff)
