@@ -3,6 +3,8 @@
 **Chosen:** the gateway decides and the client obeys. Every response carries a credit, every retry is one `Retry`, and the rules for
 failing over are in the comment on `Submit` in [ledger.proto](../proto/kestrel/v1/ledger.proto).
 
+The rules were later [split into a core and options](contract.md), and a client now cancels the stream that it leaves.
+
 ## The problem
 
 A third party that wrote a client for the old stream needed 300 lines and this journal. The contract named signals and left out what to

@@ -11,15 +11,13 @@ no members would be the same on every seed. Seed 0 is the old schedule. `.ci/sce
 
 On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now 65 of the 66 scenarios pass on all twenty, and CI runs them so.
 
-**`overload::forty_seeds_recover` still fails on 11 of the 20**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`, so that is
-18 of overloads 40 to 839. They are defects of flow control, and are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
+**`overload::forty_seeds_recover` still fails**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`. Of overloads 0 to 839,
+14 fail, and they are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one. Six others, whose backlog did not drain, were fixed by [abandoning batches](contract.md).
 
 | What is wrong | Overloads |
 |---|---|
-| 2 s after the backlog, the p99 is 200 to 233 ms, against 119 before | 51, 185, 243, 254, 321, 326, 458, 760, 763 |
-| The same, at 142 ms | 253, 275, 605 |
-| The backlog has not drained by its deadline | 170, 302, 333, 673 |
-| Some hundreds of transfers have no answer at the end | 435, 565 |
+| 2 s after the backlog, the p99 is 197 to 234 ms, against 119 before | 15, 51, 100, 127, 185, 227, 254, 326, 458, 608, 760, 835 |
+| The same, at 142 ms | 275, 605 |
 
 ## The fault simulator
 
