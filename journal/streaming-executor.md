@@ -40,7 +40,7 @@ So the execution thread binds, near 1,900,000/s. The timed simulation now charge
 | Rule | Before | Now |
 |---|---|---|
 | The leader's backlog | 1.25 quanta, less the part of the first block that should be done, and wait until half is free | Cut while it holds one full block or less |
-| Light members | A block of their own in front of a full one | None. A batch that does not fit waits for the next block, which has the same effect where it matters |
+| Light members | A block of their own in front of a full one | None |
 | The quorum | Its capacity times a gain, with a maximum, a safe value and a floor | A window in transfers, held between a floor and twice its capacity |
 | A late block | Later than the network, the reported sync time and 2.5 quanta | Later than the network and 40 ms |
 | A straggler | Given a part of its best rate, which could exceed its mean | Given a part of its mean rate |
@@ -70,6 +70,8 @@ None meets the 150 ms for the others. We kept two blocks, since one gives up a t
   265 ms. A window that does not follow the capacity gives 169 to 215.
 - **Smaller blocks did not help light members beside a flood**: 195, 182 and 184 ms with 10, 6 and 4 ms of work, on a busy host, while the throughput fell by half. We think that they wait in the
   followers' queues and at their gateway, more than behind one block.
+- **A batch that did not fit always waited for the next block.** That passed every scenario, and halved the goodput in five overload seeds of 300. With slow executors a full batch is larger than a block, and
+  a new small one had always arrived in front of it. A block that is under half full now takes it.
 - Neither fewer threads for the trees nor a second thread for members made a difference that we could tell from the host's noise.
 
 ## Left as it is

@@ -184,7 +184,7 @@ async fn past_its_memory_limit_a_replica_sheds_the_heaviest_member_and_keeps_a_l
     }
     let oldest = unread.swap_remove(0).swap_remove(0).unwrap().into_body();
     assert!(http_body_util::BodyExt::collect(oldest).await.is_err());
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)] }).await.unwrap();
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)], ping: 0 }).await.unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
 }
 

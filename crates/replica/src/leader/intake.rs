@@ -80,12 +80,16 @@ impl Intake {
         self.transfers.get(&gateway).is_some_and(|theirs| 2 * theirs > self.transfers())
     }
 
-    /// Takes as many batches as fit the budget, or one that is larger. Returns them as parcels, and what they come to.
+    /// Takes as many batches as fit the budget. Returns them as parcels, and what they come to.
+    ///
+    /// A block that is under half full takes the next batch however large. Otherwise a trickle of small
+    /// ones could keep that out for ever, in blocks that are all overhead.
     pub(super) fn take(&mut self, budget: Budget) -> (Vec<Parcel>, Budget) {
         let (mut batches, mut taken) = (Vec::new(), Budget { transfers: 0, bytes: 0 });
         let mut parcel_bytes = 0;
         while let Some(next) = self.queue.next_size()
-            && (taken.transfers == 0 || taken.transfers + next <= budget.transfers)
+            && (taken.transfers + next <= budget.transfers
+                || 2 * taken.transfers < budget.transfers)
             && taken.bytes < budget.bytes
             && let Some(((ticket, bytes), transfers)) = self.queue.pop()
         {
