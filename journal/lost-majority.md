@@ -68,3 +68,6 @@ cut off counts as blocks that `recover` must not pass over. The timeline has a s
 history leaves a note of where it went, a backup that fails loses its manifest, and `salvage` runs only as the directory's owner.
 
 **Left as it is.** What was cut off joins the log again once a snapshot reaches one of its blocks, and so after a salvage. If the history ends before the damage, the blocks behind it are named but not kept: the damaged write held their parent, or may have replaced it.
+
+One of those tests later failed once, on a very busy machine. The replica had been stopped before its log held any certificate of the new timeline, so nothing contradicted
+the snapshot that was put back, and it served that balance. A start now also refuses a snapshot from before its timeline that its log has not passed through.

@@ -179,7 +179,16 @@ fn require_one_timeline<D: Disk>(
     archived: Option<&Header>,
 ) -> Result<(), Fatal> {
     let mut headers = store.kept().map(|file| file.summary().anchor.header()).chain(archived);
-    headers.find(|header| log.contradicts(header.id())).map_or(Ok(()), |header| {
+    // The log may not hold a block of its timeline yet. Whatever that inherits, it has passed through.
+    let first_term = log.timeline.first_term;
+    let has_begun = archived.filter(|it| it.term >= first_term).map(|it| it.height);
+    let is_left_out = |it: &Header| {
+        it.term < first_term
+            && has_begun < Some(it.height)
+            && log.after(it.id()).is_none()
+            && !begins_above(log, it.height)
+    };
+    headers.find(|it| log.contradicts(it.id()) || is_left_out(it)).map_or(Ok(()), |header| {
         Err(Fatal::Unusable(format!(
             "a snapshot or the history holds another block at height {} than its log leads to, as \
              files do that were left out of a `kestrel recover`. Take out the files that were put \

@@ -219,6 +219,19 @@ fn a_snapshot_that_was_missing_can_be_put_back_until_a_block_is_written() {
 }
 
 #[test]
+fn a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block() {
+    let (host, left_out) = (Host::settled(0, 7), Host::settled(0, 27));
+    let timeline =
+        kestrel_types::Timeline { first_term: kestrel_types::Term(1000), id: 1, parent: 0 };
+    host.boot().write([Record::Timeline(timeline)]).unwrap();
+    assert_eq!(host.boot().status().timeline, timeline);
+    for name in left_out.files("snapshot-") {
+        host.disk.replace(&name, &left_out.disk.read(&name).unwrap().unwrap()).unwrap();
+    }
+    assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
+}
+
+#[test]
 fn any_one_kind_of_file_shows_that_a_disk_is_another_clusters() {
     for kept in ["log-", "snapshot-", "history-"] {
         let mut host = Host::settled(0, 17);
