@@ -41,3 +41,8 @@ other transfers to another replica for a while.
 
 **The simulator** leaves the retention to one replica or a few in a third of the seeds that have one. At any time, `too old` needs a majority that have a retention or
 have lacked history. Once all is healed, each replica must refer elsewhere for exactly those blocks that a replica without a retention keeps.
+
+**Two other tests failed once** while this was tested, on a machine with four times as much work as cores. Neither sets a retention, and neither cause is known.
+In `a_snapshot_of_the_timeline_that_was_given_up_is_not_trusted`, the replica with the old snapshot followed the new leader at its own height of 600, against the
+cluster's 315, and served a balance from the timeline that was given up. In `a_replica_without_a_majority_says_so_…`, a replica said that it served just after it
+had said that it did not.
