@@ -73,7 +73,7 @@ Not measured: several hostile members at once, these 28 for more than seconds, a
 ## After the second review
 
 The table above missed what libraries spend before a budget sees it, and what takes minutes. [Hard bounds](hard-bounds.md) has ten further attacks, with their
-harm before. These are single runs on `650a1b4`, as above but for 10 s each. The last five repeat attacks that the new bounds touch, for 5 s. Every honest
+harm before. These are single runs on `5049a28` as it stood on top of `c3ba798`, before it was rebased, as above but for 10 s each. The last five repeat attacks that the new bounds touch, for 5 s. Every honest
 transfer was answered, and every newcomer got in at its first try. "Health" is the longest wait for `/healthz`, in ms.
 
 | Attack | p99 | MiB | Newcomers | Rejoin | Health |
