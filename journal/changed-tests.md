@@ -194,10 +194,10 @@ bounded, a refusal of any other member fails the test too.
 | The simulator no longer counts a snapshot as holding an acknowledged block, and excuses a block that retention has rightly taken. It has a new plot, `LastCopy`, so seeds' schedules move | A snapshot holds no outcome or receipt | Only retention excuses a disk | A second engineer, who found it unrecorded: stricter. The excuse is the highest floor of any replica, and not that of the disk in question, which matters only in seeds with retention |
 | In `a_lost_majority_goes_on_once_all_are_told_…`, both lost disks hold a block, where one was empty and one held a generation. The order is given again | An empty disk follows a timeline untold, and an order now allows only one round | Nothing may serve before all are told. New: an order for other lives does nothing | A second engineer, who found it unrecorded: as strict in what it demands. It no longer has an empty disk, which only the tests on real processes now cover |
 | `the_loss_of_any_one_layer…` expects height 66 and not 63, and `the_newest_snapshot_comes_from…` goes on from 25 and not 22. `an_interrupted_recovery…` follows whichever advice it is given | A start now finds the last certificate in the history, where it had only the log's, which is written lazily. The third answers its review | The first demands more. The second has the same snapshots and assertions | A second engineer: 66 is all that was settled, so the first is stricter, and the second keeps its assertions. The third now follows the advice where it used to wipe the survivor regardless, and demands the same balance. It also gained a sleep of 3 s that this row omits, and timing picks its branch, so one run covers only one of the two. |
-| `uneven_retention::` and `full_disk::` find that a replica is trimmed by one call that must say `history missing` and "no longer holds". They used a client pinned to it, and took any error or `too old` | [`too old` from that replica was the defect](third-recovery-review.md#retention-that-differs-between-replicas). A pinned client now retries until its deadline, which is also the limit of the wait | Workloads, limits and the tests' own assertions are the same. The probe accepts one answer only | Not yet reviewed. |
-| `a_repeat_gets_the_first_outcome_or_says_why_not` tells the archive that no peer keeps more before it expects `too old` | A replica that has heard no peer must not say it | Two cases were added: a peer keeps one block more, and no peer was heard. The first form wrongly took the oldest block to be 70, which the tick drops; it now reads it | Not yet reviewed. |
-| In a third of the simulator's seeds with a retention, only some replicas have it. Heartbeats and workers carry floors, so schedules move. A read may fail as "kept elsewhere", and `too old` may name a height below the replica's own floor | All replicas had the same retention, and one floor excused `too old` | `too old` needs all that it did, and a majority too. "Kept elsewhere" needs a block below the floor, and counts as given up where "expired" did. Both must be exact once all is healed | Not yet reviewed. |
-| The timed scenarios' large machines cost what the real ledger does. The controller's unit tests follow its new rules, and `a_slowdown_holds_back…` expects each block to be reported by itself | A linear cost [hid the regression](streaming-executor.md) | No scenario's limit changed. A block of 120 now costs 0.6 ms where it cost 0.26, and one of 10,000 costs 8.8 where it cost 5.2 | not yet reviewed |
+| `uneven_retention::` and `full_disk::` find that a replica is trimmed by one call that must say `history missing` and "no longer holds". They used a client pinned to it, and took any error or `too old` | [`too old` from that replica was the defect](third-recovery-review.md#retention-that-differs-between-replicas). A pinned client now retries until its deadline, which is also the limit of the wait | Workloads, limits and the tests' own assertions are the same. The probe accepts one answer only | A second engineer: the old probe was wrong, since it took the defect for proof of trimming. The new one accepts one answer where the old took any error, and fails on `too old`. In `full_disk::` it now waits through retryable errors, as the pinned client did. As strict. |
+| `a_repeat_gets_the_first_outcome_or_says_why_not` tells the archive that no peer keeps more before it expects `too old` | A replica that has heard no peer must not say it | Two cases were added: a peer keeps one block more, and no peer was heard. The first form wrongly took the oldest block to be 70, which the tick drops; it now reads it | A second engineer: the old case demanded `too old` of a replica that had heard no peer, which is the defect. That answer is still demanded, and the two new cases pin the boundary to one block. Reading the floor from the archive hides nothing, since a floor that had not risen would fail the first case. Stricter. |
+| In a third of the simulator's seeds with a retention, only some replicas have it. Heartbeats and workers carry floors, so schedules move. A read may fail as "kept elsewhere", and `too old` may name a height below the replica's own floor | All replicas had the same retention, and one floor excused `too old` | `too old` needs all that it did, and a majority too. "Kept elsewhere" needs a block below the floor, and counts as given up where "expired" did. Both must be exact once all is healed | A second engineer: the old oracle excused the defect. The bound for `too old` is never above the old one, and the demand after healing is new and exact. Two things are looser, and need to be: the height that `too old` names is exact only against that bound, and before healing any block below the floor may be "kept elsewhere". The draw has its own dice. As strict. |
+| The timed scenarios' large machines cost what the real ledger does. The controller's unit tests follow its new rules, and `a_slowdown_holds_back…` expects each block to be reported by itself | A linear cost [hid the regression](streaming-executor.md) | No scenario's limit changed. A block of 120 now costs 0.6 ms where it cost 0.26, and one of 10,000 costs 8.8 where it cost 5.2 | A second engineer: the old costs were wrong, and no scenario's limit moved. The new ones are dearer in total, but two fifths of a large block now run on another thread, so above some 11,000 transfers the applying thread pays less than it did. The slowdown test demands one more step. The controller's tests pin the new constants as exactly, but this row omits two changes: the straggler that is not waited for went from 850,000 to 750,000 a second, since the rule went from 90% to 80%, and the demand that a trip includes a sync went with its field. `a_flood_does_not_fill_the_disks_of_a_majority` covers a disk's bandwidth, and not the time of its syncs. |
 | `the_console_shows_data_to_the_operator_alone_and_changes_nothing` reads a request in place of an account, and expects 404 in place of 405 for a POST of a batch. The unit tests of `Slots`, `Meter` and `Listener` pass a share | The admin port now serves [only the three reads that the console makes](hard-bounds.md), and the share became a parameter | The same four keys must get the same answers. New: a gRPC batch in a GET must be refused, and leave no trace in the ledger. The unit tests have the shares that they had | not yet reviewed |
-| The timed simulation's stand-in for the resolver takes one batch at a time, where it charged each when it was queued, and a batch whose caller has gone costs it a batch's time and no lookup. The simulated port can cancel a stream | It must do [what the real resolver now does](contract.md) | No limit, load, time or seed moved, though schedules do. New: a batch may be dropped only if its stream has ended, and some fault seed must drop one | Not yet reviewed |
-| Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | Not yet reviewed |
+| The timed simulation's stand-in for the resolver takes one batch at a time, where it charged each when it was queued, and a batch whose caller has gone costs it a batch's time and no lookup. The simulated port can cancel a stream | It must do [what the real resolver now does](contract.md) | No limit, load, time or seed moved, though schedules do. New: a batch may be dropped only if its stream has ended, and some fault seed must drop one | A second engineer: the old stand-in could not notice a caller that left while its batch waited, so it no longer described the resolver. A batch that is still wanted costs what it did, no limit moved, and the port asserts that only an ended stream loses a batch. As strict. |
+| Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | A second engineer: both clients stop listening to a stream when they leave it, so the dropped replies cannot reach an outbox. `owed == 0` demands the action where `is_relied_on` showed only the intent, and the pongs are stricter. One thing is lost: the Python test also showed that a second reply to a batch does no harm, and no unit test there now shows that the driver ignores a cancelled stream. The Rust test still gives an answer twice. |
