@@ -116,3 +116,47 @@ async fn a_retired_payment_that_was_replaced_is_not_paid_twice_after_a_recovery(
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 2, "{said}");
     Ok(())
 }
+
+/// The old leader, cut off, has ordered a payment. The member's client fails over, and the majority
+/// refuses it, so the member replaces it. The majority is then lost, and the leader's log is kept.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_payment_that_the_kept_log_settles_is_not_paid_twice() -> Result<()> {
+    let cluster = launch(7).await?;
+    let pay = |from, to, cents| Operation::Transfer(Transfer::new(from, to, Amount(cents)));
+    let invoice = || pay(PAYEE, PAYER, 100);
+    let leader = cluster.leader().await?;
+    let others = Vec::from_iter(cluster.ids().filter(|id| *id != leader));
+    let (lost, survivors) = (&others[..4], [leader, others[4], others[5]]);
+    let (near, far) = (client(&cluster)?.pinned(leader), client(&cluster)?.pinned(lost[0]));
+    _ = near.submit(2, Seq(1), pay(PAYER, PAYEE, 100)).await?;
+
+    cluster.network().partition(&survivors);
+    let unanswered = near.submit(1, Seq(1), invoice());
+    sleep(Duration::from_millis(500)).await;
+    drop((unanswered, near));
+    let (spending, funding) = (pay(PAYEE, PAYER, 1), pay(PAYER, PAYEE, 1000));
+    let mut settled = Vec::new();
+    settled.push((2, Seq(2), spending.clone(), far.submit(2, Seq(2), spending).await?));
+    let refused = far.submit(1, Seq(1), invoice()).await?;
+    assert!(matches!(refused.outcome, Outcome::Refused(_)));
+    settled.push((2, Seq(3), funding.clone(), far.submit(2, Seq(3), funding).await?));
+    settled.push((1, Seq(2), invoice(), far.submit(1, Seq(2), invoice()).await?));
+    // Nothing but their logs can now hold the first attempt.
+    survivors.iter().for_each(|id| cluster.kill(*id));
+
+    let (height, said) = recover_without(&cluster, lost).await?;
+    let bank = client(&cluster)?;
+    let is_paid = async |seq| {
+        let found = bank.status(1, Seq(seq), Freshness::Linearizable).await?;
+        anyhow::Ok(found.is_some_and(|it| it.decision.outcome == Outcome::Settled))
+    };
+    if said.contains("look up") && is_paid(1).await? {
+        settled.pop();
+    }
+    for (number, seq, operation, first) in settled {
+        assert!(first.outcome == Outcome::Settled && first.place.height > height);
+        _ = bank.submit(number, seq, operation).await?;
+    }
+    ensure!(!(is_paid(1).await? && is_paid(2).await?), "the invoice is paid twice, after:\n{said}");
+    Ok(())
+}

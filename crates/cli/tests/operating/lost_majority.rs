@@ -62,7 +62,11 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
 }
 
 /// What a run does before it is interrupted: it moves one replica, with a signature by `signer`.
-async fn begin_to_recover(cluster: &Cluster, id: ReplicaId, signer: ReplicaId) -> Result<()> {
+pub(super) async fn begin_to_recover(
+    cluster: &Cluster,
+    id: ReplicaId,
+    signer: ReplicaId,
+) -> Result<()> {
     let settings = cluster.replica_dir(signer).join("replica.toml");
     let key = Config::load(&settings, &[])?.read_signing_key()?;
     let timeline = Timeline { first_term: Term(1000), id: 7, parent: 0 };

@@ -18,6 +18,8 @@ mod lost_majority_mishaps;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;
+#[cfg(target_os = "linux")]
+mod restart_in_recovery;
 mod restore;
 mod rotate;
 mod runbooks;
