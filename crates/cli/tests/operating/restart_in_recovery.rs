@@ -58,13 +58,16 @@ async fn a_replica_that_is_killed_while_it_copies_the_best_log_starts_again() ->
     cluster.ids().for_each(|id| cluster.kill(id));
     lose_disks(&cluster, &[FIRST, SECOND]).await?;
     sleep(Duration::from_secs(2)).await;
-    cluster.slow_syncs(FIRST, Duration::from_secs(1))?;
+    cluster.slow_syncs(FIRST, Duration::from_millis(200))?;
 
     let shown = recover(&cluster, "")?.1;
     let advised = shown.trim_end().rsplit_once("kestrel ").expect("it advises").1;
     let (dir, command) = (cluster.dir(), format!("{advised} --timeout 15"));
     let recovery = std::thread::spawn(move || kestrel(&dir, &command));
-    cluster.status_until(FIRST, |it| it.replica.final_height().0 > 0).await?;
+    let history = cluster.data_dir(FIRST).join("history-0000000000.blocks");
+    while !recovery.is_finished() && fs::metadata(&history).map_or(0, |it| it.len()) < 1 << 20 {
+        sleep(Duration::from_millis(1)).await;
+    }
     cluster.kill(FIRST);
     let started = must_start(&cluster, FIRST).await;
     recovery.join().expect("it does not panic")?;
