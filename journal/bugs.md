@@ -217,3 +217,4 @@ that failed first.
 | **Outcomes and receipts were lost with one disk of three.** | A snapshot replaced a log that held the last copy of blocks which the replica had signed. | [It stores them first](kept-tails.md). |
 | A full disk could not be freed by a retention, as the runbook said. | The start wrote before retention ran, and retention wrote before it deleted. | [Retention runs first, and needs no space](full-disk.md). |
 | An idle cluster stayed *degraded* for good, with a replica that "takes 257 ms to sync a block". Found by the test of seven full disks, on a busy machine. | The average over recent blocks changed only with the next block. | It is not reported once no block has come for 10 s. |
+| **A snapshot could hold a row from a later block**, and would have failed its digest when loaded. A test of checkpoints failed in 6 runs of 96, on a busy machine. | The streaming executor lets go of the tables between applying a block and committing it, and a checkpoint learned of overwritten rows only at the commit. A review by reading had missed it. | A checkpoint also reads the open block's undo record, so it no longer depends on who holds the lock. |

@@ -196,6 +196,17 @@ impl<R: Row> Table<R> {
         let pinned = self.pinned.iter().find(|pinned| pinned.is_for(pin));
         pinned.expect("the pin is alive")
     }
+
+    /// The old rows of one pinned chunk. Where a slot comes twice, the later entry is the pinned one.
+    ///
+    /// A checkpoint is read on another thread, and so perhaps before the present block is committed.
+    fn overwritten_since(&self, pin: &Pin, chunk: usize) -> Vec<(Slot, R)> {
+        let pinned = self.pinned(pin);
+        let slots = chunk_slots(chunk, pinned.len);
+        let unsaved = self.current.entries().filter(|(slot, _)| slots.contains(&(*slot as usize)));
+        let unsaved = unsaved.map(|(slot, row)| (slot, row.clone()));
+        unsaved.chain(pinned.overwritten(chunk).iter().cloned()).collect()
+    }
 }
 
 /// The slots of one chunk of a table of `len` rows.
@@ -356,11 +367,10 @@ impl<R: Row> AnyTable for Table<R> {
     }
 
     fn copy_chunk(&self, pin: &Pin, chunk: usize) -> Encode {
-        let pinned = self.pinned(pin);
-        let slots = chunk_slots(chunk, pinned.len);
+        let slots = chunk_slots(chunk, self.pinned(pin).len);
         let present = self.rows.get(slots.start..slots.end.min(self.rows.len()));
         let mut rows = present.unwrap_or_default().to_vec();
-        let overwritten = pinned.overwritten(chunk).to_vec();
+        let overwritten = self.overwritten_since(pin, chunk);
         Box::new(move || {
             rows.resize(slots.len(), R::blank());
             for (slot, row) in overwritten {
@@ -378,7 +388,7 @@ impl<R: Row> AnyTable for Table<R> {
         offsets.iter().filter_map(present).for_each(prefetch);
         let rows = offsets.iter().map(|offset| present(offset).map_or_else(R::blank, R::clone));
         let mut rows: Vec<_> = rows.collect();
-        let overwritten = self.pinned(pin).overwritten(chunk).to_vec();
+        let overwritten = self.overwritten_since(pin, chunk);
         Box::new(move || {
             for (slot, row) in overwritten {
                 if let Ok(nth) = offsets.binary_search(&((slot as usize % CHUNK_ROWS) as u16)) {
@@ -404,5 +414,27 @@ impl<R: Row> AnyTable for Table<R> {
         self.index = R::Index::default();
         self.index.fill(&self.rows, R::key, lanes);
         self.current.len = self.rows.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::MemberRow;
+
+    #[test]
+    fn a_checkpoint_does_not_see_a_block_that_is_applied_and_not_yet_committed() {
+        let (mut table, pin) = (Table::default(), Pin::default());
+        let slot = table.push(MemberRow::default());
+        _ = table.commit();
+        table.finalize();
+        table.pin(&pin);
+        let read = |it: &Table<_>| (it.copy_chunk(&pin, 0)(), it.copy_delta(&pin, 0, vec![0])());
+        let pinned = read(&table);
+        for _ in 0..2 {
+            table.edit(slot).holds += 1;
+            assert_eq!(read(&table), pinned);
+            _ = table.commit();
+        }
     }
 }
