@@ -201,3 +201,5 @@ bounded, a refusal of any other member fails the test too.
 | `the_console_shows_data_to_the_operator_alone_and_changes_nothing` reads a request in place of an account, and expects 404 in place of 405 for a POST of a batch. The unit tests of `Slots`, `Meter` and `Listener` pass a share | The admin port now serves [only the three reads that the console makes](hard-bounds.md), and the share became a parameter | The same four keys must get the same answers. New: a gRPC batch in a GET must be refused, and leave no trace in the ledger. The unit tests have the shares that they had | not yet reviewed |
 | The timed simulation's stand-in for the resolver takes one batch at a time, where it charged each when it was queued, and a batch whose caller has gone costs it a batch's time and no lookup. The simulated port can cancel a stream | It must do [what the real resolver now does](contract.md) | No limit, load, time or seed moved, though schedules do. New: a batch may be dropped only if its stream has ended, and some fault seed must drop one | A second engineer: the old stand-in could not notice a caller that left while its batch waited, so it no longer described the resolver. A batch that is still wanted costs what it did, no limit moved, and the port asserts that only an ended stream loses a batch. As strict. |
 | Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | A second engineer: both clients stop listening to a stream when they leave it, so the dropped replies cannot reach an outbox. `owed == 0` demands the action where `is_relied_on` showed only the intent, and the pongs are stricter. One thing is lost: the Python test also showed that a second reply to a batch does no harm, and no unit test there now shows that the driver ignores a cancelled stream. The Rust test still gives an answer twice. |
+| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is now two tests. With an uncertified block of the timeline the disk is refused. With none it starts, but without its boot marker | [The refusal was a guess](lost-majority.md#what-a-fourth-review-found), and locked out honest disks | The files are the same. Either way the snapshot is not served, and the test on real processes is unchanged | Not yet reviewed |
+| `what_a_majority_certified_on_a_bad_release_stands…` makes one more payment if the last block is at a snapshot's height | It failed once there. A replica with a snapshot of its last block replays nothing, so it has no dispute to log | The same demands, on every replica | Not yet reviewed |

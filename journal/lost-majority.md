@@ -70,4 +70,14 @@ history leaves a note of where it went, a backup that fails loses its manifest, 
 **Left as it is.** What was cut off joins the log again once a snapshot reaches one of its blocks, and so after a salvage. If the history ends before the damage, the blocks behind it are named but not kept: the damaged write held their parent, or may have replaced it.
 
 One of those tests later failed once, on a very busy machine. The replica had been stopped before its log held any certificate of the new timeline, so nothing contradicted
-the snapshot that was put back, and it served that balance. A start now also refuses a snapshot from before its timeline that its log has not passed through.
+the snapshot that was put back, and it served that balance. We had a start refuse any snapshot from before its timeline that its log has not passed through.
+
+## What a fourth review found
+
+| Finding | Cause | Now |
+|---|---|---|
+| That refusal locked out honest disks, if they restarted during a recovery. `recover` then lacked a replica | It was a guess. The history runs ahead of the log in every catch-up | A start refuses only if the log holds a block of the new timeline at or below that height. Otherwise it gives up its boot marker, so the replica serves nothing until it has matched its peers' certificates |
+| An invoice was paid twice, although the member followed the advice | The kept log held an attempt that a deposed leader had ordered. The lost majority had refused that payment, and the member had replaced it | The advice is to look up every number first, the refused ones too |
+
+For the second we also weighed dropping the best log's uncertified tail. Nothing would then settle by itself. But that tail is nearly always payments that were acknowledged,
+and `recover` would throw them away to spare members a lookup. No disk that is left knows of the refusal, so the ledger cannot prevent this: only the member's own record can.

@@ -67,7 +67,9 @@ pub fn boot<D: Disk>(
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     let archived = reader.header(reader.newest()).ok();
-    require_one_timeline(&contents, &store, archived.as_ref())?;
+    if may_have_been_left_out(&contents, &store, archived.as_ref())? {
+        log.forget_marker()?;
+    }
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -173,29 +175,34 @@ fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fat
 }
 
 /// Files that were put back after `kestrel recover` may hold other final blocks than the log does.
-fn require_one_timeline<D: Disk>(
+/// Where the log shows that, the disk is refused.
+///
+/// Until it has a block of its timeline, the log cannot show it. Files that go further may then be
+/// honest too, as after a crash in a catch-up. Only the peers can tell, so the boot marker is no proof.
+fn may_have_been_left_out<D: Disk>(
     log: &LogContents,
     store: &SnapshotStore<D>,
     archived: Option<&Header>,
-) -> Result<(), Fatal> {
-    let mut headers = store.kept().map(|file| file.summary().anchor.header()).chain(archived);
-    // The log may not hold a block of its timeline yet. Whatever that inherits, it has passed through.
+) -> Result<bool, Fatal> {
     let first_term = log.timeline.first_term;
-    let has_begun = archived.filter(|it| it.term >= first_term).map(|it| it.height);
-    let is_left_out = |it: &Header| {
-        it.term < first_term
-            && has_begun < Some(it.height)
-            && log.after(it.id()).is_none()
-            && !begins_above(log, it.height)
-    };
-    headers.find(|it| log.contradicts(it.id()) || is_left_out(it)).map_or(Ok(()), |header| {
-        Err(Fatal::Unusable(format!(
-            "a snapshot or the history holds another block at height {} than its log leads to, as \
-             files do that were left out of a `kestrel recover`. Take out the files that were put \
-             back. Or, if the other replicas settle transfers, rename the whole directory",
-            header.height
-        )))
-    })
+    let first_own = log.blocks.iter().map(|it| it.block.id).find(|it| it.term >= first_term);
+    let mut is_in_doubt = false;
+    for header in store.kept().map(|file| file.summary().anchor.header()).chain(archived) {
+        let is_unreached = header.term < first_term
+            && log.after(header.id()).is_none()
+            && !begins_above(log, header.height);
+        let is_overtaken = is_unreached && first_own.is_some_and(|it| it.height <= header.height);
+        if is_overtaken || log.contradicts(header.id()) {
+            return Err(Fatal::Unusable(format!(
+                "a snapshot or the history holds another block at height {} than its log leads to, \
+                 as files do that were left out of a `kestrel recover`. Take out the files that were \
+                 put back. Or, if the other replicas settle transfers, rename the whole directory",
+                header.height
+            )));
+        }
+        is_in_doubt |= is_unreached;
+    }
+    Ok(is_in_doubt)
 }
 
 /// Whether the log needs a later state than the one at this height.

@@ -122,9 +122,11 @@ fn aftermath(height: Height) -> String {
     format!(
         "The cluster serves again, and has kept all up to height {height}. First do again whatever \
          you did after that: revoke, freeze, suspend and retire. Then tell every member that height. \
-         What had settled above it, or had no answer, must be sent again under the same number. What \
-         was refused must not be, if it has since been replaced: both could be paid. A receipt, read \
-         token or feed cursor above that height is void."
+         Every answer above it is void, and some of those requests may now have another outcome. So a \
+         member must first look up each of them, also those that were refused or retired. It then \
+         sends again, under the same number, each payment that has not settled under any. If it had \
+         replaced a request that has now settled, it must not send the replacement, or both are paid. \
+         A receipt, read token or feed cursor above that height is void."
     )
 }
 

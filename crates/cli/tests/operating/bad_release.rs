@@ -107,7 +107,11 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
     for (count, is_loaded) in [(4, true), (7, true), (7, false)] {
         let (cluster, bad, program) = with_latent_fault(count).await?;
         let first = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-        let paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
+        let mut paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
+        // A snapshot of the very last block would leave nothing to replay, and so to dispute.
+        while cluster.serving(bad[0]).await?.replica.ordered.0 % 20 == 0 {
+            paid += super::lost_majority_mishaps::pay_singly(&cluster, 1, 1).await?;
+        }
         let certified = client(&cluster)?.header(Some(first)).await?.0;
         for id in cluster.ids().skip(count) {
             assert_eq!(cluster.exited(id).await?.code(), Some(65));
