@@ -13,6 +13,7 @@ mod dev;
 mod disputes;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
 #[cfg(target_os = "linux")]

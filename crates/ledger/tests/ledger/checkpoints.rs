@@ -1,10 +1,13 @@
 //! Checkpoints hold still, and restoring takes nothing on trust.
 
-use kestrel_ledger::{Manifest, Options, Restore, RestoreError};
-use kestrel_model::Shape;
-use kestrel_types::{ClusterId, Digest, Height, codec};
+use std::{collections::VecDeque, sync::mpsc};
 
-use crate::{SMALL, begin_restore, chunks, extend, next_blocks, restore, start};
+use kestrel_ledger::{Checkpoint, Manifest, Options, QueuedBlock, Restore, RestoreError};
+use kestrel_model::Shape;
+use kestrel_types::{AccountId, ClusterId, Digest, Height, RulesSet, codec};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{SMALL, begin_restore, chunks, extend, next_blocks, proofs::certify, restore, start};
 
 /// Three chunks of accounts, the last one short.
 const WIDE: Shape = Shape { accounts: 40_000, batches_max: 300, others_share: 0.1 };
@@ -151,4 +154,72 @@ fn a_new_cluster_starts_from_the_final_state_alone() {
     block.id.height = Height(12);
     let again = &new.execute(&[block])[0];
     assert_eq!((again.header.cluster, again.header.state), (cluster, executed[10].header.state));
+}
+
+/// As a replica does, but with no pause: one thread reads each checkpoint as deltas, and releases
+/// its chunks, while blocks stream through the stages, are undone, redone, made final and proved.
+#[test]
+fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
+    let seeds = std::env::var("KESTREL_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let shape = [SMALL, Shape { accounts: 16_370, ..WIDE }, crate::LARGE][seed as usize % 3];
+        let (mut traffic, mut ledger, _) = start(seed, shape, 2 + seed as usize % 4);
+        let (mut plain, mut dice) = (start(seed, shape, 1).1, StdRng::seed_from_u64(seed));
+        let (sender, checkpoints) = mpsc::channel();
+        let reader = std::thread::spawn(move || read_as_deltas(checkpoints));
+        for _ in 0..60 {
+            let blocks = next_blocks(&mut traffic, &plain, dice.random_range(1..=4));
+            let executed = plain.execute(&blocks);
+            let is_redone = ledger.tip() == *ledger.final_header() && dice.random_bool(0.5);
+            if ledger.checkpoints() == 0 {
+                sender.send(ledger.checkpoint()).unwrap();
+            }
+            if is_redone {
+                let states = Vec::from_iter(executed.iter().map(|it| it.header.state));
+                ledger.redo(&blocks, &states[..states.len() - 1], RulesSet::KNOWN).unwrap();
+                plain.finalize(plain.tip().height);
+                continue;
+            }
+            let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
+            while let Some(block) = queue.pop_front() {
+                ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, drop).unwrap();
+            }
+            let height = dice.random_range(plain.final_header().height.0..=plain.tip().height.0);
+            let is_undone = dice.random_bool(0.3);
+            let proofs = [&mut ledger, &mut plain].map(|it| {
+                if is_undone {
+                    it.rollback(Height(height))
+                } else {
+                    it.finalize(Height(height))
+                }
+                it.final_state().prove_balance(AccountId(1), &certify(*it.final_header()))
+            });
+            assert!(proofs[0] == proofs[1], "seed {seed}");
+        }
+        drop(sender);
+        assert!(reader.join().is_ok(), "seed {seed}");
+        assert_eq!(ledger.tip(), plain.tip(), "seed {seed}");
+    }
+}
+
+/// Reads each chunk many times, so that some read falls between any two steps of a block.
+fn read_as_deltas(checkpoints: mpsc::Receiver<Checkpoint>) {
+    let mut saved: Vec<(Height, Manifest, Vec<Vec<u8>>)> = Vec::new();
+    for mut checkpoint in checkpoints {
+        let (mut restore, mut whole) = (begin_restore(&checkpoint, 1), Vec::new());
+        for index in 0..checkpoint.manifest().chunks() {
+            let chunk = checkpoint.chunk(index);
+            (0..20).for_each(|_| assert!(checkpoint.chunk(index) == chunk));
+            let layered = saved.iter().nth_back(1).and_then(|(since, manifest, earlier)| {
+                let delta = checkpoint.delta(index, *since, manifest)?;
+                let earlier = earlier[delta.earlier_index()].clone();
+                Some([earlier, checkpoint.encode_delta(delta)].concat())
+            });
+            restore.add(index, layered.as_ref().unwrap_or(&chunk)).unwrap();
+            checkpoint.release(index + 1);
+            whole.push(chunk);
+        }
+        restore.finish().unwrap();
+        saved.push((checkpoint.header().height, checkpoint.manifest().clone(), whole));
+    }
 }

@@ -1,0 +1,144 @@
+//! Files of a disk that was left out of `kestrel recover` are put back on one replica. The guide says
+//! that a replica which finds them exits with 78.
+
+use ed25519_dalek::Signer;
+use futures_util::future::join_all;
+use kestrel_api::pb::{RecoverRequest, RecoverResponse};
+use kestrel_client::recover_replica;
+use kestrel_server::Config;
+use kestrel_types::{Incarnation, RecoveryOrder, Seq};
+
+use super::{
+    lost_majority::{lose_disks, recover_as_advised},
+    lost_majority_mishaps::{outgrow_the_log, pay_singly, received_if_served},
+    *,
+};
+
+const FIRST: ReplicaId = ReplicaId(0);
+/// Many times what a start, a fetch and an election take on loopback.
+const SETTLING: Duration = Duration::from_secs(2);
+const RESTARTS: usize = 24;
+
+/// The minority misses 300 payments of 1,000, and the cluster goes on from its disks. The first
+/// replica keeps its old disk as `data.lost`. Returns all that the payee has in the new timeline.
+async fn recovered(replicas: usize) -> Result<(Cluster, i64)> {
+    let spec = spec(replicas).set("storage.snapshot_interval_blocks=100");
+    let cluster = Cluster::launch(spec).await?;
+    let ids = Vec::from_iter(cluster.ids());
+    let (lost, survivors) = ids.split_at(replicas / 2 + 1);
+    let paid = pay_singly(&cluster, 10, 1).await?;
+    for &id in survivors {
+        assert_eq!(received(&cluster, id).await?, paid);
+        cluster.terminate(id).await?;
+    }
+    _ = client(&cluster)?.submit(77, Seq(1), one_cent()).await?;
+    pay_singly(&cluster, 300, 1000).await?;
+    lost.iter().for_each(|id| cluster.kill(*id));
+    lose_disks(&cluster, lost).await?;
+    recover_as_advised(&cluster).await?;
+    let paid = paid + pay_singly(&cluster, 5, 7).await?;
+    cluster.whole().await?;
+    Ok((cluster, paid))
+}
+
+async fn order(cluster: &Cluster, order: RecoveryOrder) -> Result<RecoverResponse> {
+    let settings = cluster.replica_dir(FIRST).join("replica.toml");
+    let key = Config::load(&settings, &[])?.read_signing_key()?;
+    let request = RecoverRequest {
+        incarnations: order.incarnations.iter().map(|it| it.0).collect(),
+        timeline: Some(order.timeline.into()),
+        signature: key.sign(&order.message(cluster.profile().cluster)).to_bytes().into(),
+    };
+    Ok(recover_replica(cluster.profile(), None, FIRST, request).await?)
+}
+
+/// Leaves the first replica as one that was stopped while it was being rebuilt: it has entered the
+/// cluster's timeline, and has no block of it yet. An order stands in for a peer's heartbeat.
+async fn stop_during_a_rebuild(cluster: &Cluster) -> Result<()> {
+    let inspect = || order(cluster, RecoveryOrder::default());
+    let timeline = inspect().await?.timeline.unwrap_or_default().into();
+    cluster.wipe(FIRST)?;
+    cluster.network().partition(&[FIRST]);
+    cluster.start(FIRST)?;
+    cluster.status_until(FIRST, |_| true).await?;
+    let incarnations = vec![Incarnation(inspect().await?.incarnation); cluster.ids().count()];
+    order(cluster, RecoveryOrder { timeline, incarnations }).await?;
+    sleep(Duration::from_secs(1)).await;
+    cluster.terminate(FIRST).await?;
+    cluster.network().heal();
+    Ok(())
+}
+
+/// Starts the first replica, restarts the others in turn, and demands every payment of them. It
+/// matters which peer a replica hears first as it starts, so this goes round several times.
+async fn assert_it_does_not_spread(cluster: &Cluster, paid: i64) -> Result<()> {
+    cluster.start(FIRST)?;
+    sleep(SETTLING).await;
+    let others = Vec::from_iter(cluster.ids().skip(1));
+    for &id in others.iter().cycle().take(RESTARTS) {
+        cluster.kill(id);
+        cluster.start(id)?;
+        sleep(SETTLING).await;
+    }
+    let served = join_all(others.iter().map(|id| received_if_served(cluster, *id))).await;
+    let advice = |command| kestrel(&cluster.dir(), command).map(|output| text(&output));
+    ensure!(
+        served.iter().all(|it| *it == Some(paid)),
+        "the others serve {served:?} of {paid}:\n{}\n{}\n{}",
+        advice("status --dir .")?,
+        advice("recover --dir .")?,
+        advice("backup --out copy --profile cluster.toml")?
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_left_out_snapshot_on_one_replica_does_not_replace_the_ledger_of_the_others() -> Result<()>
+{
+    let (cluster, paid) = recovered(7).await?;
+    stop_during_a_rebuild(&cluster).await?;
+    sh(&cluster.replica_dir(FIRST), "cp data.lost/snapshot-* data")?;
+    assert_it_does_not_spread(&cluster, paid).await
+}
+
+/// The log of the old disk is damaged, so the start takes its timeline from the file that the new one left.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_left_out_disk_that_is_copied_back_does_not_replace_the_ledger() -> Result<()> {
+    let (cluster, paid) = recovered(3).await?;
+    cluster.terminate(FIRST).await?;
+    let damage = "printf damage | dd of=$(ls log-* | head -1) bs=1 seek=2000 conv=notrunc";
+    sh(&cluster.replica_dir(FIRST).join("data.lost"), damage)?;
+    sh(&cluster.replica_dir(FIRST), "cp -a data.lost/. data")?;
+    assert_it_does_not_spread(&cluster, paid).await
+}
+
+/// The log no longer reaches back to the heights at which the two timelines differ.
+#[tokio::test(flavor = "multi_thread")]
+async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()> {
+    let (cluster, _) = recovered(3).await?;
+    let too_much = || Operation::Transfer(Transfer::new(PAYEE, PAYER, Amount(1 << 39)));
+    let refused = client(&cluster)?.submit(77, Seq(1), too_much()).await?;
+    assert!(matches!(refused.outcome, Outcome::Refused(_)));
+    pay_singly(&cluster, 300, 7).await?;
+    outgrow_the_log(&cluster).await?;
+    cluster.terminate(FIRST).await?;
+    sh(&cluster.replica_dir(FIRST), "cp data.lost/history-*.blocks data")?;
+    cluster.start(FIRST)?;
+    sleep(SETTLING).await;
+    if cluster.crashed(FIRST).is_some() {
+        return Ok(());
+    }
+    cluster.whole().await?;
+    let account = async |id| {
+        let replica = client(&cluster)?.pinned(id);
+        let period = Period { limit: Some(300), ..Period::default() };
+        let page = replica.statement(PAYEE, period, Freshness::Linearizable).await?.value;
+        let found = replica.status(77, Seq(1), Freshness::Linearizable).await?;
+        let sum = page.entries.iter().map(|entry| entry.change.0).sum::<i64>();
+        anyhow::Ok((sum, found.map(|it| it.decision.outcome)))
+    };
+    let told = (account(FIRST).await?, account(ReplicaId(2)).await?);
+    let status = text(&kestrel(&cluster.dir(), "status --dir .")?);
+    ensure!(told.0 == told.1, "a statement's sum and one outcome are {told:?}:\n{status}");
+    Ok(())
+}
