@@ -198,8 +198,8 @@ bounded, a refusal of any other member fails the test too.
 | `a_repeat_gets_the_first_outcome_or_says_why_not` tells the archive that no peer keeps more before it expects `too old` | A replica that has heard no peer must not say it | Two cases were added: a peer keeps one block more, and no peer was heard. The first form wrongly took the oldest block to be 70, which the tick drops; it now reads it | A second engineer: the old case demanded `too old` of a replica that had heard no peer, which is the defect. That answer is still demanded, and the two new cases pin the boundary to one block. Reading the floor from the archive hides nothing, since a floor that had not risen would fail the first case. Stricter. |
 | In a third of the simulator's seeds with a retention, only some replicas have it. Heartbeats and workers carry floors, so schedules move. A read may fail as "kept elsewhere", and `too old` may name a height below the replica's own floor | All replicas had the same retention, and one floor excused `too old` | `too old` needs all that it did, and a majority too. "Kept elsewhere" needs a block below the floor, and counts as given up where "expired" did. Both must be exact once all is healed | A second engineer: the old oracle excused the defect. The bound for `too old` is never above the old one, and the demand after healing is new and exact. Two things are looser, and need to be: the height that `too old` names is exact only against that bound, and before healing any block below the floor may be "kept elsewhere". The draw has its own dice. As strict. |
 | The timed scenarios' large machines cost what the real ledger does. The controller's unit tests follow its new rules, and `a_slowdown_holds_back…` expects each block to be reported by itself | A linear cost [hid the regression](streaming-executor.md) | No scenario's limit changed. A block of 120 now costs 0.6 ms where it cost 0.26, and one of 10,000 costs 8.8 where it cost 5.2 | A second engineer: the old costs were wrong, and no scenario's limit moved. The new ones are dearer in total, but two fifths of a large block now run on another thread, so above some 11,000 transfers the applying thread pays less than it did. The slowdown test demands one more step. The controller's tests pin the new constants as exactly, but this row omits two changes: the straggler that is not waited for went from 850,000 to 750,000 a second, since the rule went from 90% to 80%, and the demand that a trip includes a sync went with its field. `a_flood_does_not_fill_the_disks_of_a_majority` covers a disk's bandwidth, and not the time of its syncs. |
-| `the_console_shows_data_to_the_operator_alone_and_changes_nothing` reads a request in place of an account, and expects 404 in place of 405 for a POST of a batch. The unit tests of `Slots`, `Meter` and `Listener` pass a share | The admin port now serves [only the three reads that the console makes](hard-bounds.md), and the share became a parameter | The same four keys must get the same answers. New: a gRPC batch in a GET must be refused, and leave no trace in the ledger. The unit tests have the shares that they had | not yet reviewed |
+| `the_console_shows_data_to_the_operator_alone_and_changes_nothing` reads a request in place of an account, and expects 404 in place of 405 for a POST of a batch. The unit tests of `Slots`, `Meter` and `Listener` pass a share | The admin port now serves [only the three reads that the console makes](hard-bounds.md), and the share became a parameter | The same four keys must get the same answers. New: a gRPC batch in a GET must be refused, and leave no trace in the ledger. The unit tests have the shares that they had | A second engineer: the old test demanded that the admin port serve accounts, which was part of the defect. The same four keys get the same answers, the POST is still refused, and the GET with a batch is new. The shares of `Slots` are what the old formula gave. That of `Meter` went from 1 to 4 and that of `Listener` is 0, as it was for no strangers. As strict, though nothing demands that an account is now refused there. |
 | The timed simulation's stand-in for the resolver takes one batch at a time, where it charged each when it was queued, and a batch whose caller has gone costs it a batch's time and no lookup. The simulated port can cancel a stream | It must do [what the real resolver now does](contract.md) | No limit, load, time or seed moved, though schedules do. New: a batch may be dropped only if its stream has ended, and some fault seed must drop one | A second engineer: the old stand-in could not notice a caller that left while its batch waited, so it no longer described the resolver. A batch that is still wanted costs what it did, no limit moved, and the port asserts that only an ended stream loses a batch. As strict. |
 | Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | A second engineer: both clients stop listening to a stream when they leave it, so the dropped replies cannot reach an outbox. `owed == 0` demands the action where `is_relied_on` showed only the intent, and the pongs are stricter. One thing is lost: the Python test also showed that a second reply to a batch does no harm, and no unit test there now shows that the driver ignores a cancelled stream. The Rust test still gives an answer twice. |
-| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is now two tests. With an uncertified block of the timeline the disk is refused. With none it starts, but without its boot marker | [The refusal was a guess](lost-majority.md#what-a-fourth-review-found), and locked out honest disks | The files are the same. Either way the snapshot is not served, and the test on real processes is unchanged | Not yet reviewed |
-| `what_a_majority_certified_on_a_bad_release_stands…` makes one more payment if the last block is at a snapshot's height | It failed once there. A replica with a snapshot of its last block replays nothing, so it has no dispute to log | The same demands, on every replica | Not yet reviewed |
+| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is now two tests. With an uncertified block of the timeline the disk is refused. With none it starts, but without its boot marker | [The refusal was a guess](lost-majority.md#what-a-fourth-review-found), and locked out honest disks | The files are the same. Either way the snapshot is not served, and the test on real processes is unchanged | A second engineer: **not as strict, and the old test was right about this disk.** The rule was wrong for honest disks, but these files are not honest. The new test shows only that the replica's marker is dropped. The snapshot *is* served, to peers, which install it over their own logs: [two tests of `left_out::`](fifth-recovery-review.md) pass with the old `boot.rs` and fail with the new. If the disk may start, a test must demand that no peer takes its state. |
+| `what_a_majority_certified_on_a_bad_release_stands…` makes one more payment if the last block is at a snapshot's height | It failed once there. A replica with a snapshot of its last block replays nothing, so it has no dispute to log | The same demands, on every replica | A second engineer: the old test was wrong, since such a replica has nothing to dispute, and no demand was dropped. **But the new loop does not avoid the case.** The status that it reads is a payment behind: in four runs of four the last block was one higher than it saw. When it saw 19 modulo 20, the test failed as before, both times. It should take the height from the last payment's answer. No test says what a rollback does with a snapshot of the last block. |

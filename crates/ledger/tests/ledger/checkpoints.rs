@@ -160,8 +160,7 @@ fn a_new_cluster_starts_from_the_final_state_alone() {
 /// its chunks, while blocks stream through the stages, are undone, redone, made final and proved.
 #[test]
 fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
-    let seeds = std::env::var("KESTREL_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in 0..6 {
         let shape = [SMALL, Shape { accounts: 16_370, ..WIDE }, crate::LARGE][seed as usize % 3];
         let (mut traffic, mut ledger, _) = start(seed, shape, 2 + seed as usize % 4);
         let (mut plain, mut dice) = (start(seed, shape, 1).1, StdRng::seed_from_u64(seed));
