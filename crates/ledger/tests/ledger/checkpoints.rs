@@ -164,39 +164,42 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
         let shape = [SMALL, Shape { accounts: 16_370, ..WIDE }, crate::LARGE][seed as usize % 3];
         let (mut traffic, mut ledger, _) = start(seed, shape, 2 + seed as usize % 4);
         let (mut plain, mut dice) = (start(seed, shape, 1).1, StdRng::seed_from_u64(seed));
-        let (sender, checkpoints) = mpsc::channel();
-        let reader = std::thread::spawn(move || read_as_deltas(checkpoints));
-        for _ in 0..60 {
-            let blocks = next_blocks(&mut traffic, &plain, dice.random_range(1..=4));
-            let executed = plain.execute(&blocks);
-            let is_redone = ledger.tip() == *ledger.final_header() && dice.random_bool(0.5);
-            if ledger.checkpoints() == 0 {
-                sender.send(ledger.checkpoint()).unwrap();
-            }
-            if is_redone {
-                let states = Vec::from_iter(executed.iter().map(|it| it.header.state));
-                ledger.redo(&blocks, &states[..states.len() - 1], RulesSet::KNOWN).unwrap();
-                plain.finalize(plain.tip().height);
-                continue;
-            }
-            let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
-            while let Some(block) = queue.pop_front() {
-                ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, drop).unwrap();
-            }
-            let height = dice.random_range(plain.final_header().height.0..=plain.tip().height.0);
-            let is_undone = dice.random_bool(0.3);
-            let proofs = [&mut ledger, &mut plain].map(|it| {
-                if is_undone {
-                    it.rollback(Height(height))
-                } else {
-                    it.finalize(Height(height))
+        std::thread::scope(|scope| {
+            let (sender, checkpoints) = mpsc::channel();
+            let reader = scope.spawn(move || read_as_deltas(checkpoints));
+            for _ in 0..60 {
+                let blocks = next_blocks(&mut traffic, &plain, dice.random_range(1..=4));
+                let executed = plain.execute(&blocks);
+                let is_redone = ledger.tip() == *ledger.final_header() && dice.random_bool(0.5);
+                if ledger.checkpoints() == 0 {
+                    sender.send(ledger.checkpoint()).unwrap();
                 }
-                it.final_state().prove_balance(AccountId(1), &certify(*it.final_header()))
-            });
-            assert!(proofs[0] == proofs[1], "seed {seed}");
-        }
-        drop(sender);
-        assert!(reader.join().is_ok(), "seed {seed}");
+                if is_redone {
+                    let states = Vec::from_iter(executed.iter().map(|it| it.header.state));
+                    ledger.redo(&blocks, &states[..states.len() - 1], RulesSet::KNOWN).unwrap();
+                    plain.finalize(plain.tip().height);
+                    continue;
+                }
+                let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
+                while let Some(block) = queue.pop_front() {
+                    ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, drop).unwrap();
+                }
+                let height =
+                    dice.random_range(plain.final_header().height.0..=plain.tip().height.0);
+                let is_undone = dice.random_bool(0.3);
+                let proofs = [&mut ledger, &mut plain].map(|it| {
+                    if is_undone {
+                        it.rollback(Height(height))
+                    } else {
+                        it.finalize(Height(height))
+                    }
+                    it.final_state().prove_balance(AccountId(1), &certify(*it.final_header()))
+                });
+                assert!(proofs[0] == proofs[1], "seed {seed}");
+            }
+            drop(sender);
+            assert!(reader.join().is_ok(), "seed {seed}");
+        });
         assert_eq!(ledger.tip(), plain.tip(), "seed {seed}");
     }
 }
