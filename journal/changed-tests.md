@@ -203,3 +203,6 @@ bounded, a refusal of any other member fails the test too.
 | Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | A second engineer: both clients stop listening to a stream when they leave it, so the dropped replies cannot reach an outbox. `owed == 0` demands the action where `is_relied_on` showed only the intent, and the pongs are stricter. One thing is lost: the Python test also showed that a second reply to a batch does no harm, and no unit test there now shows that the driver ignores a cancelled stream. The Rust test still gives an answer twice. |
 | `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is now two tests. With an uncertified block of the timeline the disk is refused. With none it starts, but without its boot marker | [The refusal was a guess](lost-majority.md#what-a-fourth-review-found), and locked out honest disks | The files are the same. Either way the snapshot is not served, and the test on real processes is unchanged | A second engineer: **not as strict, and the old test was right about this disk.** The rule was wrong for honest disks, but these files are not honest. The new test shows only that the replica's marker is dropped. The snapshot *is* served, to peers, which install it over their own logs: [two tests of `left_out::`](fifth-recovery-review.md) pass with the old `boot.rs` and fail with the new. If the disk may start, a test must demand that no peer takes its state. |
 | `what_a_majority_certified_on_a_bad_release_stands…` makes one more payment if the last block is at a snapshot's height | It failed once there. A replica with a snapshot of its last block replays nothing, so it has no dispute to log | The same demands, on every replica | A second engineer: the old test was wrong, since such a replica has nothing to dispute, and no demand was dropped. **But the new loop does not avoid the case.** The status that it reads is a payment behind: in four runs of four the last block was one higher than it saw. When it saw 19 modulo 20, the test failed as before, both times. It should take the height from the last payment's answer. No test says what a rollback does with a snapshot of the last block. |
+| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is one test again, as before it was split. Timelines that tests make by hand say how far they inherit | The review above was right, and [a timeline now says where it branched](lost-majority.md#what-a-fifth-review-found) | The old files and the old demand. One case is new: an order that a log has outgrown is ignored | Not yet reviewed |
+| `what_a_majority_certified_on_a_bad_release_stands…` takes the last height from a payment's answer | The review above found the status a block behind | The same demands | Not yet reviewed |
+| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` slows syncs by 200 ms and not 1 s, and kills once the history has 1 MiB | Its author changed it before there was a fix, to make it fail more often: it is a race | It failed 3 runs of 5 on the code that it was written against | Not yet reviewed |

@@ -76,8 +76,20 @@ the snapshot that was put back, and it served that balance. We had a start refus
 
 | Finding | Cause | Now |
 |---|---|---|
-| That refusal locked out honest disks, if they restarted during a recovery. `recover` then lacked a replica | It was a guess. The history runs ahead of the log in every catch-up | A start refuses only if the log holds a block of the new timeline at or below that height. Otherwise it gives up its boot marker, so the replica serves nothing until it has matched its peers' certificates |
+| That refusal locked out honest disks, if they restarted during a recovery. `recover` then lacked a replica | It was a guess. The history runs ahead of the log in every catch-up | See the next section |
 | An invoice was paid twice, although the member followed the advice | The kept log held an attempt that a deposed leader had ordered. The lost majority had refused that payment, and the member had replaced it | The advice is to look up every number first, the refused ones too |
 
 For the second we also weighed dropping the best log's uncertified tail. Nothing would then settle by itself. But that tail is nearly always payments that were acknowledged,
 and `recover` would throw them away to spare members a lookup. No disk that is left knows of the refusal, so the ledger cannot prevent this: only the member's own record can.
+
+
+## What a fifth review found
+
+Our answer to that lockout was to let a doubtful disk start, without its boot marker. It then served no member, and we thought that enough. But it offered its snapshot to its peers, and
+[they installed it](fifth-recovery-review.md): one stray file replaced the whole cluster's ledger. That is far worse than the lockout.
+
+Both attempts guessed, because a disk did not know where its timeline had branched. Now the timeline says how high an inherited block can be: the highest on any disk that `recover` was shown.
+A block of an earlier term above that is from a disk that was left out, wherever it is found, and an honest disk never holds one. A replica whose log has grown past that height ignores the order.
+
+**Left as it is.** Left-out blocks at or below that height are found only while the log still reaches them. They exist only if the kept log had an uncertified tail which the lost majority had replaced, or
+after a second recovery. Such history, if it is copied back by hand, would be served by that one replica. It cannot spread, since every replica is final above it.

@@ -84,13 +84,13 @@ impl TryFrom<pb::Finality> for Finality {
 }
 
 impl From<Timeline> for pb::Timeline {
-    fn from(Timeline { first_term, id, parent }: Timeline) -> Self {
-        Self { first_term: first_term.0, id, parent }
+    fn from(Timeline { first_term, id, parent, inherited_max }: Timeline) -> Self {
+        Self { first_term: first_term.0, id, parent, inherited_max: inherited_max.0 }
     }
 }
 
 impl From<pb::Timeline> for Timeline {
-    fn from(pb::Timeline { first_term, id, parent }: pb::Timeline) -> Self {
-        Self { first_term: Term(first_term), id, parent }
+    fn from(pb::Timeline { first_term, id, parent, inherited_max }: pb::Timeline) -> Self {
+        Self { first_term: Term(first_term), id, parent, inherited_max: Height(inherited_max) }
     }
 }

@@ -67,9 +67,7 @@ pub fn boot<D: Disk>(
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     let archived = reader.header(reader.newest()).ok();
-    if may_have_been_left_out(&contents, &store, archived.as_ref())? {
-        log.forget_marker()?;
-    }
+    require_one_timeline(&contents, &store, &reader)?;
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -174,35 +172,26 @@ fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fat
     Err(Fatal::Unusable(format!("{what} belongs to cluster {cluster}. {FOREIGN_DATA}")))
 }
 
-/// Files that were put back after `kestrel recover` may hold other final blocks than the log does.
-/// Where the log shows that, the disk is refused.
-///
-/// Until it has a block of its timeline, the log cannot show it. Files that go further may then be
-/// honest too, as after a crash in a catch-up. Only the peers can tell, so the boot marker is no proof.
-fn may_have_been_left_out<D: Disk>(
+/// Files that were put back after `kestrel recover` may hold other final blocks than this timeline's.
+/// In the history those would show right above the inherited blocks, or after a gap.
+fn require_one_timeline<D: Disk>(
     log: &LogContents,
     store: &SnapshotStore<D>,
-    archived: Option<&Header>,
-) -> Result<bool, Fatal> {
-    let first_term = log.timeline.first_term;
-    let first_own = log.blocks.iter().map(|it| it.block.id).find(|it| it.term >= first_term);
-    let mut is_in_doubt = false;
-    for header in store.kept().map(|file| file.summary().anchor.header()).chain(archived) {
-        let is_unreached = header.term < first_term
-            && log.after(header.id()).is_none()
-            && !begins_above(log, header.height);
-        let is_overtaken = is_unreached && first_own.is_some_and(|it| it.height <= header.height);
-        if is_overtaken || log.contradicts(header.id()) {
-            return Err(Fatal::Unusable(format!(
-                "a snapshot or the history holds another block at height {} than its log leads to, \
-                 as files do that were left out of a `kestrel recover`. Take out the files that were \
-                 put back. Or, if the other replicas settle transfers, rename the whole directory",
-                header.height
-            )));
-        }
-        is_in_doubt |= is_unreached;
-    }
-    Ok(is_in_doubt)
+    history: &HistoryReader<D>,
+) -> Result<(), Fatal> {
+    let after_gaps = history.gaps().into_iter().map(|gap| gap.end().next());
+    let heights = after_gaps.chain([log.timeline.inherited_max.next(), history.newest()]);
+    let archived = heights.filter_map(|height| history.header(height).ok());
+    let saved = store.kept().map(|file| *file.summary().anchor.header());
+    let mut blocks = saved.chain(archived).map(|header| header.id());
+    blocks.find(|it| log.timeline.excludes(*it) || log.contradicts(*it)).map_or(Ok(()), |block| {
+        Err(Fatal::Unusable(format!(
+            "a snapshot or the history holds another block at height {} than its log leads to, as \
+             files do that were left out of a `kestrel recover`. Take out the files that were put \
+             back. Or, if the other replicas settle transfers, rename the whole directory",
+            block.height
+        )))
+    })
 }
 
 /// Whether the log needs a later state than the one at this height.

@@ -6,7 +6,8 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockId, Certificate, ClusterId, Header, Incarnation, REPLICAS_MAX, ReplicaId, Term,
+    Block, BlockId, Certificate, ClusterId, Header, Height, Incarnation, REPLICAS_MAX, ReplicaId,
+    Term,
 };
 
 /// Raft's hard state: what a replica has promised in elections.
@@ -61,6 +62,15 @@ pub struct Timeline {
     pub id: u64,
     /// The id of the timeline in which the last inherited block was made.
     pub parent: u64,
+    /// No inherited block is higher: no disk that began the timeline went further.
+    pub inherited_max: Height,
+}
+
+impl Timeline {
+    /// Whether this block can only be from a disk that was left out.
+    pub fn excludes(&self, block: BlockId) -> bool {
+        block.term < self.first_term && block.height > self.inherited_max
+    }
 }
 
 /// The operator's order to go on in a timeline, without whatever these disks lack.

@@ -70,7 +70,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 "these disks are final up to height {height}, and not {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
-            let timeline = Timeline { first_term, id: rand::random(), parent };
+            let inherited_max = disks.iter().map(Disk::height).max().unwrap_or_default();
+            let timeline = Timeline { first_term, id: rand::random(), parent, inherited_max };
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
             aftermath(height)
@@ -216,10 +217,13 @@ impl Replicas {
             if entered().count() == disks.len() && serving >= quorum(disks.len()) {
                 return Ok(());
             }
-            // A replica that has started again may be on another disk than the one that was shown.
+            // A replica that has started again may be on another disk than the one that was shown. One
+            // whose log has grown since then refuses the order.
             let mut lives = answers.iter().zip(&order.incarnations);
-            let is_void =
-                lives.any(|(now, then)| now.as_ref().is_ok_and(|it| it.incarnation != *then));
+            let is_void = lives.any(|(now, then)| {
+                now.as_ref()
+                    .is_ok_and(|it| it.incarnation != *then || timeline.excludes(it.log_end))
+            });
             if is_void || Instant::now() >= deadline {
                 bail!(
                     "the cluster does not serve yet, and {} of {} replicas have been told. See \

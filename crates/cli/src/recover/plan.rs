@@ -32,9 +32,14 @@ pub(super) struct Disk {
 }
 
 impl Disk {
+    /// The highest block anywhere on it.
+    pub(super) fn height(&self) -> Height {
+        self.log_end.height.max(self.stranded.unwrap_or_default().height)
+    }
+
     /// The id of the timeline in which its last block was made.
     fn written_in(&self) -> u64 {
-        let Timeline { first_term, id, parent } = self.timeline;
+        let Timeline { first_term, id, parent, .. } = self.timeline;
         if self.log_end.term >= first_term { id } else { parent }
     }
 
@@ -112,8 +117,10 @@ impl Plan {
 mod tests {
     use super::*;
 
-    const SECOND: Timeline = Timeline { first_term: Term(7), id: 1, parent: 0 };
-    const THIRD: Timeline = Timeline { first_term: Term(9), id: 2, parent: 1 };
+    const SECOND: Timeline =
+        Timeline { first_term: Term(7), id: 1, parent: 0, inherited_max: Height(0) };
+    const THIRD: Timeline =
+        Timeline { first_term: Term(9), id: 2, parent: 1, inherited_max: Height(0) };
 
     /// A word for each disk: the term in which its log ends, and then `w` if it is known to have gone
     /// back, `s` if it also holds a block of term 6 that it cannot reach, `d` if it is in a dispute,

@@ -109,8 +109,11 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
         let first = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
         let mut paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
         // A snapshot of the very last block would leave nothing to replay, and so to dispute.
-        while cluster.serving(bad[0]).await?.replica.ordered.0 % 20 == 0 {
-            paid += super::lost_majority_mishaps::pay_singly(&cluster, 1, 1).await?;
+        let mut last = Some(first).filter(|_| !is_loaded);
+        while last.is_none_or(|height| height.0 % 20 == 0) {
+            let answer = client(&cluster)?.sender().await?.number(one_cent()).send().await?;
+            last = Some(answer.place.height);
+            paid += 1;
         }
         let certified = client(&cluster)?.header(Some(first)).await?.0;
         for id in cluster.ids().skip(count) {

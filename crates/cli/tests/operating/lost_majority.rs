@@ -69,7 +69,12 @@ pub(super) async fn begin_to_recover(
 ) -> Result<()> {
     let settings = cluster.replica_dir(signer).join("replica.toml");
     let key = Config::load(&settings, &[])?.read_signing_key()?;
-    let timeline = Timeline { first_term: Term(1000), id: 7, parent: 0 };
+    let mut inherited_max = kestrel_types::Height(0);
+    for id in cluster.running() {
+        let status = cluster.status_until(id, |_| true).await?.replica;
+        inherited_max = inherited_max.max(status.ordered);
+    }
+    let timeline = Timeline { first_term: Term(1000), id: 7, parent: 0, inherited_max };
     let (profile, mut incarnation) = (cluster.profile(), 0);
     loop {
         let order = RecoveryOrder { timeline, incarnations: vec![Incarnation(incarnation); 3] };

@@ -218,29 +218,17 @@ fn a_snapshot_that_was_missing_can_be_put_back_until_a_block_is_written() {
     assert_eq!(host.boot().status().ordered, Height(47));
 }
 
-/// A disk that has entered a timeline and written these blocks, and then gets a left-out snapshot.
-fn with_left_out_snapshot(blocks: impl IntoIterator<Item = Record>) -> Host {
+#[test]
+fn a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block() {
     let (host, left_out) = (Host::settled(0, 7), Host::settled(0, 27));
-    let timeline = kestrel_types::Timeline { first_term: Term(1000), id: 1, parent: 0 };
-    host.boot().write([Record::Timeline(timeline)].into_iter().chain(blocks)).unwrap();
-    let status = host.boot().status();
-    assert_eq!((status.timeline, status.provenance), (timeline, Witnessed));
+    let (first_term, inherited_max) = (Term(1000), Height(7));
+    let timeline = kestrel_types::Timeline { first_term, id: 1, parent: 0, inherited_max };
+    host.boot().write([Record::Timeline(timeline)]).unwrap();
+    assert_eq!(host.boot().status().timeline, timeline);
     for name in left_out.files("snapshot-") {
         host.disk.replace(&name, &left_out.disk.read(&name).unwrap().unwrap()).unwrap();
     }
-    host
-}
-
-#[test]
-fn a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_certificate() {
-    let host = with_left_out_snapshot([Record::Block(block(1000, 8))]);
     assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
-}
-
-#[test]
-fn a_snapshot_that_may_have_been_left_out_is_not_served_on_the_word_of_a_boot_marker() {
-    let host = with_left_out_snapshot([]);
-    (0..2).for_each(|_| assert_eq!(host.boot().status().provenance, Provenance::Unknown));
 }
 
 #[test]

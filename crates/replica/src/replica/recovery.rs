@@ -40,7 +40,11 @@ impl Replica {
         let me = peers.me();
         let trusted = peers.trusted(now) + usize::from(!self.mode.is_recovering());
         let is_stuck = trusted < quorum(peers.replicas()) || self.log.disputed().is_some();
-        if !is_stuck || order.incarnations.get(me.replica.index()) != Some(&me.incarnation) {
+        let has_grown = order.timeline.excludes(self.log.chain().end());
+        if !is_stuck
+            || has_grown
+            || order.incarnations.get(me.replica.index()) != Some(&me.incarnation)
+        {
             return;
         }
         self.enter(order.timeline);

@@ -171,14 +171,6 @@ impl<D: Disk> Log<D> {
         self.witness.delete()
     }
 
-    /// Makes this start count as one after a reboot, if it had a boot marker.
-    pub fn forget_marker(&mut self) -> io::Result<()> {
-        if self.provenance == Provenance::Witnessed {
-            self.provenance = Provenance::Unknown;
-        }
-        self.witness.delete()
-    }
-
     /// Syncs, and forgets that the disk has lost anything.
     pub fn accept(&mut self) -> io::Result<()> {
         self.sync()?;

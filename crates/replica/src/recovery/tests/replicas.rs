@@ -199,7 +199,9 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
         Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
     let damaged = Recovered { provenance: WentBack, ..disk_with(1) };
     let mut cluster = Cluster::new([survivor, damaged.clone(), damaged]);
-    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0 };
+    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0, inherited_max: Height(5) };
+    cluster.tell(0, order(Timeline { inherited_max: Height(4), ..timeline }));
+    assert_eq!(cluster.statuses()[0].timeline, Timeline::default(), "its log has grown since");
     for id in 0..3 {
         cluster.run(5 * SECOND);
         assert_eq!(cluster.serving(), [false; 3]);
@@ -223,7 +225,7 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
 
 #[test]
 fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
-    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0 };
+    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0, inherited_max: Height(5) };
     for (third, joins) in [(disk(WentBack), true), (disk_with(9), false)] {
         let promise = Promise { term: timeline.first_term, voted_for: None };
         let went_on = Recovered { timeline, promise, ..disk(Witnessed) };
