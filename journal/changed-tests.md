@@ -206,3 +206,4 @@ bounded, a refusal of any other member fails the test too.
 | `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is one test again, as before it was split. Timelines that tests make by hand say how far they inherit | The review above was right, and [a timeline now says where it branched](lost-majority.md#what-a-fifth-review-found) | The old files and the old demand. One case is new: an order that a log has outgrown is ignored | Not yet reviewed |
 | `what_a_majority_certified_on_a_bad_release_stands…` takes the last height from a payment's answer | The review above found the status a block behind | The same demands | Not yet reviewed |
 | `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` slows syncs by 200 ms and not 1 s, and kills once the history has 1 MiB | Its author changed it before there was a fix, to make it fail more often: it is a race | It failed 3 runs of 5 on the code that it was written against | Not yet reviewed |
+| On the timed simulation's large machines a request costs a gateway 350 ns each way, and not 750. The file of 200,000 must settle in 400 ms, and not 450 | It failed on 12 seeds of 20, at up to 482 ms, where real processes take 267 to 291. The cost was a small VM's, and alone made 430 ms the least possible. A real gateway's thread is 40% busy with 215,000 a second on top of the peak, and about 25% with the peak alone | The simulation now gives 323 to 363 ms, and so is still harder than the real machine. The limit fell with it | Not yet reviewed |
