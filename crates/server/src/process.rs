@@ -66,6 +66,10 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let (node, snapshot_files) = boot(config, signing_key, &disk, witness, epoch)?;
     let bootstrap = Bootstrap::open(config, &disk)?;
 
+    // Before anybody can see the replica, since until then a signal kills it without draining.
+    let settling = pool("clients", config.client_threads(), STAND_INS_MAX)?;
+    let asked_to_stop = settling.block_on(async { stop_signal() })?;
+
     // Only now, so that members are refused at once while it boots, and go elsewhere.
     let for_peers = host::listen("listen.peers", config.listen.peers)?;
     let for_clients = host::listen("listen.clients", config.listen.clients)?;
@@ -86,7 +90,6 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
-    let settling = pool("clients", config.client_threads(), STAND_INS_MAX)?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
     // Handshakes are slow and open to anyone, so no transfer waits behind them.
     let chore_threads = (cores() / 2).clamp(1, 2);
@@ -103,7 +106,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     chores.spawn(bootstrap::retire(board.clone()));
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
-    let stopped = settling.block_on(async {
+    settling.block_on(async {
         let capacity = port::capacity(files_max, config.client_threads());
         let budgets =
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
@@ -130,12 +133,13 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         chores.spawn(port.serve(for_clients));
         watching.spawn(admin.clone().keep_reporting());
         watching.spawn(admin.serve(for_admin, routes));
-        drain_on_signal(&board).await
+        asked_to_stop.await;
+        drain(&board).await;
     });
     [settling, reading, chores, watching]
         .into_iter()
         .for_each(runtime::Runtime::shutdown_background);
-    Ok(stopped?)
+    Ok(())
 }
 
 /// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`].
@@ -258,18 +262,23 @@ fn node_options(config: &Config) -> Options {
     }
 }
 
-async fn drain_on_signal(board: &Switchboard) -> io::Result<()> {
+/// Catches SIGTERM and SIGINT from now on, and returns a future that ends with the first of them.
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+async fn drain(board: &Switchboard) {
     tracing::info!("draining");
     board.tell_replica(Event::Drain);
     let mut status = board.status.subscribe();
     let drained = timeout(DRAIN_MAX, status.wait_for(|status| status.drained)).await.is_ok();
     sleep(LINGER).await;
     tracing::info!(drained, "stopped");
-    Ok(())
 }

@@ -121,7 +121,8 @@ async fn restart_in_turn(
     ids: impl IntoIterator<Item = ReplicaId>,
 ) -> Result<()> {
     for id in ids {
-        ensure!(cluster.terminate(id).await?.success(), "replica {id} did not stop cleanly");
+        let ended = cluster.terminate(id).await?;
+        ensure!(ended.success(), "replica {id} ended with {ended}\n{}", cluster.log(id));
         cluster.start(id)?;
         cluster.serving(id).await?;
     }
