@@ -80,6 +80,7 @@ prototypes that came before the first commit.
 | | Chosen |
 |---|---|
 | [Members' limits](member-limits.md) | no shared pools; spans of clients are retired; every gateway charges every final block to a token bucket |
+| [Admission](admission.md) | one record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused |
 | [What a refusal may tell](private-refusals.md) | to learn that another's account can be paid, pay it |
 | [Blind spots](blind-spots.md) | oracles for time, feeds, receipts and retention; power cuts that lose names |
 | [Ledger time](ledger-time.md) | bounds on the true time, held over on the monotonic clock |
