@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_types::TokenBucket;
 use tracing::{Event, Level, Subscriber, callsite::Identifier};
 use tracing_subscriber::{EnvFilter, Layer, fmt, layer::Context, prelude::*};
 
@@ -34,18 +35,24 @@ pub(crate) fn start(json: bool) {
 struct RateLimit(Mutex<HashMap<Identifier, Bucket>>);
 
 struct Bucket {
-    full_at: Instant,
+    epoch: Instant,
+    lines: TokenBucket,
     dropped: u64,
 }
 
 impl Bucket {
+    fn new(epoch: Instant) -> Self {
+        let lines = TokenBucket::new(1.0 / LINE_INTERVAL.as_secs_f64(), BURST_LINES.into());
+        Self { epoch, lines, dropped: 0 }
+    }
+
     /// If a line may be written, how many were dropped since the last.
     fn take(&mut self, now: Instant) -> Option<u64> {
-        if self.full_at >= now + LINE_INTERVAL * BURST_LINES {
+        if self.lines.left(now - self.epoch) <= 0.0 {
             self.dropped += 1;
             return None;
         }
-        self.full_at = self.full_at.max(now) + LINE_INTERVAL;
+        self.lines.charge(now - self.epoch, 1.0);
         Some(std::mem::take(&mut self.dropped))
     }
 }
@@ -57,8 +64,7 @@ impl<S: Subscriber> Layer<S> for RateLimit {
             return true;
         }
         let (now, mut buckets) = (Instant::now(), self.0.lock().expect("nothing in it panics"));
-        let fresh = Bucket { full_at: now, dropped: 0 };
-        let taken = buckets.entry(statement.callsite()).or_insert(fresh).take(now);
+        let taken = buckets.entry(statement.callsite()).or_insert(Bucket::new(now)).take(now);
         drop(buckets);
         if let Some(dropped @ 1..) = taken {
             tracing::warn!(dropped, "too many lines like the next were logged");
@@ -74,7 +80,7 @@ mod tests {
     #[test]
     fn after_a_burst_one_line_in_each_interval_tells_how_many_were_dropped() {
         let now = Instant::now();
-        let mut bucket = Bucket { full_at: now, dropped: 0 };
+        let mut bucket = Bucket::new(now);
         assert_eq!((0..1000).filter_map(|_| bucket.take(now)).count(), BURST_LINES as usize);
         assert_eq!([(); 2].map(|()| bucket.take(now + LINE_INTERVAL)), [Some(900), None]);
     }

@@ -28,7 +28,6 @@
 //! This crate does no IO and reads no clock. Encryption and the peers' identities are the
 //! carriers' business, but for the tag that keeps a relay from speaking for another replica.
 
-mod bucket;
 mod congestion;
 mod losses;
 mod packet;

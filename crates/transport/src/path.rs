@@ -4,8 +4,9 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use kestrel_types::ReplicaId;
 
+use kestrel_types::TokenBucket;
+
 use crate::{
-    bucket::Bucket,
     losses::Gap,
     packet::{Ack, DATAGRAM_BYTES_MAX, Fragment, HEADER_BYTES_MAX, Packet, Report},
 };
@@ -44,7 +45,7 @@ struct Repeat {
 pub(crate) struct Path {
     round_trip: Duration,
     /// Keeps what is sent within the congestion window, so that it need not queue for that.
-    pub(crate) allowance: Bucket,
+    pub(crate) allowance: TokenBucket,
     /// These leave at the next poll.
     originals: Vec<Fragment>,
     /// These leave with the next originals, or else when `due`.

@@ -3,10 +3,9 @@
 use std::{iter, time::Duration};
 
 use bytes::Bytes;
-use kestrel_types::{ReplicaId, codec};
+use kestrel_types::{ReplicaId, TokenBucket, codec};
 
 use crate::{
-    bucket::Bucket,
     losses::Losses,
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     path::{Estimate, Path},
@@ -39,7 +38,7 @@ pub struct Transport {
     id: ReplicaId,
     /// By id. The replica's own entry stays empty.
     peers: Vec<Peer>,
-    uplink: Bucket,
+    uplink: TokenBucket,
     losses: Losses,
     outputs: Vec<Output>,
 }
@@ -55,8 +54,8 @@ struct Peer {
 impl Transport {
     /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
     pub fn new(id: ReplicaId, replicas: usize, uplink_bytes_per_second: u64) -> Self {
-        let (mut uplink, rate) = (Bucket::default(), UPLINK_SHARE * uplink_bytes_per_second as f64);
-        uplink.resize(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
+        let rate = UPLINK_SHARE * uplink_bytes_per_second as f64;
+        let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = iter::repeat_with(Peer::default).take(replicas).collect();
         Self { id, peers, uplink, losses: Losses::default(), outputs: Vec::new() }
     }
@@ -93,7 +92,7 @@ impl Transport {
         let Some(sender) = &mut senders[class as usize] else { return };
         let message = sender.number(message);
         let has_room =
-            path.as_ref().is_some_and(|path| path.allowance.holds(now, size, ORIGINAL_SHARE));
+            path.as_ref().is_some_and(|path| holds(&path.allowance, now, size, ORIGINAL_SHARE));
         let by_datagram = match class {
             Class::Ordered => is_redundant && is_path_up && has_room,
             // These are what shows that a path works, and whether it loses packets.
@@ -227,7 +226,7 @@ impl Transport {
         let detour_ms = |relay| {
             let path = self
                 .path(relay)
-                .filter(|it| it.allowance.holds(now, fragment.size(), COPY_SHARE))?;
+                .filter(|it| holds(&it.allowance, now, fragment.size(), COPY_SHARE))?;
             let onward_ms = path.onward_ms(now, self.id).and(path.onward_ms(now, fragment.to))?;
             Some((u32::from(path.round_trip_ms()) + u32::from(onward_ms), relay))
         };
@@ -258,8 +257,9 @@ impl Transport {
         share: f64,
     ) -> bool {
         let size = fragment.size();
-        let is_affordable = self.path(peer).is_some_and(|it| it.allowance.holds(now, size, share))
-            && (fragment.class == Class::Signal || self.uplink.holds(now, size, share));
+        let is_affordable =
+            self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, share))
+                && (fragment.class == Class::Signal || holds(&self.uplink, now, size, share));
         if is_affordable {
             self.charge(now, peer, size);
         }
@@ -269,9 +269,11 @@ impl Transport {
     /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
     /// stream, and does not move to and fro.
     fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize) {
-        self.uplink.charge(now, bytes);
-        if let Some(path) = &mut self.peers[peer.index()].path {
-            path.allowance.charge(now, bytes);
+        let path = self.peers[peer.index()].path.as_mut().map(|path| &mut path.allowance);
+        for bucket in iter::once(&mut self.uplink).chain(path) {
+            bucket.charge(now, bytes as f64);
+            // An overload should soon be forgotten.
+            bucket.limit_debt(bucket.depth());
         }
     }
 
@@ -303,4 +305,10 @@ impl Peer {
 
 fn stream(to: ReplicaId, class: Class, Numbered { number, message }: Numbered) -> Output {
     Output::Stream { to, class, number, message }
+}
+
+/// Whether `bytes` can be taken from the top `share` of a bucket. Traffic that may use only a smaller
+/// share gives way to the rest.
+fn holds(bucket: &TokenBucket, now: Duration, bytes: usize, share: f64) -> bool {
+    bucket.spent(now) + (bytes as f64) < bucket.depth() * share
 }

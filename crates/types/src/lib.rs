@@ -6,6 +6,7 @@
 
 mod account;
 mod block;
+mod bucket;
 mod certificate;
 pub mod codec;
 mod currencies;
@@ -24,6 +25,7 @@ mod version;
 
 pub use account::*;
 pub use block::*;
+pub use bucket::*;
 pub use certificate::*;
 pub use currencies::*;
 pub use fact::*;

@@ -7,12 +7,13 @@
 use std::{
     cell::Cell,
     pin::pin,
-    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     task::Poll,
     time::{Duration, Instant},
 };
 
 use futures_util::{future::poll_fn, pending};
+use kestrel_types::TokenBucket;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     sync::{Mutex, MutexGuard},
@@ -27,12 +28,9 @@ const PREEMPTION_MIN: Duration = Duration::from_millis(2);
 
 /// A share of the CPU, for any number of tasks.
 pub(crate) struct CpuBudget {
-    cores: f64,
-    /// How far `repaid_at_ns` may run ahead of the clock.
-    burst: Duration,
     epoch: Instant,
-    /// When all that was spent will have been earned back: the generic cell rate algorithm.
-    repaid_at_ns: AtomicU64,
+    /// In seconds of CPU time.
+    bucket: parking_lot::Mutex<TokenBucket>,
     /// Whether the last charge left a debt. It spares a budget that has none a look at the clock.
     was_in_debt: AtomicBool,
     /// The tasks that hold `queue` or wait for it. While there are any, nobody may pass them.
@@ -59,10 +57,8 @@ impl Drop for Queued<'_> {
 impl CpuBudget {
     pub(crate) fn new(cores: f64, burst: Duration) -> Self {
         Self {
-            cores,
-            burst,
             epoch: Instant::now(),
-            repaid_at_ns: AtomicU64::new(0),
+            bucket: TokenBucket::new(cores, cores * burst.as_secs_f64()).into(),
             was_in_debt: AtomicBool::new(false),
             queued: AtomicUsize::new(0),
             queue: Mutex::new(()),
@@ -117,16 +113,13 @@ impl CpuBudget {
     }
 
     fn charge(&self, at: Instant, spent: Duration) {
-        let at_ns = (at - self.epoch).as_nanos() as u64;
-        let cost_ns = (spent.as_nanos() as f64 / self.cores) as u64;
-        let add = |repaid_at: u64| repaid_at.max(at_ns) + cost_ns;
-        let ahead_ns = add(self.repaid_at_ns.update(Relaxed, Relaxed, add)) - at_ns;
-        self.was_in_debt.store(Duration::from_nanos(ahead_ns) > self.burst, Relaxed);
+        let (mut bucket, at) = (self.bucket.lock(), at - self.epoch);
+        bucket.charge(at, spent.as_secs_f64());
+        self.was_in_debt.store(bucket.left(at) < 0.0, Relaxed);
     }
 
     fn debt(&self) -> Duration {
-        let repaid_at = Duration::from_nanos(self.repaid_at_ns.load(Relaxed));
-        repaid_at.saturating_sub(self.epoch.elapsed() + self.burst)
+        self.bucket.lock().wait_for(self.epoch.elapsed(), 0.0)
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::{io, time::Duration};
 
+use kestrel_types::TokenBucket;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
@@ -20,14 +21,16 @@ const SLACK: Duration = Duration::from_millis(2);
 
 pub(super) struct Trickle {
     bytes_per_ms: usize,
-    /// When all that has been written is paid for.
-    paid_at: Mutex<Instant>,
+    epoch: Instant,
+    bytes: Mutex<TokenBucket>,
 }
 
 impl Trickle {
     pub(super) fn new(link_mbit: u32) -> Self {
         let bytes_per_ms = (link_mbit as usize * 1000 / 8 / 2).max(BYTES_PER_MS_MIN);
-        Self { bytes_per_ms, paid_at: Mutex::new(Instant::now()) }
+        let rate = 1000.0 * bytes_per_ms as f64;
+        let bytes = Mutex::new(TokenBucket::new(rate, rate * SLACK.as_secs_f64()));
+        Self { bytes_per_ms, epoch: Instant::now(), bytes }
     }
 
     /// Writes a millisecond's worth at a time, in turn with the other links.
@@ -48,10 +51,10 @@ impl Trickle {
 
     /// When this many bytes may be written.
     fn take_turn(&self, now: Instant, bytes: usize) -> Instant {
-        let mut paid_at = self.paid_at.lock();
-        let turn = (*paid_at + SLACK).max(now) - SLACK;
-        *paid_at = turn + Duration::from_millis(bytes as u64) / self.bytes_per_ms as u32;
-        turn
+        let (mut bucket, time) = (self.bytes.lock(), now - self.epoch);
+        let wait = bucket.wait_for(time, 0.0);
+        bucket.charge(time, bytes as f64);
+        now + wait
     }
 }
 

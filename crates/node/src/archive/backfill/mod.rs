@@ -25,7 +25,7 @@ use kestrel_store::{
     Disk, History, HistoryOptions,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, codec};
+use kestrel_types::{Height, ReplicaId, TokenBucket, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -69,8 +69,8 @@ pub(super) struct Backfill {
     postponed: (BTreeSet<Height>, Duration),
     /// The size of recent blocks, once any have come.
     block_bytes: Option<usize>,
-    /// When all that has been asked for is paid for.
-    paid_at: Duration,
+    /// In seconds of copying at the rate that is allowed.
+    pace: TokenBucket,
     meter: Meter,
     /// The oldest height that each peer said it keeps.
     peers_oldest: BTreeMap<ReplicaId, Height>,
@@ -86,7 +86,7 @@ impl Backfill {
             sources: Sources::new(),
             postponed: Default::default(),
             block_bytes: None,
-            paid_at: Duration::ZERO,
+            pace: TokenBucket::new(1.0, BURST.as_secs_f64()),
             meter: Meter::default(),
             peers_oldest: BTreeMap::new(),
             peers_lacking: BTreeMap::new(),
@@ -186,16 +186,15 @@ impl Backfill {
         let piece_bytes = PIECE_BYTES_MAX.min(message_bytes_max / MODESTY).max(1);
         let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
         let (horizon, block_bytes) = (history.horizon(), self.block_bytes.unwrap_or_default());
-        while self.paid_at <= now + BURST {
+        while self.pace.wait_for(now, 0.0).is_zero() {
             let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
             let (peer, piece) = window.assign(blocks_max, horizon, choose)?;
             let (first, last) = (piece.first, piece.last);
             out(Note::Ask { first, last }.send(self.sources.on_request(peer, last, now)));
             let bytes = (last.above(first) + 1) * block_bytes as u64;
-            let cost = Duration::from_micros(bytes * 1_000_000 / copy_bytes_per_second);
-            self.paid_at = self.paid_at.max(now) + cost;
+            self.pace.charge(now, bytes as f64 / copy_bytes_per_second as f64);
         }
-        Some(self.paid_at - BURST)
+        Some(now.saturating_add(self.pace.wait_for(now, 0.0)))
     }
 
     fn on_blocks(&mut self, peer: ReplicaId, blocks: Vec<StoredBlock>, now: Duration) {
