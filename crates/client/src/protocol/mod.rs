@@ -250,6 +250,7 @@ impl Protocol {
     /// `None` if the reply breaks the contract.
     fn on_reply(&mut self, now: Instant, id: ReplicaId, reply: pb::BatchReply) -> Option<()> {
         self.route.replica(id).answered();
+        self.outbox.on_reply(reply.id);
         let retry = reply.retry.as_ref();
         let retry_at = now + Duration::from_millis(retry.map_or(0, |it| it.after_ms.into()));
         if retry.is_some_and(|retry| retry.elsewhere) {

@@ -46,6 +46,9 @@ pub(crate) struct Outbox {
     transfers: usize,
     /// The transfers that each replica holds.
     in_flight: [usize; REPLICAS_MAX],
+    /// Batches that passed their deadline at a replica, with their transfers. It still holds them, so
+    /// they count against its credit until it replies.
+    expired: BTreeMap<u64, (ReplicaId, usize)>,
     /// No batch's deadline is earlier.
     expires_at: Option<Instant>,
     completions: Vec<Completion>,
@@ -61,6 +64,7 @@ impl Outbox {
             paused: BTreeSet::new(),
             transfers: 0,
             in_flight: [0; REPLICAS_MAX],
+            expired: BTreeMap::new(),
             expires_at: None,
             completions: Vec::new(),
         }
@@ -173,6 +177,7 @@ impl Outbox {
 
     /// The stream to `replica` has ended. Its batches will be sent again in their first order.
     pub(crate) fn recall(&mut self, replica: ReplicaId) {
+        self.expired.retain(|_, (holder, _)| *holder != replica);
         if std::mem::take(&mut self.in_flight[replica.index()]) == 0 {
             return;
         }
@@ -253,6 +258,13 @@ impl Outbox {
         }
     }
 
+    /// Frees the credit of a batch that has had its reply, if its deadline had passed.
+    pub(crate) fn on_reply(&mut self, id: u64) {
+        if let Some((replica, transfers)) = self.expired.remove(&id) {
+            self.in_flight[replica.index()] -= transfers;
+        }
+    }
+
     /// Removes the batches whose deadline has passed, each with what stood in its way.
     pub(crate) fn expire(&mut self, now: Instant) -> Vec<(Draft, Obstacle)> {
         if self.expires_at.is_none_or(|at| now < at) {
@@ -261,8 +273,17 @@ impl Outbox {
         let deadline = self.options.deadline;
         let late = self.batches.iter().filter(|(_, batch)| batch.draft.begun + deadline <= now);
         let late: Vec<_> = late.map(|(&id, _)| id).collect();
-        let expired = late.into_iter().filter_map(|id| self.remove(id));
-        let expired = expired.map(|batch| (batch.draft, batch.obstacle)).collect();
+        let mut expired = Vec::new();
+        for id in late {
+            let Some(Batch { draft, transfers, held_by, obstacle }) = self.remove(id) else {
+                continue;
+            };
+            if let Some(replica) = held_by {
+                self.in_flight[replica.index()] += transfers;
+                self.expired.insert(id, (replica, transfers));
+            }
+            expired.push((draft, obstacle));
+        }
         self.expires_at = self.batches.values().map(|batch| batch.draft.begun + deadline).min();
         expired
     }

@@ -134,6 +134,25 @@ fn only_requests_without_a_final_answer_are_sent_again_and_they_block_nothing() 
 }
 
 #[test]
+fn a_batch_past_its_deadline_holds_its_credit_until_its_reply_or_the_end_of_its_stream() {
+    let ends: [fn(&mut Outbox); 2] = [|it| it.on_reply(0), |it| it.recall(HERE)];
+    for end in ends {
+        let mut bench = Bench::new(100);
+        bench.credit = 1;
+        bench.submit(1, &[1]);
+        bench.flush(0, HERE);
+        bench.now += Options::default().deadline;
+        assert_eq!(bench.outbox.expire(bench.now).len(), 1);
+        bench.submit(1, &[2]);
+        assert_eq!(bench.flush(0, HERE), []);
+        end(&mut bench.outbox);
+        assert_eq!(bench.flush(0, HERE), [(1, vec![2])]);
+        bench.outbox.on_reply(0);
+        assert_eq!(bench.outbox.in_flight[HERE.index()], 1);
+    }
+}
+
+#[test]
 fn a_deadline_ends_a_batch_with_its_reason_and_frees_the_window() {
     let mut bench = Bench::new(1);
     bench.submit(1, &[1]);
