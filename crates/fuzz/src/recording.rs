@@ -113,7 +113,7 @@ fn record() -> Recording {
     let is_well = |host: &Host, monotonic| {
         let clock = kestrel_replica::Clock { monotonic, wall: Timestamp(0) };
         let status = host.node.replica.status(clock);
-        status.serving && status.gateway_bytes == 0 && host.node.history.gaps().is_empty()
+        status.serving && !status.holds_batches && host.node.history.gaps().is_empty()
     };
     cluster.run_until(is_well);
     for (call, batch) in (0..).zip(batches()) {

@@ -88,6 +88,16 @@ impl Submission {
         Self { interest, ..self }
     }
 
+    /// The name that its reply will bear.
+    pub fn call(&self) -> CallId {
+        self.call
+    }
+
+    /// The encoded batch.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// The length of the encoded batch, in bytes.
     pub fn size(&self) -> usize {
         self.bytes.len()
@@ -115,7 +125,7 @@ pub struct WriteId(pub u64);
 /// Something that happened.
 #[derive(Debug)]
 pub enum Event {
-    /// A client sent a batch.
+    /// Admission control has let a batch in. Nothing else bounds how many the replica holds.
     Submit(Submission),
     /// A client wants to read.
     Read(CallId, Freshness),
@@ -207,6 +217,14 @@ pub enum Reply {
     Readable(CallId, Height),
     /// Send the call again, here or elsewhere. It recorded nothing, unless it was abandoned.
     Retry(CallId, Retry),
+}
+
+impl Reply {
+    /// The call that it ends.
+    pub fn call(&self) -> CallId {
+        let (Self::Answered(call, _) | Self::Readable(call, _) | Self::Retry(call, _)) = self;
+        *call
+    }
 }
 
 /// Why a call was turned away for now.

@@ -5,7 +5,7 @@
 //!
 //! | Module | Where | What happens |
 //! |---|---|---|
-//! | `gateway` | gateway | its batch is let in, if its member has credit |
+//! | `gateway` | gateway | its batch, which admission control has let in, goes to the leader |
 //! | `gateway::forward` | gateway | it goes to the leader, and to each new one until it is final |
 //! | `leader` | leader | it waits in a fair queue, and is cut into a block |
 //! | `order` | all | Raft appends the block to every log |

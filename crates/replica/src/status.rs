@@ -66,13 +66,13 @@ pub struct Status {
     pub sync_wait: Duration,
     /// The leader's flow control, if it is in touch with one.
     pub admission: Option<Admission>,
-    /// How many transfers a member of weight one may have unanswered at its gateway just now.
-    pub credit: u64,
+    /// Whether it has been without a leader for longer than an election takes.
+    pub leaderless: bool,
     /// By replica: the network's floor under the latency through it, or `None` if it is not known
     /// to be serving.
     pub gateways: Vec<Option<Duration>>,
-    /// What its gateway holds for clients.
-    pub gateway_bytes: usize,
+    /// Whether any batch that it was given has had no reply yet.
+    pub holds_batches: bool,
     /// What is ordered but not final.
     pub window_bytes: usize,
     /// The replicas that its roll call would still need an answer from, while it is suspect.

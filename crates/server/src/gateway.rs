@@ -9,31 +9,26 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::{Problem, pb};
-use kestrel_gateway::turned_away;
 use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
-use kestrel_replica::{
-    CallId, Event, Freshness, Interest, Listener, Reply, Retry, Status, Submission,
-};
+use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height, MemberId, MemberLimits};
-use parking_lot::Mutex;
+use kestrel_types::{Answer, Batch, ClusterKeys, Finality, Height, MemberId};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
+    admission::Permit,
     arrival::{self, Lag},
     bootstrap,
     mailbox::Budget,
-    members::Held,
     metrics::Metrics,
     service::SnapshotFiles,
     switchboard::Switchboard,
     usage::{Party, Resource, Usage},
 };
-
-/// What may wait for the replica's thread on behalf of clients.
-const UNHANDLED_BYTES_MAX: usize = 16 << 20;
 
 /// One answer for each request of a batch, or why the batch must be sent again.
 pub type Submitted = Result<Vec<Answer>, Problem>;
@@ -63,47 +58,64 @@ impl Gateway {
     /// future may wait for as long as the stall lasts. Dropping it abandons the batch.
     pub fn submit(&self, batch: &Batch) -> impl Future<Output = Submitted> + use<> {
         let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
-        self.submit_with(batch, listener.interest(), |submitted| drop(sender.send(submitted)));
+        let (member, offer) =
+            (batch.client.member, Offer::new(self.next_call(), batch, listener.interest()));
+        self.usage().charge(Party::Member(member), Resource::Requests, batch.requests.len() as u64);
+        let verdict = self.admission().admit(self.monotonic(), &offer);
+        match verdict {
+            Ok(submission) => {
+                self.forward(member, arrival::current(), submission, |it| drop(sender.send(it)))
+            }
+            Err(refusal) => drop(sender.send(Err(self.refuse(member, refusal).into()))),
+        }
         async {
             let _listener = listener;
             receiver.await.unwrap_or_else(|_| Err(turned_away(Retry::Draining)))
         }
     }
 
-    /// Like [`submit`](Self::submit), without a task for each batch. `done` runs exactly once,
-    /// mostly on the replica's own thread but perhaps before this returns,
-    /// so it should do no more than push onto a channel.
-    pub fn submit_with(
+    /// Gives the replica a batch that was let in. `done` runs once, on one of the replica's threads, so
+    /// it should do no more than push onto a channel.
+    pub(crate) fn forward(
         &self,
-        batch: &Batch,
-        interest: Interest,
+        member: MemberId,
+        arrived_at: Instant,
+        submission: Submission,
         done: impl FnOnce(Submitted) + Send + 'static,
     ) {
-        let (member, requests) = (batch.client.member, batch.requests.len() as u64);
-        self.usage().charge(Party::Member(member), Resource::Requests, requests);
-        let is_serving = || self.board.status.borrow().serving;
-        let reservation = match self.board.members.admit(batch, self.keys.keys.len(), is_serving) {
-            Ok(reservation) => reservation,
-            Err(Held { reason, problem }) => {
-                self.usage().refuse(Party::Member(member), reason);
-                return done(Err(problem));
-            }
-        };
-        let done = move |submitted| {
-            drop(reservation);
-            done(submitted);
-        };
-        let call =
-            self.board.calls.open(Caller::Submitter(member, arrival::current(), Box::new(done)));
-        let submission = Submission::new(call, batch).weighted(self.limits(member).weight);
-        self.ask(call, submission.size(), Event::Submit(submission.while_wanted(interest)));
+        let caller = Caller::Submitter(member, arrived_at, Box::new(done));
+        self.board.calls.waiting.lock().insert(submission.call(), caller);
+        self.board.tell_replica(Event::Submit(submission));
+    }
+
+    pub(crate) fn next_call(&self) -> CallId {
+        CallId(self.board.calls.opened.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(crate) fn admission(&self) -> MutexGuard<'_, AdmissionControl> {
+        self.board.admission.lock()
+    }
+
+    /// Takes one of a member's quota.
+    pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Problem> {
+        self.board.admission.open(member, quota).map_err(|it| self.refuse(member, it).into())
+    }
+
+    /// Records a refusal for the operator to see.
+    pub(crate) fn refuse(&self, member: MemberId, refusal: Refusal) -> Refusal {
+        if let Refusal::Load(wait) = refusal {
+            self.board.metrics.turned_away(Retry::Overloaded(wait));
+        }
+        self.usage().refuse(Party::Member(member), refusal.reason());
+        refusal
     }
 
     /// Waits until the final state and the history are fresh enough, and says how far they reach.
     pub async fn read(&self, freshness: Freshness) -> Result<Height, Retry> {
         let (sender, receiver) = oneshot::channel();
-        let call = self.board.calls.open(Caller::Reader(sender));
-        self.ask(call, 0, Event::Read(call, freshness));
+        let (call, charge) = (self.next_call(), self.board.calls.reads.charge(0).await);
+        self.board.calls.waiting.lock().insert(call, Caller::Reader(sender));
+        self.board.replica.tell(Event::Read(call, freshness), Some(charge));
         receiver.await.unwrap_or(Err(Retry::Draining))
     }
 
@@ -119,11 +131,6 @@ impl Gateway {
             drop((charge, sender.send(look(state, finality))));
         })));
         receiver.await.map_err(|_| Retry::Draining)
-    }
-
-    /// A member's limits and weight, as of the final state here. It takes one lock and one lookup.
-    pub fn limits(&self, member: MemberId) -> MemberLimits {
-        self.board.members.limits(member)
     }
 
     /// The final history. Its calls may touch the disk, so make them with `spawn_blocking`.
@@ -154,7 +161,12 @@ impl Gateway {
 
     /// Any look at the state from now on includes all that was acknowledged before this moment.
     pub(crate) fn current_at(&self) -> Option<Instant> {
-        self.board.epoch.instant(self.board.status.borrow().current_at?)
+        self.instant(self.board.status.borrow().current_at?)
+    }
+
+    /// A moment of the replica's monotonic clock, unless it is too far off ever to come.
+    pub(crate) fn instant(&self, monotonic: Duration) -> Option<Instant> {
+        self.board.epoch.instant(monotonic)
     }
 
     /// The time on the replica's monotonic clock.
@@ -190,15 +202,6 @@ impl Gateway {
     pub fn keys(&self) -> &ClusterKeys {
         &self.keys
     }
-
-    fn ask(&self, call: CallId, bytes: usize, event: Event) {
-        const PAUSE: Duration = Duration::from_millis(50);
-        let Switchboard { calls, replica, metrics, .. } = &*self.board;
-        match calls.unhandled.try_charge(bytes) {
-            Some(charge) => replica.tell(event, Some(charge)),
-            None => calls.close(Reply::Retry(call, Retry::Overloaded(PAUSE)), metrics),
-        }
-    }
 }
 
 /// Whoever waits for a [`Reply`].
@@ -208,12 +211,12 @@ enum Caller {
     Reader(oneshot::Sender<Result<Height, Retry>>),
 }
 
-/// The calls that have had no reply yet. The replica bounds how many there are, by turning the
-/// excess away at once.
+/// The calls that have had no reply yet. Admission control bounds the batches, and the replica the reads.
 pub(crate) struct Calls {
     opened: AtomicU64,
     waiting: Mutex<HashMap<CallId, Caller, foldhash::fast::RandomState>>,
-    unhandled: Budget,
+    /// Those that wait for the replica's thread.
+    reads: Budget,
     /// Kept small, since blocks queue behind them.
     inspections: Budget,
 }
@@ -223,23 +226,17 @@ impl Default for Calls {
         Self {
             opened: AtomicU64::new(0),
             waiting: Mutex::default(),
-            unhandled: Budget::new(UNHANDLED_BYTES_MAX),
+            reads: Budget::of_items(1 << 16),
             inspections: Budget::of_items(256),
         }
     }
 }
 
 impl Calls {
-    fn open(&self, caller: Caller) -> CallId {
-        let call = CallId(self.opened.fetch_add(1, Ordering::Relaxed));
-        self.waiting.lock().insert(call, caller);
-        call
-    }
-
     /// Hands a reply to its caller, who may have stopped listening.
     pub(crate) fn close(&self, reply: Reply, metrics: &Metrics) {
-        let (Reply::Answered(call, _) | Reply::Readable(call, _) | Reply::Retry(call, _)) = reply;
-        let caller = self.waiting.lock().remove(&call).expect("a call has exactly one reply");
+        let caller =
+            self.waiting.lock().remove(&reply.call()).expect("a call has exactly one reply");
         if let Reply::Retry(_, retry) = reply {
             metrics.turned_away(retry);
         }
@@ -248,12 +245,7 @@ impl Calls {
                 metrics.answered(member, &answers, since.elapsed());
                 done(Ok(answers));
             }
-            (Caller::Submitter(member, _, done), Reply::Retry(_, retry)) => {
-                if matches!(retry, Retry::Overloaded(_)) {
-                    metrics.usage.refuse(Party::Member(member), "overloaded");
-                }
-                done(Err(turned_away(retry)));
-            }
+            (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(Err(turned_away(retry))),
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
             (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),
             (_, reply) => unreachable!("{reply:?} is of another kind than its call"),
@@ -261,6 +253,6 @@ impl Calls {
     }
 
     pub(crate) fn unhandled_bytes(&self) -> usize {
-        self.unhandled.used_bytes()
+        self.reads.used_bytes()
     }
 }

@@ -11,6 +11,7 @@
 //! The peer links have a thread of their own, so that no vote waits behind a member's request.
 
 mod admin;
+mod admission;
 mod api;
 mod arrival;
 mod bootstrap;
@@ -26,7 +27,6 @@ mod http;
 mod inbox;
 mod listener;
 mod mailbox;
-mod members;
 mod metrics;
 mod peers;
 mod port;

@@ -10,6 +10,7 @@ use std::{
 };
 
 use axum::Router;
+use kestrel_admission::AdmissionControl;
 use kestrel_node::{Node, Options, Schedule};
 use kestrel_replica::Event;
 use kestrel_store::{HistoryOptions, RealDisk, Retention};
@@ -23,6 +24,7 @@ use tokio::{
 use crate::{
     Config, DirectoryLock, Failure, Gateway,
     admin::Admin,
+    admission::SharedAdmission,
     api,
     bootstrap::{self, Bootstrap},
     budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
@@ -178,7 +180,8 @@ fn connect(
     tls: Arc<Tls>,
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
-    let (inbox, status) = (Arc::new(Inbox::default()), node.replica.status(epoch.clock()));
+    let (inbox, status) =
+        (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
     let peers = Peers::new(
         config.cluster,
         config.id,
@@ -187,8 +190,10 @@ fn connect(
         tls,
         inbox.clone(),
     );
-    let board = Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status, bootstrap));
-    board.members.load(&node.execution.final_state());
+    let control = AdmissionControl::new(status.clone(), &config.tuning());
+    let admission = SharedAdmission::new(control, &node.execution.final_state());
+    let board =
+        Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status, admission, bootstrap));
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
     (board.clone(), Gateway::new(board, history, files, keys))
 }

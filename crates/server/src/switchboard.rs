@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    bootstrap::Bootstrap, gateway::Calls, inbox::Inbox, mailbox::Mailbox, members::Members,
-    metrics::Metrics, peers::Peers,
+    admission::SharedAdmission, bootstrap::Bootstrap, gateway::Calls, inbox::Inbox,
+    mailbox::Mailbox, metrics::Metrics, peers::Peers,
 };
 
 /// The process's clock, which starts when the process does.
@@ -48,7 +48,7 @@ pub(crate) struct Switchboard {
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
-    pub(crate) members: Members,
+    pub(crate) admission: SharedAdmission,
     pub(crate) metrics: Metrics,
     pub(crate) status: watch::Sender<Arc<Status>>,
     pub(crate) archived: watch::Sender<Height>,
@@ -63,7 +63,8 @@ impl Switchboard {
         epoch: Epoch,
         replica: Arc<Inbox>,
         peers: Arc<Peers>,
-        status: Status,
+        status: Arc<Status>,
+        admission: SharedAdmission,
         bootstrap: Option<Bootstrap>,
     ) -> Self {
         Self {
@@ -76,10 +77,10 @@ impl Switchboard {
             snapshots: Mailbox::default(),
             peers,
             calls: Calls::default(),
-            members: Members::default(),
+            admission,
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
-            status: watch::Sender::new(Arc::new(status)),
+            status: watch::Sender::new(status),
             bootstrap,
             moved: Mutex::new(Instant::now()),
         }
@@ -106,7 +107,7 @@ impl Switchboard {
     pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
         let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
         let (mut repeats, mut replies, mut envelopes) = (vec![], vec![], vec![]);
-        let mut finalized = vec![];
+        let (mut finalized, mut resolving) = (vec![], vec![]);
         for work in work {
             let losable = work.losable_bytes();
             match work {
@@ -115,13 +116,16 @@ impl Switchboard {
                 Work::Send(envelope) => envelopes.push(envelope),
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),
-                Work::Resolve(job) => repeats.push(job),
+                Work::Resolve(job) => {
+                    resolving.push(job.call);
+                    repeats.push(job);
+                }
                 Work::Snapshot(job) => snapshots.push(job),
                 Work::Execution(job) => {
                     if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
                         finalized.push(blocks.clone());
                     }
-                    let refresh = self.members.refresh_after(&job);
+                    let refresh = self.admission.refresh_after(&job);
                     execution.extend(iter::once(job).chain(refresh));
                 }
                 Work::Reply(reply) => replies.push(reply),
@@ -139,8 +143,10 @@ impl Switchboard {
             self.resolver.deliver(repeats),
             self.snapshots.deliver(snapshots),
         ));
-        finalized.iter().for_each(|blocks| self.members.charge(blocks));
+        finalized.iter().for_each(|blocks| self.admission.charge(self.epoch.monotonic(), blocks));
+        resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
         for reply in replies {
+            self.admission.lock().on_reply(reply.call());
             self.calls.close(reply, &self.metrics);
         }
         // Last, because it makes system calls, and all the rest can go on meanwhile.
@@ -161,13 +167,15 @@ impl Switchboard {
         let gist = |status: &Status| {
             (status.serving_set(), status.standing, status.leader, status.drained)
         };
+        let status = Arc::new(status);
+        self.admission.lock().on_status(status.clone());
         self.status.send_if_modified(|known| {
             let height = status.final_header.height;
             if height > known.final_header.height || height >= status.ordered {
                 *self.moved.lock() = Instant::now();
             }
             let is_news = gist(known) != gist(&status);
-            *known = Arc::new(status);
+            *known = status;
             is_news
         });
     }

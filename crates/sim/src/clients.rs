@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Submission};
+use kestrel_replica::{CallId, Event, Freshness, Reply, Retry};
 use kestrel_types::{
     Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq,
 };
@@ -228,7 +228,7 @@ impl World {
     fn attempt(&mut self, client: usize, errand: ErrandId, replica: ReplicaId) {
         let patience = self.dice.spread(self.scenario.client_patience_min, ms(1500));
         self.agenda.after(patience, Happening::Retry { client, errand, tried: replica });
-        let Some(process) = &mut self.machines[replica.index()].process else { return };
+        let Some(process) = &self.machines[replica.index()].process else { return };
         self.clients.last_call += 1;
         let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);
         let (event, asked) = match &sender.errands[&errand] {
@@ -236,7 +236,11 @@ impl World {
                 let passing = self.dice.chance(0.03);
                 let key = if passing { workload::passing_key(&mut self.dice) } else { LASTING_KEY };
                 let batch = Batch { client: sender.id, key, requests: requests.clone() };
-                (Event::Submit(Submission::new(call, &batch)), Asked::Batch(batch))
+                let now = self.now();
+                let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
+                    return self.marks.hit(Mark::Overloaded);
+                };
+                (Event::Submit(submission), Asked::Batch(batch))
             }
             Errand::Read(freshness) => {
                 let floor = match freshness {
@@ -247,15 +251,14 @@ impl World {
                 (Event::Read(call, *freshness), Asked::Read { floor, ahead })
             }
         };
-        process.calls.insert(call, Call::Direct { client, errand, asked });
+        self.process(replica).calls.insert(call, Call::Direct { client, errand, asked });
         self.tell(replica, event);
     }
 
     /// Checks a reply, and lets its client act on it.
     pub(crate) fn receive_reply(&mut self, replica: ReplicaId, reply: Reply) -> Checked {
-        let (Reply::Answered(id, _) | Reply::Readable(id, _) | Reply::Retry(id, _)) = reply;
         let process = self.process(replica);
-        let (call, trusted) = (process.calls.remove(&id), process.trusted);
+        let (call, trusted) = (process.calls.remove(&reply.call()), process.trusted);
         let Some(call) = call else {
             return Promise::NeverLost.broken(format!("{reply:?} answers no open call"));
         };
@@ -292,9 +295,7 @@ impl World {
             (Reply::Retry(..), _) => {}
             (reply, _) => return Promise::NeverLost.broken(format!("{reply:?} is the wrong kind")),
         }
-        if matches!(call, Call::OnStream(_)) {
-            self.reply_on_stream(replica, reply);
-        }
+        self.reply_to_port(replica, reply);
         Ok(())
     }
 

@@ -3,8 +3,8 @@
 
 use std::sync::{Arc, mpsc};
 
-use kestrel_node::{Fatal, Work};
-use kestrel_replica::{Config, Event};
+use kestrel_node::{ExecutionWork, Fatal, Work};
+use kestrel_replica::{Config, Event, ExecutionJob};
 use kestrel_store::SimDisk;
 use kestrel_types::{Executed, Incarnation, ReplicaId};
 
@@ -185,6 +185,14 @@ impl World {
     }
 
     fn route(&mut self, replica: ReplicaId, work: Work) -> Checked {
+        let now = self.now();
+        match &work {
+            Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
+                self.port(replica).on_final(now, blocks)
+            }
+            Work::Resolve(batch) => self.port(replica).on_resolving(batch.call),
+            _ => {}
+        }
         match work {
             Work::Send(envelope) => self.send(envelope),
             Work::Reply(reply) => {

@@ -205,7 +205,7 @@ impl World {
             calls += process.calls.len() as u64;
             unarchived += self.chain.height().above(status.archived);
             unarchived += self.blocks_to_fill(&process.node.history);
-            unready += u64::from(!status.serving || status.gateway_bytes > 0);
+            unready += u64::from(!status.serving || status.holds_batches);
             misjudged += self.misjudged_blocks(&process.node.history);
         }
         if self.scenario.is_swamped() {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use kestrel_client::{Completion, Decision, Error};
 use kestrel_replica::{Event, Reply, Status};
-use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request};
+use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request, codec};
 
 use crate::{
     Mark,
@@ -17,7 +17,7 @@ use crate::{
     cpu::{Costs, Cpu},
     dice::ms,
     machine::Death,
-    members::{Members, Step, Submitted},
+    members::{Members, Port, Step, Submitted},
     process::Lane,
     violation::{Checked, Promise, ensure},
     world::{Happening, World},
@@ -148,14 +148,19 @@ impl World {
         if members.failovers() > failovers {
             self.marks.hit(Mark::ClientFailedOver);
         }
-        for Submitted { gateway, call, batch, submission } in mem::take(&mut members.submitted) {
-            self.process(gateway).calls.insert(call, Call::OnStream(batch));
+        for Submitted { gateway, submission } in mem::take(&mut members.submitted) {
+            let batch = codec::decode(submission.bytes()).expect("it was just encoded");
+            self.process(gateway).calls.insert(submission.call(), Call::OnStream(batch));
             self.tell(gateway, Event::Submit(submission));
         }
     }
 
-    /// Sends a reply that the oracle has passed down its stream.
-    pub(crate) fn reply_on_stream(&mut self, gateway: ReplicaId, reply: Reply) {
+    pub(crate) fn port(&mut self, replica: ReplicaId) -> &mut Port {
+        self.real_clients.members.port(replica)
+    }
+
+    /// Gives the port a reply that the oracle has passed.
+    pub(crate) fn reply_to_port(&mut self, gateway: ReplicaId, reply: Reply) {
         self.real_clients.members.port(gateway).reply(reply, &mut self.agenda);
     }
 
@@ -166,7 +171,11 @@ impl World {
             self.real_clients.ports[replica.index()].status_due = now + STATUS_INTERVAL;
             // A port's clock is the agenda's.
             let status = Status { at: now, ..self.status(replica).expect("it is running") };
-            self.real_clients.members.port(replica).publish(status, &mut self.agenda);
+            self.real_clients.members.port(replica).publish(
+                status,
+                &self.scenario.tuning,
+                &mut self.agenda,
+            );
         }
         self.release_held(replica);
     }

@@ -1,7 +1,8 @@
 //! The `Submit` stream, and gRPC's standard services.
 
-use futures_util::stream;
+use futures_util::{future::join_all, stream};
 use kestrel_api::{ProblemCode, pb};
+use kestrel_lab::cluster::{Cluster, Spec};
 use kestrel_types::ReplicaId;
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
@@ -37,6 +38,40 @@ async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
     assert_eq!(invalid.problem.as_ref().unwrap().code(), ProblemCode::Invalid);
     assert_eq!(refused.answers[0].refusal(), pb::Refusal::InsufficientFunds);
     assert_eq!(pongs, [7, 0]);
+}
+
+/// Each stream uses all of the member's credit, so together they hold twice what there is room for.
+#[tokio::test]
+async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
+    let spec = Spec::with_accounts(1, &[(10, 1, 1000), (20, 2, 1000)]);
+    let cluster = Cluster::launch(spec.set("execution.slowdown_ns=5000")).await.unwrap();
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let (sender, mut responses) = Caller::new(&cluster, 0, 1).submit().await.unwrap();
+        sender.send(pb::SubmitRequest::default()).await.unwrap();
+        let credit = next(&mut responses).await.unwrap().unwrap().credit;
+        streams.push((sender, responses, u64::from(credit).div_ceil(1000)));
+    }
+    let floods = (0..).zip(streams).map(async |(client, (sender, mut responses, count))| {
+        let send = async {
+            for id in 0..count {
+                let requests = (0..1000).flat_map(|n| batch(1000 * id + n, 10, 20, 1).requests);
+                let batches = vec![pb::Batch { id, client, requests: requests.collect() }];
+                sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+            }
+        };
+        let receive = async {
+            let mut replies = 0;
+            while replies < count {
+                for reply in next(&mut responses).await.unwrap().unwrap().replies {
+                    assert_eq!((reply.problem, reply.answers.len()), (None, 1000));
+                    replies += 1;
+                }
+            }
+        };
+        tokio::join!(send, receive);
+    });
+    join_all(floods).await;
 }
 
 #[tokio::test]

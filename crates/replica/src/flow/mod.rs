@@ -1,24 +1,22 @@
 //! Flow control: what enters the pipeline when more is offered than it can carry.
 //!
 //! The pipeline is first in, first out, so whatever queues inside it delays every member. The excess
-//! therefore waits in front of it, and three parts decide where:
+//! therefore waits in front of it, and two parts decide how:
 //!
 //! | Part | Where | Decides |
 //! |---|---|---|
 //! | [`FlowController`] | leader | how fast transfers enter the pipeline, and in how large blocks |
 //! | [`FairQueue`] | leader | whose transfers go next |
-//! | [`Credits`] | gateway | how many each member may have unanswered. The rest wait at its client |
 //!
-//! Everything is counted in transfers. All three are plain structs that know nothing of the replica.
+//! `kestrel-admission` bounds that queue by each member's credit, and the rest waits at the clients.
+//! Everything is counted in transfers. Both parts are plain structs that know nothing of the replica.
 
 mod controller;
-mod credit;
 mod fair_queue;
 mod meter;
 
 pub use controller::{Admission, Bottleneck, Capacity};
 pub(crate) use controller::{Budget, Executor, FlowController, Limits, Report};
-pub(crate) use credit::Credits;
 pub(crate) use fair_queue::FairQueue;
 pub(crate) use meter::Meter;
 

@@ -27,7 +27,7 @@ impl Gateway {
             self.forwarder.pass_barrier(number);
             for read in &body.batches[parcel.batches.clone()] {
                 // A second copy of a batch finds it answered.
-                if let Some(batch) = self.finish(number) {
+                if let Some(batch) = self.forwarder.finish(number) {
                     let first = Place { height, index: index as u32 };
                     self.answer_batch(batch, first, &effects[index..][..read.requests.len()], cx);
                 }
@@ -42,8 +42,7 @@ impl Gateway {
 
     /// The history has answered a batch that held a repeat.
     pub(crate) fn on_resolved(&mut self, call: CallId, now: Duration) {
-        let batch = self.resolving.remove(&call).expect("a batch is resolved once");
-        self.release(&batch);
+        assert!(self.resolving.remove(&call), "a batch is resolved once");
         self.on_resolving(now);
     }
 
@@ -68,10 +67,9 @@ impl Gateway {
         });
         let call = batch.call;
         if let Some(answers) = answers.collect() {
-            self.release(&batch);
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let (bytes, interest) = (batch.bytes.clone(), batch.interest.clone());
+            let Submission { bytes, interest, .. } = batch;
             let job = Unresolved { call, batch: bytes, first, effects: effects.into(), interest };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
@@ -79,27 +77,16 @@ impl Gateway {
             if self.unarchived.back().is_none_or(|(height, _)| *height < first.height) {
                 self.unarchived.push_back((first.height, cx.now));
             }
-            self.resolving.insert(call, batch);
+            self.resolving.insert(call);
             cx.command(Command::Archive(ArchiveJob::Resolve(job)));
         }
     }
 
     /// The ledger stopped reading at this batch, which is no fault of those behind it.
     fn refuse_unread(&mut self, number: u64, cx: &mut Context<'_>) {
-        if let Some(batch) = self.finish(number) {
-            self.release(&batch);
+        if let Some(batch) = self.forwarder.finish(number) {
             cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
         }
         self.forwarder.renumber(cx.now);
-    }
-
-    fn finish(&mut self, number: u64) -> Option<Submission> {
-        let batch = self.forwarder.finish(number)?;
-        self.credits.on_final(batch.member, batch.transfers.into());
-        Some(batch)
-    }
-
-    fn release(&mut self, batch: &Submission) {
-        self.credits.release(batch.member, batch.transfers.into(), batch.size());
     }
 }

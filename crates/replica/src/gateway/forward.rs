@@ -195,6 +195,10 @@ impl Forwarder {
         self.outstanding.is_empty() && !self.has_unsealed()
     }
 
+    pub(super) fn holds_batches(&self) -> bool {
+        !self.unsealed.is_empty() || self.outstanding.values().any(Option::is_some)
+    }
+
     pub(crate) fn is_stalled(&self, now: Duration) -> bool {
         self.is_waiting() && self.waiting_since + STALLED_AFTER <= now
     }

@@ -1,6 +1,6 @@
 //! The gateway: every replica's role towards its own members.
 //!
-//! A batch is let in by [`admit`](Gateway::admit), goes to the leader through `forward`, and comes
+//! A batch that admission control has let in goes to the leader through `forward`, and comes
 //! back in a final block, from which `answer` makes the reply. Reads wait in `read`.
 //!
 //! A gateway keeps no queue. What the cluster cannot take yet waits at the leader, which alone knows
@@ -11,7 +11,7 @@ mod forward;
 mod read;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -22,12 +22,11 @@ use self::{forward::Forwarder, read::Reads};
 use crate::{
     config::Tuning,
     context::Context,
-    flow::Credits,
     interface::{CallId, Freshness, Reply, Retry, Submission},
     message::Endpoint,
 };
 
-/// What a refused member is told to wait: about half a trip through the pipeline.
+/// What a refused reader is told to wait: about half a trip through the pipeline.
 const RETRY_AFTER: Duration = Duration::from_millis(60);
 /// A history that has shown no sign of work on its repeats for this long is stuck. One that is only
 /// slow, or busy with another member's, reports after each turn, and a turn may wait for a cold disk.
@@ -35,12 +34,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(60);
 const HISTORY_STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Gateway {
-    credits: Credits,
-    /// By the last word of any leader.
-    admission_rate: u64,
     pub(crate) forwarder: Forwarder,
     /// The batches that are final, and wait for the history's word on their repeats.
-    resolving: BTreeMap<CallId, Submission>,
+    resolving: BTreeSet<CallId>,
     /// When the history last worked on any of those, or was given the first.
     resolving_moved_at: Duration,
     /// The blocks of those batches that are not yet archived, and since when each is final.
@@ -51,10 +47,8 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub(crate) fn new(me: Endpoint, archived: Height, tuning: &Tuning) -> Self {
         Self {
-            credits: Credits::new(tuning.gateway_transfers_max, tuning.gateway_bytes_max),
-            admission_rate: u64::MAX,
             forwarder: Forwarder::new(me, tuning),
-            resolving: BTreeMap::new(),
+            resolving: BTreeSet::new(),
             resolving_moved_at: Duration::ZERO,
             unarchived: VecDeque::new(),
             reads: Reads::new(archived),
@@ -63,14 +57,11 @@ impl Gateway {
 
     /// Takes a batch, or refuses it. `rules` are the newest that are final. Rules only get newer, so
     /// whichever block takes the batch can read all that these can.
-    pub(crate) fn admit(&mut self, batch: Submission, rules: RulesVersion, cx: &mut Context<'_>) {
-        let Submission { call, member, weight, transfers, .. } = batch;
+    pub(crate) fn submit(&mut self, batch: Submission, rules: RulesVersion, cx: &mut Context<'_>) {
         if batch.rules_min > rules {
-            cx.reply(Reply::Retry(call, Retry::NotInRules));
-        } else if self.credits.admit(member, weight, transfers.into(), batch.size()) {
-            self.forwarder.push(batch);
+            cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
         } else {
-            cx.reply(Reply::Retry(call, Retry::Overloaded(RETRY_AFTER)));
+            self.forwarder.push(batch);
         }
     }
 
@@ -94,22 +85,14 @@ impl Gateway {
         self.reads.on_archived(height, cx);
     }
 
-    /// Runs at every heartbeat, with the leader's admission rate if it is known. The last one holds
-    /// through an election. In a longer outage, what members send could only pile up.
-    pub(crate) fn review(&mut self, rate: Option<u64>, is_leaderless: bool, cx: &mut Context<'_>) {
-        self.admission_rate = rate.unwrap_or(self.admission_rate);
-        self.credits.update(if is_leaderless { 0 } else { self.admission_rate });
+    /// Runs at every heartbeat.
+    pub(crate) fn review(&mut self, cx: &mut Context<'_>) {
         self.reads.expire(cx);
     }
 
-    /// How many transfers a member of weight one may have unanswered.
-    pub(crate) fn credit(&self) -> u64 {
-        self.credits.credit()
-    }
-
-    /// The memory that its members' batches hold.
-    pub(crate) fn bytes(&self) -> usize {
-        self.credits.bytes()
+    /// Whether any batch has had no reply yet.
+    pub(crate) fn holds_batches(&self) -> bool {
+        self.forwarder.holds_batches() || !self.resolving.is_empty()
     }
 
     /// How far the history can be read.
@@ -129,6 +112,6 @@ impl Gateway {
 
     /// Whether every call has had its reply.
     pub(crate) fn is_idle(&self) -> bool {
-        self.credits.bytes() == 0 && self.reads.is_empty()
+        !self.holds_batches() && self.reads.is_empty()
     }
 }

@@ -42,7 +42,6 @@ impl Replica {
 
     /// Has every stage review its situation, and sends the heartbeats.
     pub(super) fn on_heartbeat_timer(&mut self) {
-        let rate = self.admission().map(|admission| admission.rate);
         let cx = &mut self.shell.context();
         let (now, certified) = (cx.now, self.certifier.certified());
         let lateness =
@@ -61,7 +60,7 @@ impl Replica {
                 cx.notice(Notice::CatchingUp { behind });
             }
         }
-        self.gateway.review(rate, self.health.is_leaderless(now), cx);
+        self.gateway.review(cx);
         report_resent(self.gateway.forwarder.review(now), cx);
         self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
         self.review_floors(&map);

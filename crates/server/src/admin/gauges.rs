@@ -97,11 +97,15 @@ fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {
 impl Gauges {
     fn queues(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
         let board = &self.board;
+        let (gateway_bytes, credit) = {
+            let admission = board.admission.lock();
+            (admission.bytes(), admission.share())
+        };
         let bytes = [
             ("from_clients", board.calls.unhandled_bytes()),
             ("from_peers", board.peers.unhandled_bytes()),
             ("to_peers", board.peers.links().map(|link| link.queued_bytes).sum()),
-            ("gateway", status.gateway_bytes),
+            ("gateway", gateway_bytes),
             ("window", status.window_bytes),
         ];
         let bytes = bytes.map(|(queue, bytes)| (queue, bytes as f64));
@@ -115,7 +119,7 @@ impl Gauges {
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
         let help = "The transfers that a member of weight one may have unanswered here.";
-        page.gauge("credit_transfers", help, status.credit as f64)?;
+        page.gauge("credit_transfers", help, credit as f64)?;
         let Some(Admission { rate, bottleneck, queue_delay }) = status.admission else {
             return Ok(());
         };

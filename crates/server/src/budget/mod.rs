@@ -38,6 +38,7 @@ pub(crate) use self::{
     meter::{Lease, Meter, Work},
     slots::{Occupant, Slot, Slots},
 };
+use crate::mailbox::Budget;
 
 /// A member's share of each settling thread, and of one core for its reads.
 const MEMBER_CORES: f64 = 0.5;
@@ -94,6 +95,13 @@ pub(crate) struct MemberBudget {
     settling: CpuBudget,
     /// Apart from `settling`, so that not even a member's own reads hold up its transfers.
     pub(crate) reading: CpuBudget,
+    /// Its turns on the threads that read the history. A read is charged only once it has run, so
+    /// few may be unpaid.
+    pub(crate) scans: Budget,
+    /// The receipts that are being made. Each holds a whole block.
+    pub(crate) receipts: Budget,
+    /// Its looks at the state. Blocks wait behind these, and other members behind their answers.
+    pub(crate) looks: Budget,
     memory: Memory,
 }
 
@@ -126,14 +134,17 @@ impl Budgets {
     /// The budget of a member that has shown a good key.
     pub(crate) fn of(&self, id: MemberId) -> Arc<MemberBudget> {
         let settling_threads = self.capacity.settling_threads;
-        let (cores, bytes) = match id {
-            MemberId::OPERATOR => (OPERATOR_CORES, OPERATOR_BYTES),
-            _ => (MEMBER_CORES, MEMBER_BYTES),
+        let (cores, bytes, scans) = match id {
+            MemberId::OPERATOR => (OPERATOR_CORES, OPERATOR_BYTES, 32),
+            _ => (MEMBER_CORES, MEMBER_BYTES, 2),
         };
         let fresh = || MemberBudget {
             id,
             settling: CpuBudget::new(cores * settling_threads as f64, SETTLING_BURST),
             reading: CpuBudget::new(cores, READING_BURST),
+            scans: Budget::of_items(scans),
+            receipts: Budget::of_items(8),
+            looks: Budget::of_items(16),
             memory: Memory::new(bytes, Slots::new(MEMBER_CONNECTIONS_MAX, 0)),
         };
         self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()

@@ -27,7 +27,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{
     http::{read_body, too_long},
-    service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, Use, bearer},
+    service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, bearer},
 };
 
 /// Every gRPC route.
@@ -77,7 +77,7 @@ async fn reserve_batch(
     const PREFIX_BYTES: usize = 5;
     let (head, body) = request.into_parts();
     let run = async {
-        let _quota = service.reserve(&bearer(&head.headers)?, Use::Batch).await?;
+        let _quota = service.reserve_batch(&bearer(&head.headers)?).await?;
         let body = read_body(body, PREFIX_BYTES + BATCH_BYTES_MAX).await?;
         let body = body.ok_or_else(|| Status::out_of_range(too_long()))?;
         Ok(next.run(axum::extract::Request::from_parts(head, body.into())).await)

@@ -30,7 +30,7 @@ pub(crate) use self::{
     input::{read_body, too_long},
     problem::Rejection,
 };
-use crate::service::{Service, Use, bearer};
+use crate::service::{Service, bearer};
 
 /// Rows for calls that go to a method of the [`Service`] and answer in JSON.
 macro_rules! calls {
@@ -136,7 +136,7 @@ impl Endpoint {
         let handle = async move |State(service): State<Arc<Service>>, request: Request| {
             let key = bearer(request.headers())?;
             let (_quota, input) = if request.method() == Method::POST {
-                (Some(service.reserve(&key, Use::Batch).await?), input::body(request).await?)
+                (Some(service.reserve_batch(&key).await?), input::body(request).await?)
             } else {
                 (None, input::parameters(request).await?)
             };

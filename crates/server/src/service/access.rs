@@ -12,7 +12,7 @@ use kestrel_ledger::FinalState;
 use kestrel_replica::Freshness;
 use kestrel_types::{Finality, Height, MemberId, MemberKey};
 
-use super::{Service, Use, lookout::Revocation, turned_away};
+use super::{Service, lookout::Revocation, turned_away};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -168,8 +168,8 @@ impl Service {
         key: &MemberKey,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let turn = self.quotas.wait_for(key.identity.member, Use::Look).await;
         let (presented, budget) = (key.clone(), self.budgets.of(key.identity.member));
+        let turn = budget.looks.charge(0).await;
         let seen = self.gateway.inspect(move |state, finality| {
             let _turn = turn;
             budget.reading.spend_weighted(LOOK_WEIGHT, || {

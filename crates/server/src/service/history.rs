@@ -12,7 +12,7 @@ use kestrel_types::{
     Place, Receipt, Request, Seq, Timestamp, Transfer,
 };
 
-use super::{Service, Use, access::View, not_found, retired, retryable, turned_away};
+use super::{Quota, Service, access::View, not_found, retired, retryable, turned_away};
 
 pub(super) type History = HistoryReader<RealDisk>;
 
@@ -43,8 +43,8 @@ impl Service {
         reader: MemberId,
         read: R,
     ) -> impl FnOnce(&History) -> T + use<T, R> {
-        let (turn, budget) =
-            (self.quotas.wait_for(reader, Use::Scan).await, self.budgets.of(reader));
+        let budget = self.budgets.of(reader);
+        let turn = budget.scans.charge(0).await;
         move |history| {
             let _turn = turn;
             budget.reading.spend(|| read(history)).0
@@ -69,7 +69,7 @@ impl Service {
         height: Height,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let _quota = self.quotas.take(key.identity.member, Use::History)?;
+        let _quota = self.gateway.open(key.identity.member, Quota::History)?;
         self.reach(height).await?;
         self.read_history(key.identity.member, read).await
     }
@@ -131,7 +131,7 @@ impl Service {
         if height == Height(0) {
             return Err(not_found("request"));
         }
-        let _turn = self.quotas.wait_for(caller.0, Use::Receipt).await;
+        let _turn = self.budgets.of(caller.0).receipts.charge(0).await;
         let read = move |it: &History| Ok((it.block(height)?.executed, it.finality(height)?));
         let (block, finality) = self.look_up(key, height, read).await?;
         let found = block.body.requests().nth(index as usize);

@@ -11,10 +11,10 @@ use kestrel_api::Problem;
 use kestrel_ledger::FinalState;
 use kestrel_types::{Digest, Height, Identity, MemberKey};
 use parking_lot::RwLock;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 
-use super::{Service, Use};
-use crate::Gateway;
+use super::{Quota, Service};
+use crate::{Gateway, admission::Permit};
 
 /// The least time between ticks: how late a feed's page or a stream's revocation can be.
 const TICK: Duration = Duration::from_millis(100);
@@ -72,13 +72,13 @@ impl KeysInUse {
 /// A stream's right to stay open.
 pub(super) struct Pass {
     pub(super) revoked: Revocation,
-    _quota: OwnedSemaphorePermit,
+    _quota: Permit,
 }
 
 impl Service {
     pub(super) async fn issue_pass(&self, key: &MemberKey) -> Result<Pass, Problem> {
         let revoked = self.screen(key).await?;
-        let quota = self.quotas.take(key.identity.member, Use::Stream)?;
+        let quota = self.gateway.open(key.identity.member, Quota::Stream)?;
         self.authenticate(key).await?;
         Ok(Pass { revoked, _quota: quota })
     }

@@ -7,7 +7,6 @@
 //! ```text
 //! access    who is calling, and the one way to look at the state on their behalf
 //! keys      checks of keys that are not yet known to be good
-//! quota     how much of the replica one member can tie up
 //! submit    batches in, answers out
 //! state     reads of the final state
 //! history   reads of the final history
@@ -23,25 +22,23 @@ mod feed;
 mod history;
 mod keys;
 mod lookout;
-mod quota;
 mod state;
 mod status;
 mod submit;
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
+use kestrel_admission::{Quota, retryable, turned_away};
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_gateway::{SendInterval, retryable, turned_away};
-use parking_lot::Mutex;
+use kestrel_types::MemberKey;
 
-pub(crate) use self::{access::bearer, backup::SnapshotFiles, lookout::Revocation, quota::Use};
+pub(crate) use self::{access::bearer, backup::SnapshotFiles, lookout::Revocation};
 use self::{
     feed::LiveFeeds,
     keys::{Against, KeyChecker},
     lookout::{KeysInUse, Lookout},
-    quota::Quotas,
 };
-use crate::{Gateway, arrival::Lag, budget::Budgets, usage::Usage};
+use crate::{Gateway, admission::Permit, arrival::Lag, budget::Budgets, usage::Usage};
 
 /// The largest body of a call that carries one batch.
 pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
@@ -52,8 +49,6 @@ pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
 pub(crate) struct Service {
     gateway: Gateway,
     keys_in_use: KeysInUse,
-    quotas: Quotas,
-    send_interval: Mutex<SendInterval>,
     lookout: Arc<Lookout>,
     live_feeds: LiveFeeds,
     local_checks: KeyChecker,
@@ -70,12 +65,16 @@ impl Service {
             live_feeds: LiveFeeds::start(gateway.history().clone()),
             local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
             current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
-            quotas: Quotas::new(gateway.usage().clone()),
             gateway,
             keys_in_use: keys,
-            send_interval: Mutex::new(SendInterval::new(Instant::now())),
             budgets,
         })
+    }
+
+    /// Takes a place for one batch outside a stream. A transport calls this before it reads the body.
+    pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
+        self.screen(key).await?;
+        self.gateway.open(key.identity.member, Quota::Batch)
     }
 
     pub(crate) fn budgets(&self) -> &Arc<Budgets> {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
-use kestrel_replica::{PeerStatus, Standing, Status};
+use kestrel_replica::{PeerStatus, Standing};
 use kestrel_types::{Incarnation, MemberKey, Provenance, RecoveryOrder, Signature, Support};
 use tokio::sync::watch;
 
@@ -54,7 +55,7 @@ impl Service {
         Ok(pb::RecoverResponse {
             incarnation: status.incarnation.0,
             timeline: Some(status.timeline.into()),
-            status: Some(describe(&status)),
+            status: Some(describe(&self.gateway.admission())),
             blank: status.is_blank,
             stranded_term: stranded.term.0,
             stranded_height: stranded.height.0,
@@ -71,11 +72,12 @@ impl Service {
         _: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
-        Ok(describe(&self.gateway.current_status()))
+        Ok(describe(&self.gateway.admission()))
     }
 }
 
-fn describe(status: &Status) -> pb::ReplicaStatus {
+fn describe(admission: &AdmissionControl) -> pb::ReplicaStatus {
+    let status = admission.status();
     let provenance = match status.provenance {
         Provenance::Witnessed => pb::Provenance::Witnessed,
         Provenance::Unknown => pb::Provenance::Unknown,
@@ -99,9 +101,9 @@ fn describe(status: &Status) -> pb::ReplicaStatus {
         execute_wait_us: micros(status.execute_wait),
         durable_wait_us: micros(status.durable_wait),
         final_wait_us: micros(status.final_wait),
-        gateway_bytes: status.gateway_bytes as u64,
+        gateway_bytes: admission.bytes() as u64,
         window_bytes: status.window_bytes as u64,
-        credit: status.credit,
+        credit: admission.share(),
         waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
         peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
         release,

@@ -7,22 +7,23 @@
 use std::{pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt};
-use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
-use kestrel_gateway::{Conditions, Session, Taken, retry_some};
-use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Batch, ClientId, Identity, MemberKey};
+use kestrel_admission::{Refusal, Session, Taken, retry_some};
+use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, pb};
+use kestrel_types::{Answer, Batch, ClientId, Identity, MemberId, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, Sleep, sleep, timeout},
 };
 
 use super::{Service, access::bad_key, lookout::Pass, retired, retryable};
-use crate::budget::{Lease, Meter};
-use crate::members::suspended;
+use crate::{
+    arrival,
+    budget::{Lease, Meter},
+    usage::{Party, Resource},
+};
 
 /// How long a batch outside a stream waits for a majority.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
-/// What a batch on a stream takes until it is answered, besides its answers.
-const OWED_BATCH_BYTES: usize = 256;
 
 fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
     let client = ClientId { member: identity.member, number };
@@ -30,15 +31,14 @@ fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<
 }
 
 impl Service {
-    /// Settles one batch. The transport holds a [`Use::Batch`](super::Use::Batch) for it.
+    /// Settles one batch. The transport holds a [place](Self::reserve_batch) for it.
     pub(crate) async fn submit_batch(
         &self,
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<pb::SubmitBatchResponse, Problem> {
         let answers = self.settle(key, request.client, request.requests).await?;
-        self.send_interval.lock().count(key.identity.member, answers.len());
-        let interval = self.send_interval.lock().get(Instant::now().into_std());
+        let interval = self.gateway.admission().send_interval();
         Ok(pb::SubmitBatchResponse {
             retry: retry_some(&answers),
             answers: answers.into_iter().map(Into::into).collect(),
@@ -79,7 +79,7 @@ impl Service {
                  transfer of zero if it has none. The operator can raise the limit",
             )),
             Answer::KeyRevoked => Err(bad_key()),
-            Answer::Suspended => Err(suspended()),
+            Answer::Suspended => Err(Refusal::Suspended.into()),
             Answer::Retired => Err(retired()),
         }
     }
@@ -116,10 +116,11 @@ impl Service {
             routing.mark_changed();
         }
         Ok(SubmitStream {
-            identity: key.identity,
-            session: Session::default(),
+            member: key.identity.member,
+            session: Session::new(key.identity),
             inbound,
-            meter,
+            lease: meter.map(|meter| meter.lease(0)),
+            arrived_at: arrival::current(),
             ending: None,
             done,
             finished,
@@ -134,10 +135,12 @@ impl Service {
 /// One `Submit` stream: a [`Session`], joined to the transport, the replica and the clock.
 pub(crate) struct SubmitStream<I> {
     service: Arc<Service>,
-    identity: Identity,
+    member: MemberId,
     session: Session,
     inbound: I,
-    meter: Option<Arc<Meter>>,
+    lease: Option<Lease>,
+    /// When the last message did.
+    arrived_at: std::time::Instant,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
     /// Never holds more than is owed.
@@ -149,19 +152,27 @@ pub(crate) struct SubmitStream<I> {
 }
 
 /// A batch that has come to its end.
-type Finished = (Taken, Result<Vec<Answer>, Problem>, Option<Lease>);
+type Finished = (Taken, Result<Vec<Answer>, Problem>);
 
 impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
     /// The next response, or `None` once the stream has ended.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
         loop {
+            self.admit();
+            if self.session.has_news() {
+                break;
+            }
             if let (false, Some(ending)) = (self.session.owes(), &mut self.ending) {
                 return std::mem::replace(ending, Ok(())).err().map(Err);
             }
             if self.session.end_turn() {
                 tokio::task::yield_now().await;
             }
-            let keep_alive_at = self.session.keep_alive_at().map(Instant::from_std);
+            let keep_alive_at = self
+                .session
+                .keep_alive_at()
+                .and_then(|at| self.service.gateway.instant(at))
+                .map(Instant::from_std);
             if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
                 self.keep_alive.as_mut().reset(at);
             }
@@ -173,52 +184,54 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 Ok(()) = self.routing.changed() => break,
                 () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
                 message = self.inbound.next(), if open && self.session.has_room() => match message {
-                    Some(Ok(message)) if self.session.receive(&message) => break,
-                    Some(Ok(message)) => self.take(message.batches),
+                    Some(Ok(message)) => self.receive(message),
                     Some(Err(problem)) => self.ending = Some(Err(problem)),
                     None => self.ending = Some(Ok(())),
                 },
             }
         }
-        let (now, gateway) = (Instant::now().into_std(), &self.service.gateway);
         self.routing.mark_unchanged();
-        let conditions = Conditions {
-            status: &gateway.current_status(),
-            monotonic: gateway.monotonic(),
-            weight: gateway.limits(self.identity.member).weight,
-            send_interval: self.service.send_interval.lock().get(now),
-            connections: gateway.connections(),
-        };
-        Some(Ok(self.session.respond(now, conditions)))
+        self.resize_lease();
+        let gateway = &self.service.gateway;
+        let (now, connections) = (gateway.monotonic(), gateway.connections());
+        Some(Ok(self.session.respond(now, &mut gateway.admission(), connections)))
     }
 
-    fn take(&mut self, batches: Vec<pb::Batch>) {
-        if batches.len() > STREAM_BATCHES_MAX {
-            self.ending = Some(Err(Invalid("a message holds at most 16384 batches").into()));
-            return;
-        }
-        let now = Instant::now().into_std();
-        for message in batches {
-            self.service.send_interval.lock().count(self.identity.member, message.requests.len());
-            let taken = self.session.take(now, &message);
-            let done = self.done.clone();
-            let bytes = OWED_BATCH_BYTES
-                + message.requests.len().min(BATCH_REQUESTS_MAX) * size_of::<Answer>();
-            let lease = self.meter.as_ref().map(|meter| meter.lease(bytes));
-            let finish = move |end| _ = done.send((taken, end, lease));
-            match batch(self.identity, message.client, message.requests) {
-                Ok(batch) => {
-                    self.service.gateway.submit_with(&batch, self.session.interest(), finish)
+    fn receive(&mut self, message: pb::SubmitRequest) {
+        let gateway = &self.service.gateway;
+        let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
+        gateway.usage().charge(Party::Member(self.member), Resource::Requests, requests);
+        self.arrived_at = arrival::current();
+        let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
+        self.ending = received.err().map(Err);
+    }
+
+    /// Gives the replica all the batches that can go in now.
+    fn admit(&mut self) {
+        let gateway = &self.service.gateway;
+        while self.session.is_waiting() {
+            let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
+            match verdict {
+                Some(Ok((taken, submission))) => {
+                    let done = self.done.clone();
+                    let finish = move |end| _ = done.send((taken, end));
+                    gateway.forward(self.member, self.arrived_at, submission, finish);
                 }
-                Err(invalid) => finish(Err(invalid.into())),
+                Some(Err(refusal)) => _ = gateway.refuse(self.member, refusal),
+                None => break,
             }
         }
+        self.resize_lease();
+    }
+
+    fn resize_lease(&mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.resize(self.session.bytes()));
     }
 
     /// Adds `first` to the next response, and whatever else has finished by now and fits.
     fn finish(&mut self, first: Finished) {
         let mut next = Some(first);
-        while let Some((batch, end, _lease)) = next {
+        while let Some((batch, end)) = next {
             let has_room = self.session.finish(batch, end);
             next = if has_room { self.finished.try_recv().ok() } else { None };
         }

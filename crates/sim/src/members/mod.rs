@@ -1,5 +1,5 @@
 //! Member banks as they are in production: the real client's [`Protocol`] at one end of each
-//! stream, and the gateway's real [`Session`](kestrel_gateway::Session) at the other. This module
+//! stream, and the gateway's real [`Session`](kestrel_admission::Session) at the other. This module
 //! stands in for what lies between: connections, handshakes and the thread that serves members.
 //!
 //! Its host carries the [`Step`]s on its own agenda, takes the [`Submitted`] batches to its
@@ -19,8 +19,8 @@ use kestrel_client::{
 };
 use kestrel_types::{ClientId, ReplicaId, Request};
 
-pub(crate) use self::port::Submitted;
-use self::port::{Port, StreamId};
+use self::port::StreamId;
+pub(crate) use self::port::{Port, Submitted};
 use crate::{
     agenda::{Agenda, Moment},
     cpu::{Costs, Cpu},
@@ -96,7 +96,7 @@ pub(crate) struct Members {
     pub(crate) submitted: Vec<Submitted>,
 }
 
-/// Turns moments into the instants that the client and the sessions count in.
+/// Turns moments into the instants that the client counts in.
 #[derive(Clone, Copy)]
 struct Epoch(Instant);
 
@@ -112,7 +112,7 @@ impl Members {
         Self {
             clock,
             clients: Vec::new(),
-            ports: (0..replicas as u8).map(|id| Port::new(ReplicaId(id), costs, clock)).collect(),
+            ports: (0..replicas as u8).map(|id| Port::new(ReplicaId(id), costs)).collect(),
             streams_opened: 0,
             handshakes: 0,
             sink: Arc::new(sink),

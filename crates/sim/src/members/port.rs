@@ -1,18 +1,19 @@
-//! One replica's client port. As in the server, one thread serves all streams in turn, so when it
-//! is short of CPU, keep-alives are late.
+//! One replica's client port and its admission control. As in the server, one thread serves all streams
+//! in turn, so when it is short of CPU, keep-alives are late.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
+use kestrel_admission::{AdmissionControl, Cost, Offer, Refusal, Session, Taken, turned_away};
 use kestrel_api::{Problem, pb};
 use kestrel_client::protocol::Event;
-use kestrel_gateway::{Conditions, SendInterval, Session, Taken, turned_away};
-use kestrel_replica::{CallId, Reply, Retry, Status, Submission};
-use kestrel_types::{Answer, Batch, ClientId, KeyId, MemberId, ReplicaId};
+use kestrel_replica::{CallId, Interest, Reply, Retry, Status, Submission, Tuning};
+use kestrel_types::{Answer, Batch, ClientId, FinalBlock, Identity, KeyId, ReplicaId};
 
-use super::{Epoch, Packet, Step, StepKind, reset};
+use super::{Packet, Step, StepKind, reset};
 use crate::{
     agenda::{Agenda, Moment},
     cpu::{Costs, Cpu, Thread},
@@ -27,20 +28,14 @@ pub(super) struct StreamId(pub(super) u64);
 /// A batch for a replica.
 pub(crate) struct Submitted {
     pub(crate) gateway: ReplicaId,
-    pub(crate) call: CallId,
-    pub(crate) batch: Batch,
     pub(crate) submission: Submission,
 }
 
 pub(crate) struct Port {
     id: ReplicaId,
     costs: Costs,
-    clock: Epoch,
     /// `None` while the process is down.
-    status: Option<Status>,
-    send_interval: SendInterval,
-    /// Of the members whose weight is not one.
-    pub(crate) weights: BTreeMap<MemberId, u32>,
+    pub(crate) admission: Option<AdmissionControl>,
     streams: BTreeMap<StreamId, Stream>,
     /// The streams that wait for the thread. A turn is on the agenda while there are any.
     ready: VecDeque<StreamId>,
@@ -58,55 +53,79 @@ struct Stream {
     /// Whether it is to get a response even if no batch has finished.
     has_news: bool,
     is_open: bool,
-    /// It ends once all is read. A real replica may notice sooner, but need not.
+    /// It ends once all is read that can be. A real replica may notice sooner, but need not.
     is_cancelled: bool,
     is_ready: bool,
     keep_alive_at: Option<Moment>,
 }
 
 impl Port {
-    pub(super) fn new(id: ReplicaId, costs: Costs, clock: Epoch) -> Self {
-        let (weights, streams, ready, calls) = Default::default();
-        let (send_interval, next_call) = (SendInterval::new(clock.0), FIRST_CALL);
-        Self {
-            id,
-            costs,
-            clock,
-            status: None,
-            send_interval,
-            weights,
-            streams,
-            ready,
-            calls,
-            next_call,
-        }
+    pub(super) fn new(id: ReplicaId, costs: Costs) -> Self {
+        let (streams, ready, calls) = Default::default();
+        Self { id, costs, admission: None, streams, ready, calls, next_call: FIRST_CALL }
     }
 
     /// The replica runs, and has this to say of itself.
-    pub(crate) fn publish<H: From<Step>>(&mut self, status: Status, agenda: &mut Agenda<H>) {
-        let serving = status.serving_set();
-        if self.status.replace(status).is_some_and(|old| old.serving_set() != serving) {
+    pub(crate) fn publish<H: From<Step>>(
+        &mut self,
+        status: Status,
+        tuning: &Tuning,
+        agenda: &mut Agenda<H>,
+    ) {
+        let (serving, status) = (status.serving_set(), Arc::new(status));
+        let admission =
+            self.admission.get_or_insert_with(|| AdmissionControl::new(status.clone(), tuning));
+        let is_news = admission.status().serving_set() != serving;
+        admission.on_status(status);
+        if is_news {
             for id in Vec::from_iter(self.streams.keys().copied()) {
                 self.rouse(id, agenda, |stream| stream.has_news = true);
             }
         }
     }
 
+    /// Decides on a batch that comes outside a stream. `None` if the process is down.
+    pub(crate) fn admit(
+        &mut self,
+        now: Moment,
+        call: CallId,
+        batch: &Batch,
+    ) -> Option<Result<Submission, Refusal>> {
+        let offer = Offer::new(call, batch, Interest::default());
+        Some(self.admission.as_mut()?.admit(now, &offer))
+    }
+
+    pub(crate) fn on_final(&mut self, now: Moment, blocks: &[FinalBlock]) {
+        let Some(admission) = &mut self.admission else { return };
+        for executed in blocks.iter().map(|block| &block.executed) {
+            let costs = Vec::from_iter(executed.body.batches.iter().map(Cost::of));
+            admission.on_final_block(now, executed.header.time, &costs);
+        }
+    }
+
+    pub(crate) fn on_resolving(&mut self, call: CallId) {
+        self.admission.iter_mut().for_each(|admission| admission.on_resolving(call));
+    }
+
     /// The replica's process is gone. Its clients hear of that only if the machine `resets` their
     /// connections.
     pub(crate) fn close<H: From<Step>>(&mut self, resets: bool, agenda: &mut Agenda<H>) {
-        let gone = std::mem::replace(self, Self::new(self.id, self.costs, self.clock));
+        let gone = std::mem::replace(self, Self::new(self.id, self.costs));
         for (id, stream) in gone.streams.into_iter().filter(|_| resets) {
             self.tell((id, stream.client), agenda.now() + stream.delay, reset(), agenda);
         }
     }
 
-    /// Whether the call came from a member's stream.
-    pub(crate) fn made(&self, call: CallId) -> bool {
-        call.0 >= FIRST_CALL
-    }
-
-    pub(crate) fn reply<H: From<Step>>(&mut self, reply: Reply, agenda: &mut Agenda<H>) {
+    /// Takes every reply of the replica's. Gives it back unless its call came from a stream.
+    pub(crate) fn reply<H: From<Step>>(
+        &mut self,
+        reply: Reply,
+        agenda: &mut Agenda<H>,
+    ) -> Option<Reply> {
+        self.admission.iter_mut().for_each(|admission| admission.on_reply(reply.call()));
+        if reply.call().0 < FIRST_CALL {
+            return Some(reply);
+        }
         let is_abandoned = matches!(reply, Reply::Retry(_, Retry::Abandoned));
         let (call, end) = match reply {
             Reply::Answered(call, answers) => (call, Ok(answers)),
@@ -116,6 +135,7 @@ impl Port {
         let (id, taken) = self.calls.remove(&call).expect("a call gets one reply");
         assert!(!is_abandoned || !self.streams.contains_key(&id), "its caller still waits");
         self.rouse(id, agenda, |stream| stream.finished.push_back((taken, end)));
+        None
     }
 
     pub(super) fn receive<H: From<Step>>(
@@ -127,7 +147,7 @@ impl Port {
     ) {
         let now = agenda.now();
         match packet {
-            Packet::Connect { client, delay, .. } if self.status.is_none() => {
+            Packet::Connect { client, delay, .. } if self.admission.is_none() => {
                 self.tell((id, client), now + delay, reset(), agenda);
             }
             Packet::Connect { client, id: owner, delay } => {
@@ -153,7 +173,7 @@ impl Port {
     pub(super) fn keep_alive<H: From<Step>>(&mut self, id: StreamId, agenda: &mut Agenda<H>) {
         let (now, Some(stream)) = (agenda.now(), self.streams.get_mut(&id)) else { return };
         stream.keep_alive_at = None;
-        if stream.session.keep_alive_at().is_some_and(|at| at <= self.clock.at(now)) {
+        if stream.session.keep_alive_at().is_some_and(|at| at <= now) {
             self.rouse(id, agenda, |stream| stream.has_news = true);
         } else {
             self.plan_keep_alive(id, agenda);
@@ -190,57 +210,59 @@ impl Port {
         submitted: &mut Vec<Submitted>,
         agenda: &mut Agenda<H>,
     ) {
-        let (now, costs) = (self.clock.at(agenda.now()), self.costs);
+        let (now, costs) = (agenda.now(), self.costs);
         let connections = self.streams.len() as u32;
         let stream = self.streams.get_mut(&id).expect("only an open stream is served");
         let (mut cost, mut events) = (Duration::ZERO, Vec::new());
-        let weight = self.weights.get(&stream.id.member).copied().unwrap_or(1);
+        let admission = self.admission.as_mut().expect("the process runs");
         stream.is_ready = false;
         if !std::mem::replace(&mut stream.is_open, true) {
             events.push(Event::Opened);
         }
         let mut is_over = false;
-        while !is_over
-            && let Some(message) = stream.unread.pop_front_if(|_| stream.session.has_room())
-        {
-            cost += costs.member_message;
-            stream.has_news |= stream.session.receive(&message);
-            is_over = stream.session.end_turn();
-            for batch in message.batches {
-                cost += costs.batch + costs.request * batch.requests.len() as u32;
-                let call = CallId(self.next_call);
-                self.next_call += 1;
-                self.send_interval.count(stream.id.member, batch.requests.len());
-                self.calls.insert(call, (id, stream.session.take(now, &batch)));
-                let requests = kestrel_api::requests(batch.requests).expect("the client checks");
-                let client = ClientId { number: batch.client, ..stream.id };
-                let batch = Batch { client, key: KeyId(1), requests };
-                let submission = Submission::new(call, &batch).weighted(weight);
-                let submission = submission.while_wanted(stream.session.interest());
-                submitted.push(Submitted { gateway: self.id, call, batch, submission });
+        loop {
+            while let Some(verdict) = stream.session.admit(now, admission) {
+                match verdict {
+                    Ok((taken, submission)) => {
+                        self.calls.insert(submission.call(), (id, taken));
+                        submitted.push(Submitted { gateway: self.id, submission });
+                    }
+                    Err(refusal) => assert!(
+                        !matches!(refusal, Refusal::Load(_))
+                            || !admission.status().is_serving_at(now),
+                        "a client that keeps to its credit was refused for load"
+                    ),
+                }
             }
+            let may_read = !is_over && stream.session.has_room();
+            let Some(message) = stream.unread.pop_front_if(|_| may_read) else { break };
+            let work =
+                |batch: &pb::Batch| costs.batch + costs.request * batch.requests.len() as u32;
+            cost += costs.member_message + message.batches.iter().map(work).sum();
+            let call = || {
+                self.next_call += 1;
+                CallId(self.next_call)
+            };
+            stream.session.receive(now, message, call).expect("the client checks");
+            is_over = stream.session.end_turn();
         }
-        if stream.is_cancelled && stream.unread.is_empty() {
+        if stream.is_cancelled && (stream.unread.is_empty() || stream.session.is_waiting()) {
             cpu.charge(agenda.now(), Thread::Members, cost);
             self.streams.remove(&id);
             return;
         }
-        if std::mem::take(&mut stream.has_news) || !stream.finished.is_empty() {
+        if std::mem::take(&mut stream.has_news)
+            || stream.session.has_news()
+            || !stream.finished.is_empty()
+        {
             while let Some((taken, end)) = stream.finished.pop_front() {
                 cost += costs.batch + costs.request * end.as_ref().map_or(0, Vec::len) as u32;
                 if !stream.session.finish(taken, end) {
                     break;
                 }
             }
-            let conditions = Conditions {
-                status: self.status.as_ref().expect("the process runs"),
-                monotonic: agenda.now(),
-                weight,
-                send_interval: self.send_interval.get(now),
-                connections,
-            };
             cost += costs.member_message;
-            events.push(Event::Response(stream.session.respond(now, conditions)));
+            events.push(Event::Response(stream.session.respond(now, admission, connections)));
             stream.session.end_turn();
         }
         let arrival = cpu.charge(agenda.now(), Thread::Members, cost) + stream.delay;
@@ -275,7 +297,7 @@ impl Port {
     fn plan_keep_alive<H: From<Step>>(&mut self, id: StreamId, agenda: &mut Agenda<H>) {
         let stream = self.streams.get_mut(&id).expect("the stream is open");
         if let (None, Some(at)) = (stream.keep_alive_at, stream.session.keep_alive_at()) {
-            let at = *stream.keep_alive_at.insert(self.clock.moment(at));
+            let at = *stream.keep_alive_at.insert(at);
             agenda.at(at, Step(StepKind::KeepAlive { gateway: self.id, stream: id }).into());
         }
     }
@@ -298,7 +320,7 @@ impl Stream {
             client,
             id,
             delay,
-            session: Session::default(),
+            session: Session::new(Identity { member: id.member, key: KeyId(1) }),
             unread: VecDeque::new(),
             finished: VecDeque::new(),
             has_news: false,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_admission::AdmissionControl;
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
     Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, RollCall,
@@ -293,11 +294,11 @@ impl World {
             ComingBack,
             "suspect {replica} says that it serves"
         );
+        let bytes = self.port(replica).admission.as_ref().map_or(0, AdmissionControl::bytes);
         ensure!(
-            status.gateway_bytes <= 2 * tuning.gateway_bytes_max,
+            bytes <= 2 * tuning.gateway_bytes_max,
             NeverLost,
-            "the gateway of replica {replica} holds {} bytes",
-            status.gateway_bytes
+            "the gateway of replica {replica} holds {bytes} bytes"
         );
         Ok(())
     }

@@ -69,8 +69,7 @@ impl Cluster {
             Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {
                 self.members.step(step, &mut self.cpus, &mut self.agenda);
-                for Submitted { gateway, submission, .. } in
-                    std::mem::take(&mut self.members.submitted)
+                for Submitted { gateway, submission } in std::mem::take(&mut self.members.submitted)
                 {
                     self.tell(gateway.index(), Event::Submit(submission));
                 }
@@ -117,7 +116,7 @@ impl Cluster {
         if site.status_due <= now {
             site.status_due = now + STATUS_INTERVAL;
             let port = self.members.port(ReplicaId(id as u8));
-            port.publish(site.replica.status(clock), &mut self.agenda);
+            port.publish(site.replica.status(clock), &self.setup.tuning, &mut self.agenda);
         }
         let deadline = site.replica.deadline();
         if deadline < Duration::MAX {
@@ -135,6 +134,9 @@ impl Cluster {
             Command::Execute(ExecutionJob::Execute(block)) => self.execute(id, block),
             Command::Execute(ExecutionJob::Rollback(to)) => {
                 site.headers.truncate(to.0 as usize + 1)
+            }
+            Command::Execute(ExecutionJob::Finalize(blocks)) => {
+                self.members.port(ReplicaId(id as u8)).on_final(self.now, &blocks)
             }
             Command::Archive(job) => self.archive(id, job),
             Command::Snapshot(SnapshotJob::Fetch(_)) => self.tell(id, Event::SnapshotFetched(None)),
@@ -182,7 +184,10 @@ impl Cluster {
                 let done = self.cpus[id].charge(now, Thread::Archive, cost);
                 self.deliver_at(done, id, Event::Archived(height));
             }
-            ArchiveJob::Resolve(batch) => self.queue_lookup(id, batch),
+            ArchiveJob::Resolve(batch) => {
+                self.members.port(ReplicaId(id as u8)).on_resolving(batch.call);
+                self.queue_lookup(id, batch);
+            }
             ArchiveJob::Serve(route, after) => {
                 let run = site.history.iter().skip(after.0 as usize);
                 let blocks = run.clone().map(|block| block.executed.block.clone()).collect();
@@ -195,12 +200,9 @@ impl Cluster {
     }
 
     fn reply(&mut self, id: usize, reply: Reply) {
-        let (Reply::Answered(call, _) | Reply::Readable(call, _) | Reply::Retry(call, _)) = reply;
         let port = self.members.port(ReplicaId(id as u8));
-        if port.made(call) {
-            return port.reply(reply, &mut self.agenda);
-        }
-        let earlier = self.calls[call.0 as usize].reply.replace((reply, self.now));
+        let Some(reply) = port.reply(reply, &mut self.agenda) else { return };
+        let earlier = self.calls[reply.call().0 as usize].reply.replace((reply, self.now));
         assert!(earlier.is_none(), "a call gets one reply");
     }
 

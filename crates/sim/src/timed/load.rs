@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{ClientId, MemberId, Operation, ReplicaId, Request, Seq};
+use kestrel_types::{ClientId, MemberId, MemberLimits, Operation, ReplicaId, Request, Seq};
 
 use super::{Cluster, transfer};
 use crate::dice::ms;
@@ -77,8 +77,14 @@ impl Cluster {
 
     /// Sets a member's share of the capacity under overload.
     pub fn set_weight(&mut self, member: u64, weight: u32) {
+        self.set_limits(member, MemberLimits { weight, ..ample_limits() });
+    }
+
+    /// Sets a member's limits at every gateway that runs. Those with a client start with no limit on their rates.
+    pub fn set_limits(&mut self, member: u64, limits: MemberLimits) {
         for gateway in (0..self.sites.len() as u8).map(ReplicaId) {
-            self.members.port(gateway).weights.insert(MemberId(member), weight);
+            let admission = &mut self.members.port(gateway).admission;
+            admission.iter_mut().for_each(|it| it.set_limits(MemberId(member), limits));
         }
     }
 
@@ -111,6 +117,7 @@ impl Cluster {
 
     pub(super) fn connect_members(&mut self) {
         for member in 1..=self.setup.members {
+            self.set_limits(member, ample_limits());
             let site = self.site_of(member);
             let delays = (0..self.sites.len()).map(|to| self.setup.delays.one_way(site, to));
             let id = ClientId { member: MemberId(member), number: 1 };
@@ -135,5 +142,13 @@ impl Cluster {
     fn one_ms_of(&self, rate: u64) -> u64 {
         let ms = self.now.as_millis() as u64;
         rate * (ms + 1) / 1000 - rate * ms / 1000
+    }
+}
+
+fn ample_limits() -> MemberLimits {
+    MemberLimits {
+        transfers_per_second: u32::MAX,
+        history_bytes_per_day: u64::MAX,
+        ..MemberLimits::default()
     }
 }

@@ -1,6 +1,6 @@
 //! The timed simulation: how long things take, under load.
 //!
-//! It runs the production replica, client and gateway sessions. Every message, block, handshake and
+//! It runs the production replica, client and admission control. Every message, block, handshake and
 //! lookup costs CPU time, and links have a bandwidth. The ledger and the disks are stand-ins, which
 //! is what lets a run carry millions of transfers. Nothing is lost unless a script says so, and
 //! time is virtual, so each figure is exact and the same on any machine.
@@ -16,7 +16,8 @@ mod workers;
 
 use std::time::Duration;
 
-use kestrel_replica::{CallId, Clock, Event, Freshness, Notice, Reply, Status, Submission, Tuning};
+use kestrel_admission::Refusal;
+use kestrel_replica::{CallId, Clock, Event, Freshness, Notice, Reply, Retry, Status, Tuning};
 use kestrel_types::{
     AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
     Timestamp, Transfer,
@@ -99,7 +100,7 @@ pub struct Cluster {
     results: Results,
 }
 
-/// A batch or a read that was given to a replica directly.
+/// A batch or a read that was given to a replica with no client in between.
 pub struct Call {
     /// The replica.
     pub site: usize,
@@ -180,7 +181,7 @@ impl Cluster {
         let request = Request { seq: Seq(0), operation };
         let client = ClientId { member: MemberId(member), number: workers::UNCOUNTED };
         let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
-        self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
+        self.submit_batch(site, &batch)
     }
 
     /// Gives a replica a batch in which all requests but the first repeat that one's number.
@@ -188,12 +189,14 @@ impl Cluster {
         let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer()) };
         let client = ClientId { member: MemberId(member), number: u64::MAX };
         let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
-        self.call(site, member, requests, |call| Event::Submit(Submission::new(call, &batch)))
+        self.submit_batch(site, &batch)
     }
 
     /// Gives a replica a read, and returns the index of the call.
     pub fn read(&mut self, site: usize, freshness: Freshness) -> usize {
-        self.call(site, 0, 0, |call| Event::Read(call, freshness))
+        let call = self.call(site, 0, 0);
+        self.tell(site, Event::Read(CallId(call as u64), freshness));
+        call
     }
 
     /// Gives a replica any event.
@@ -257,17 +260,24 @@ impl Cluster {
         self.members.handshakes()
     }
 
-    fn call(
-        &mut self,
-        site: usize,
-        member: u64,
-        requests: u64,
-        event: impl FnOnce(CallId) -> Event,
-    ) -> usize {
-        let call = self.calls.len();
+    fn submit_batch(&mut self, site: usize, batch: &Batch) -> usize {
+        let index = self.call(site, batch.client.member.0, batch.requests.len() as u64);
+        let call = CallId(index as u64);
+        match self.members.port(ReplicaId(site as u8)).admit(self.now, call, batch) {
+            Some(Ok(submission)) => self.tell(site, Event::Submit(submission)),
+            Some(Err(Refusal::Load(wait) | Refusal::Rate(_, wait) | Refusal::History(_, wait))) => {
+                self.calls[index].reply =
+                    Some((Reply::Retry(call, Retry::Overloaded(wait)), self.now));
+            }
+            Some(Err(refusal)) => unreachable!("no script leads to {refusal:?}"),
+            None => {}
+        }
+        index
+    }
+
+    fn call(&mut self, site: usize, member: u64, requests: u64) -> usize {
         self.calls.push(Call { site, member, requests, made_at: self.now, reply: None });
-        self.tell(site, event(CallId(call as u64)));
-        call
+        self.calls.len() - 1
     }
 
     fn clock(&self) -> Clock {

@@ -38,6 +38,7 @@ impl Results {
             term: id.term,
             height: id.height,
             parent: parent.hash(),
+            time: body.time.max(parent.time),
             requests_total: parent.requests_total + effects.len() as u64,
             state: Digest::default(),
             ..*parent

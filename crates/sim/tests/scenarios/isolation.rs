@@ -2,7 +2,7 @@
 
 use kestrel_replica::{Freshness, Reply, Retry, Tuning};
 use kestrel_sim::timed::{Cluster, transfer};
-use kestrel_types::{LINKED_TRANSFERS_MAX, Operation};
+use kestrel_types::{LINKED_TRANSFERS_MAX, MemberLimits, Operation};
 
 use crate::{MS, assert_within, launch, trickle, worst_latency};
 
@@ -37,6 +37,16 @@ fn a_flood_through_every_gateway_does_not_fill_the_leader_for_the_others() {
     let since = cluster.now - 2000 * MS;
     let others = worst_latency(&mut cluster, |call| call.member != FLOODER && call.made_at > since);
     assert_within(others, 0..=220);
+}
+
+#[test]
+fn a_flood_through_every_gateway_gets_its_members_rate_once() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.set_limits(FLOODER, MemberLimits { transfers_per_second: 1000, ..Default::default() });
+    cluster.run(10_000 * MS, |it| (0..7).for_each(|site| _ = it.submit(site, FLOODER, 10)));
+    // The burst and ten seconds, less one that is kept back for the other gateways, or a tenth more.
+    let settled = cluster.status(0).final_header.requests_total;
+    assert!((29_000..=33_000).contains(&settled), "{settled}");
 }
 
 #[test]
@@ -142,6 +152,18 @@ fn a_repeat_counts_until_the_history_has_answered_it() {
         cluster.run(1000 * MS, |_| {});
         assert!(cluster.calls[afterwards].latency().is_some());
     }
+}
+
+#[test]
+fn a_repeat_that_waits_for_the_history_does_not_use_up_the_credit() {
+    // Two members share a budget of ten, so each has room for ten that are not final.
+    let mut cluster = launch(&Tuning { gateway_transfers_max: 10, ..Tuning::default() });
+    cluster.hold_up_resolver(6, 2000 * MS);
+    [1, 2].into_iter().for_each(|member| _ = cluster.submit_repeats(6, member, 12));
+    cluster.run(1000 * MS, |_| {});
+    let meanwhile = cluster.submit(6, 1, 1);
+    cluster.run(500 * MS, |_| {});
+    assert!(cluster.calls[meanwhile].latency().is_some());
 }
 
 /// A repeat is looked up only once its block is archived. The resolver's work on earlier ones must

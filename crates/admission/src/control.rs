@@ -1,0 +1,267 @@
+//! The table of members, and what they share.
+//!
+//! The gateway's *budget* is what the cluster admits in a fixed time. It is divided by weighted max-min
+//! fairness: a member that holds little is assumed to want twice as much, and the others share the rest.
+//!
+//! A message costs as much CPU as some fifty transfers, at both ends, and a member cannot tell when it
+//! should wait to fill one. So the gateway works out how many messages it *would* get if nobody waited,
+//! and asks for a *send interval* that grows with that. The figure does not depend on the interval, so
+//! the two cannot chase each other.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use kestrel_api::SEND_INTERVAL_MAX;
+use kestrel_replica::{CallId, Interest, Status, Submission, Tuning};
+use kestrel_types::{Batch, MemberId, MemberLimits, Timestamp};
+
+use crate::{
+    Cost, Quota, Refusal,
+    member::{Conditions, Decision, Member},
+};
+
+/// The shares and the send interval are worked out anew this often.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// The budget is this much time's worth of the admission rate. It covers a trip through the
+/// pipeline on a bad day, so that one member alone can use all of that rate.
+const BUDGET_TIME: Duration = Duration::from_millis(400);
+/// The budget is no less than this, even while nothing is admitted. Attempts that timed out stay at
+/// the gateway, and a light member's must not shut out its next.
+const BUDGET_MIN: u64 = 16 * 1024;
+/// What a batch costs in bookkeeping, so that tiny ones are bounded too.
+const BATCH_OVERHEAD_BYTES: usize = 128;
+/// A client batches by itself what it would send faster than this. Counting no more also keeps one
+/// that floods from slowing the rest.
+const MEMBER_MESSAGES_PER_SECOND_MAX: f64 = 2000.0;
+/// What a gateway takes with no send interval, at the cost of about a third of a core.
+const FREE_MESSAGES_PER_SECOND: f64 = 12_000.0;
+/// What each message a second beyond that adds to the interval.
+const INTERVAL_PER_EXCESS: Duration = Duration::from_nanos(500);
+
+/// A valid batch that asks to be let in.
+pub struct Offer {
+    pub(crate) cost: Cost,
+    requests: usize,
+    submission: Submission,
+}
+
+impl Offer {
+    /// Encodes `batch`, whose key and bounds the caller has checked.
+    pub fn new(call: CallId, batch: &Batch, interest: Interest) -> Self {
+        let submission = Submission::new(call, batch).while_wanted(interest);
+        Self { cost: Cost::of(batch), requests: batch.requests.len(), submission }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.submission.size() + BATCH_OVERHEAD_BYTES
+    }
+}
+
+/// Decides which batches one gateway gives to its replica. Its host passes on the replica's statuses,
+/// its final blocks, and what becomes of each batch.
+pub struct AdmissionControl {
+    status: Arc<Status>,
+    /// Only those that have shown a good key, so it is no larger than the ledger's own table.
+    members: BTreeMap<MemberId, Member>,
+    /// What the replica has been given and has not replied to.
+    batches: BTreeMap<CallId, Admitted>,
+    /// The memory of those.
+    bytes: usize,
+    bytes_max: usize,
+    /// The transfers that the cluster admits in a second, by the last word of any leader.
+    rate: u64,
+    budget_max: u64,
+    /// The credit for each unit of weight.
+    share: u64,
+    /// The transfers that were let in since that was worked out.
+    admitted: u64,
+    send_interval: Duration,
+    reviewed_at: Duration,
+    /// A final block's time, and when it was seen here.
+    clock: (Duration, Duration),
+}
+
+struct Admitted {
+    cost: Cost,
+    bytes: usize,
+    is_final: bool,
+}
+
+impl AdmissionControl {
+    /// For a replica that has just started.
+    pub fn new(status: Arc<Status>, tuning: &Tuning) -> Self {
+        Self {
+            members: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            bytes: 0,
+            bytes_max: tuning.gateway_bytes_max,
+            rate: u64::MAX,
+            budget_max: tuning.gateway_transfers_max,
+            share: tuning.gateway_transfers_max.max(1),
+            admitted: 0,
+            send_interval: Duration::ZERO,
+            reviewed_at: status.at,
+            clock: (Duration::ZERO, status.at),
+            status,
+        }
+    }
+
+    /// Lets a batch in, or says why not. The replica must get what is let in.
+    pub fn admit(&mut self, now: Duration, offer: &Offer) -> Result<Submission, Refusal> {
+        let (cost, bytes) = (offer.cost, offer.bytes());
+        if let Some(refusal) = self.decide(now, cost.member).refusal {
+            return Err(refusal);
+        }
+        let member = self.member(cost.member);
+        member.pending_transfers += cost.transfers;
+        member.pending_history_bytes += cost.history_bytes;
+        member.recent_requests += offer.requests;
+        member.bytes += bytes;
+        let submission = offer.submission.clone().weighted(member.limits.weight);
+        self.batches.insert(submission.call(), Admitted { cost, bytes, is_final: false });
+        self.bytes += bytes;
+        self.admitted += cost.transfers;
+        // A crowd could otherwise take many budgets between two reviews.
+        if self.admitted > self.budget() / 2 {
+            self.divide();
+        }
+        Ok(submission)
+    }
+
+    /// Takes one of a member's quota, until it is [closed](Self::close).
+    pub fn open(&mut self, member: MemberId, quota: Quota) -> Result<(), Refusal> {
+        let open = &mut self.member(member).open[quota as usize];
+        if *open >= quota.bound().0 {
+            return Err(Refusal::Quota(quota));
+        }
+        *open += 1;
+        Ok(())
+    }
+
+    /// Gives back what was [opened](Self::open).
+    pub fn close(&mut self, member: MemberId, quota: Quota) {
+        self.member(member).open[quota as usize] -= 1;
+    }
+
+    /// Takes a member's limits from the final state.
+    pub fn set_limits(&mut self, member: MemberId, limits: MemberLimits) {
+        self.member(member).set_limits(limits);
+    }
+
+    /// Takes the replica's newest view of itself.
+    pub fn on_status(&mut self, status: Arc<Status>) {
+        self.rate = status.admission.map_or(self.rate, |admission| admission.rate);
+        let period = status.at.saturating_sub(self.reviewed_at);
+        self.status = status;
+        if period >= REVIEW_INTERVAL {
+            self.reviewed_at = self.status.at;
+            self.divide();
+            self.review_send_interval(period);
+        }
+    }
+
+    /// Charges every batch of a final block, whichever gateway took it. Going by the block's `time`, a
+    /// replica that catches up on an hour's blocks in a second reaches the same levels as the others.
+    pub fn on_final_block(&mut self, now: Duration, time: Timestamp, costs: &[Cost]) {
+        let time = Duration::from_micros(time.0);
+        if time >= self.ledger_time(now) {
+            self.clock = (time, now);
+        }
+        costs.iter().for_each(|cost| self.member(cost.member).charge(time, *cost));
+    }
+
+    /// A batch is final, and waits for the history. Its block must have been charged first.
+    pub fn on_resolving(&mut self, call: CallId) {
+        let Some(batch) = self.batches.get_mut(&call).filter(|it| !it.is_final) else { return };
+        batch.is_final = true;
+        let cost = batch.cost;
+        let member = self.member(cost.member);
+        member.pending_transfers -= cost.transfers;
+        member.pending_history_bytes -= cost.history_bytes;
+        member.resolving_transfers += cost.transfers;
+    }
+
+    /// The replica has replied to a call, which need not be a batch. Likewise after its block.
+    pub fn on_reply(&mut self, call: CallId) {
+        self.on_resolving(call);
+        let Some(Admitted { cost, bytes, .. }) = self.batches.remove(&call) else { return };
+        let member = self.member(cost.member);
+        member.resolving_transfers -= cost.transfers;
+        member.bytes -= bytes;
+        self.bytes -= bytes;
+    }
+
+    /// The newest that it was given.
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
+    /// How many transfers a member of weight one may have unanswered. Never zero.
+    pub fn share(&self) -> u64 {
+        self.share
+    }
+
+    /// The memory that all batches hold.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How long members are asked to leave between their messages.
+    pub fn send_interval(&self) -> Duration {
+        self.send_interval
+    }
+
+    pub(crate) fn decide(&mut self, now: Duration, member: MemberId) -> Decision {
+        let conditions = Conditions {
+            ledger_time: self.ledger_time(now),
+            gateways: self.status.gateways.len() as u64,
+            is_serving: self.status.is_serving_at(now),
+            budget: self.budget(),
+            share: self.share,
+            free_bytes: self.bytes_max.saturating_sub(self.bytes),
+        };
+        self.member(member).decide(&conditions)
+    }
+
+    fn member(&mut self, id: MemberId) -> &mut Member {
+        self.members.entry(id).or_default()
+    }
+
+    /// The last rate holds through an election. In a longer outage, what members send could only pile up.
+    fn budget(&self) -> u64 {
+        let rate = if self.status.leaderless { 0 } else { self.rate };
+        ((rate as f64 * BUDGET_TIME.as_secs_f64()) as u64).max(BUDGET_MIN).min(self.budget_max)
+    }
+
+    /// The ledger's time, carried forward between blocks. It runs a thousandth slow, so that blocks
+    /// keep correcting it and no drift can build up.
+    fn ledger_time(&self, now: Duration) -> Duration {
+        let elapsed = now.saturating_sub(self.clock.1);
+        self.clock.0 + elapsed - elapsed / 1000
+    }
+
+    /// Water-filling: the lightest members get what they want, until the rest want more than an
+    /// equal share of what is left. The heaviest is never assumed to be content.
+    fn divide(&mut self) {
+        let holders = self.members.values().filter(|member| member.bytes > 0);
+        let mut wants = Vec::from_iter(holders.map(|it| (2 * it.pending_transfers, it.weight())));
+        wants.sort_unstable_by_key(|(wanted, weight)| wanted / weight);
+        let (mut left, mut weights) = (self.budget(), wants.iter().map(|it| it.1).sum::<u64>());
+        for (wanted, weight) in wants.split_last().map_or(&[][..], |(_, lighter)| lighter) {
+            if wanted * weights > left * weight {
+                break;
+            }
+            left -= wanted;
+            weights -= weight;
+        }
+        (self.share, self.admitted) = ((left / weights.max(1)).max(1), 0);
+    }
+
+    fn review_send_interval(&mut self, period: Duration) {
+        let rate =
+            |it: &mut Member| mem::take(&mut it.recent_requests) as f64 / period.as_secs_f64();
+        let rates = self.members.values_mut().map(rate);
+        let demand: f64 = rates.map(|rate| rate.min(MEMBER_MESSAGES_PER_SECOND_MAX)).sum();
+        let excess = (demand - FREE_MESSAGES_PER_SECOND).max(0.0);
+        self.send_interval = INTERVAL_PER_EXCESS.mul_f64(excess).min(SEND_INTERVAL_MAX);
+    }
+}

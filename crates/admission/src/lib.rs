@@ -1,0 +1,16 @@
+//! Admission control: whether a member's batch goes to the replica, waits on its stream, or is refused.
+//!
+//! [`AdmissionControl`] has one record for each member, from which one decision gives the member's
+//! credit and its retry time. A [`Session`] is the gateway's end of one `Submit` stream. Both are pure
+//! state machines, which the server runs over sockets and the simulator in virtual time. Times are on
+//! the clock of the replica's [`Status`](kestrel_replica::Status).
+
+mod control;
+mod member;
+mod refusal;
+mod session;
+
+pub use control::{AdmissionControl, Offer};
+pub use member::{Cost, Quota};
+pub use refusal::{Refusal, retryable, turned_away};
+pub use session::{Session, Taken, retry_some};

@@ -1,0 +1,186 @@
+//! One member's record, and the decision that is made from it.
+//!
+//! Its token buckets are drained by final blocks and refilled by ledger time, so every gateway has the
+//! same levels without a message, whichever gateways the member uses. A batch is let in whole, and may
+//! overdraw a bucket or pass the credit.
+
+use std::time::Duration;
+
+use kestrel_api::STREAM_REQUESTS_MAX;
+use kestrel_types::{BATCH_REQUESTS_MAX, Batch, MemberId, MemberLimits, Operation, TokenBucket};
+
+use crate::Refusal;
+
+// The most that each part of a batch adds to the history, with its results and its index.
+const BATCH_BYTES: usize = 32;
+const REQUEST_BYTES: usize = 32;
+/// Besides the reference.
+const TRANSFER_BYTES: usize = 48;
+const COMMAND_BYTES: usize = 96;
+
+/// The depths of the buckets: a bulk file's worth of transfers, and a peak's worth of history.
+const TRANSFERS_BURST: Duration = Duration::from_secs(20);
+const HISTORY_BURST: Duration = Duration::from_hours(3);
+/// A member has room for this many times its credit. The margin is for callers that are told no
+/// credit, and spares a stream a wait whenever its credit falls.
+const ROOM_PER_CREDIT: u64 = 2;
+/// What a member that has no room is told to wait: about half a trip through the pipeline.
+const RETRY_AFTER: Duration = Duration::from_millis(60);
+
+/// What a batch takes from its member's rates, whatever becomes of its requests.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    pub(crate) member: MemberId,
+    pub(crate) transfers: u64,
+    pub(crate) history_bytes: u64,
+}
+
+impl Cost {
+    /// It looks at every request, so a host should work it out before it takes a lock.
+    pub fn of(batch: &Batch) -> Self {
+        let (mut count, mut bytes) = (0, BATCH_BYTES);
+        for request in &batch.requests {
+            let transfers = request.operation.transfers();
+            let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
+            count += u64::from(request.operation.cost());
+            bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
+            bytes += references.map(str::len).sum::<usize>();
+            if matches!(request.operation, Operation::Admin(_)) {
+                bytes += COMMAND_BYTES;
+            }
+        }
+        Self { member: batch.client.member, transfers: count, history_bytes: bytes as u64 }
+    }
+}
+
+/// Something that a member may have only so many of at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quota {
+    /// An open `Submit` stream or feed.
+    Stream,
+    /// A batch that is being uploaded or settled outside a stream.
+    Batch,
+    /// A read of the history, running or queued.
+    History,
+}
+
+impl Quota {
+    pub(crate) fn bound(self) -> (u32, &'static str) {
+        match self {
+            Self::Stream => (128, "open streams"),
+            Self::Batch => (512, "single batches in flight"),
+            Self::History => (32, "history reads in flight"),
+        }
+    }
+}
+
+/// All that a gateway knows of one member.
+pub(crate) struct Member {
+    pub(crate) limits: MemberLimits,
+    transfers: TokenBucket,
+    history_bytes: TokenBucket,
+    /// What was let in here, and is not yet final.
+    pub(crate) pending_transfers: u64,
+    pub(crate) pending_history_bytes: u64,
+    /// The transfers that are final, and wait for the history's word on their repeats.
+    pub(crate) resolving_transfers: u64,
+    /// The memory of its batches, pending or resolving.
+    pub(crate) bytes: usize,
+    /// The requests that were let in since the last review.
+    pub(crate) recent_requests: usize,
+    /// By [`Quota`].
+    pub(crate) open: [u32; 3],
+}
+
+/// What the decision needs to know of the gateway as a whole.
+pub(crate) struct Conditions {
+    pub(crate) ledger_time: Duration,
+    pub(crate) gateways: u64,
+    pub(crate) is_serving: bool,
+    /// In transfers: for all members together, and for each unit of weight.
+    pub(crate) budget: u64,
+    pub(crate) share: u64,
+    pub(crate) free_bytes: usize,
+}
+
+pub(crate) struct Decision {
+    /// How many transfers the member may have unanswered. Never zero.
+    pub(crate) credit: u64,
+    /// Why its next batch cannot go in, and until when.
+    pub(crate) refusal: Option<Refusal>,
+}
+
+impl Default for Member {
+    fn default() -> Self {
+        let mut member = Self {
+            limits: MemberLimits::default(),
+            transfers: TokenBucket::default(),
+            history_bytes: TokenBucket::default(),
+            pending_transfers: 0,
+            pending_history_bytes: 0,
+            resolving_transfers: 0,
+            bytes: 0,
+            recent_requests: 0,
+            open: [0; 3],
+        };
+        member.set_limits(member.limits);
+        member
+    }
+}
+
+impl Member {
+    pub(crate) fn weight(&self) -> u64 {
+        self.limits.weight.max(1).into()
+    }
+
+    /// A member whose rate is cut starts with no less than an empty bucket, or it would spend days
+    /// repaying what the old rate had allowed.
+    pub(crate) fn set_limits(&mut self, limits: MemberLimits) {
+        let bytes_per_second = limits.history_bytes_per_day as f64 / (24.0 * 3600.0);
+        for (bucket, per_second, burst) in [
+            (&mut self.transfers, limits.transfers_per_second.into(), TRANSFERS_BURST),
+            (&mut self.history_bytes, bytes_per_second, HISTORY_BURST),
+        ] {
+            let depth_before = bucket.depth();
+            bucket.resize(per_second, per_second * burst.as_secs_f64());
+            if bucket.depth() < depth_before {
+                bucket.limit_debt(0.0);
+            }
+        }
+        self.limits = limits;
+    }
+
+    pub(crate) fn charge(&mut self, ledger_time: Duration, cost: Cost) {
+        self.transfers.charge(ledger_time, cost.transfers as f64);
+        self.history_bytes.charge(ledger_time, cost.history_bytes as f64);
+    }
+
+    pub(crate) fn decide(&self, conditions: &Conditions) -> Decision {
+        let &Conditions { ledger_time, gateways, budget, .. } = conditions;
+        let share = self.weight() * conditions.share;
+        // A gateway cannot see what the others have in flight, so it allows only its part of what is left.
+        let wait_for = |bucket: &TokenBucket, pending: u64| {
+            let is_spent = (pending * gateways) as f64 >= bucket.left(ledger_time);
+            is_spent.then(|| bucket.wait_for(ledger_time, pending as f64))
+        };
+        let rate_wait = wait_for(&self.transfers, self.pending_transfers);
+        let history_wait = wait_for(&self.history_bytes, self.pending_history_bytes);
+        let has_room = self.pending_transfers < ROOM_PER_CREDIT * share
+            // This refuses a storm of retries before it has cost an execution. The share would be too
+            // tight: what a client left behind in a failover would keep it out once it is back.
+            && self.resolving_transfers < ROOM_PER_CREDIT * budget
+            // No member gets more memory than it leaves free (Choudhury and Hahne, 1998).
+            && self.bytes < conditions.free_bytes;
+        // A gateway that is out of touch may have missed a suspension's end, so it leaves that to execution.
+        let refusal = if self.limits.suspended && conditions.is_serving {
+            Some(Refusal::Suspended)
+        } else if history_wait > rate_wait {
+            history_wait.map(|wait| Refusal::History(self.limits.history_bytes_per_day, wait))
+        } else if let Some(wait) = rate_wait {
+            Some(Refusal::Rate(self.limits.transfers_per_second.into(), wait))
+        } else {
+            (!has_room).then_some(Refusal::Load(RETRY_AFTER))
+        };
+        Decision { credit: share.min((STREAM_REQUESTS_MAX - BATCH_REQUESTS_MAX) as u64), refusal }
+    }
+}

@@ -1,0 +1,85 @@
+//! How a gateway tells a member to try again.
+
+use std::time::Duration;
+
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_replica::Retry;
+
+use crate::Quota;
+
+/// The wait that is suggested when there is nothing better to go by.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Why a batch or a call was not let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The operator has suspended the member.
+    Suspended,
+    /// The member is over this limit of transfers a second, for this long if it sends nothing more.
+    Rate(u64, Duration),
+    /// Likewise for its bytes of history a day.
+    History(u64, Duration),
+    /// The member holds its share of the gateway. It should wait this long.
+    Load(Duration),
+    /// The member has as many of these open as it may.
+    Quota(Quota),
+}
+
+impl Refusal {
+    /// Its name in the operator's metrics.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Suspended => "suspended",
+            Self::Rate(..) => "over_rate",
+            Self::History(..) => "over_history",
+            Self::Load(_) => "overloaded",
+            Self::Quota(_) => "too_many_calls",
+        }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let over = |limit, unit| {
+            format!(
+                "this member is over its limit of {limit} {unit}, which the operator can raise: \
+                 wait, and send the same again, under the same numbers"
+            )
+        };
+        let (detail, wait) = match refusal {
+            Refusal::Suspended => {
+                let detail = "the operator has suspended this member. An earlier attempt may have \
+                              settled: once the suspension is lifted, send the same again, under \
+                              the same numbers";
+                return Self::new(ProblemCode::Suspended, detail);
+            }
+            Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
+            Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),
+            Refusal::History(limit, wait) => (over(limit, "bytes of history a day"), wait),
+            Refusal::Quota(quota) => {
+                let (max, what) = quota.bound();
+                (format!("a member may have at most {max} {what} on one replica"), Duration::ZERO)
+            }
+        };
+        let retry_after = RETRY_AFTER.saturating_add(wait);
+        Self { code: ProblemCode::Overloaded, detail, retry_after }
+    }
+}
+
+/// A problem that may be gone at the next attempt.
+pub fn retryable(code: ProblemCode, detail: impl Into<String>) -> Problem {
+    Problem { retry_after: RETRY_AFTER, ..Problem::new(code, detail) }
+}
+
+/// The problem of a call that the replica turned away.
+pub fn turned_away(retry: Retry) -> Problem {
+    let (code, retry_after) = match retry {
+        Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
+        Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
+        Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
+        Retry::Stalled | Retry::NotInRules | Retry::Abandoned => {
+            (ProblemCode::Stalled, RETRY_AFTER)
+        }
+    };
+    Problem { code, detail: retry.to_string(), retry_after }
+}

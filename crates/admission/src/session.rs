@@ -1,0 +1,287 @@
+//! One `Submit` stream: what the gateway owes on it, and what it says there.
+//!
+//! Credit that was given is not taken back, as a TCP receiver does not shrink its window. A batch that
+//! any response has allowed is never refused for load. If its member has no room, it waits here and the
+//! stream is not read, so the rest of what was allowed waits in the client's socket.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use kestrel_api::{
+    Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, STREAM_REQUESTS_MAX, pb,
+};
+use kestrel_replica::{CallId, Listener, Status, Submission};
+use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Batch, ClientId, Identity};
+
+use crate::{AdmissionControl, Offer, Refusal};
+
+/// A stream lets the others have their turn once it has read or answered this many requests.
+/// Otherwise a surge would make each round of the thread longer than the last, until keep-alives
+/// were late and members left.
+const TURN_REQUESTS: usize = 256;
+/// A message costs about as much CPU time as this many requests.
+const MESSAGE_REQUESTS: usize = 64;
+/// The pause before requests that the ledger could not take yet are sent again.
+const RETRY_ANSWERS_AFTER: Duration = Duration::from_millis(50);
+/// No member is asked to wait longer, since the reason may go away sooner than expected.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(1);
+/// Clients spread their dials over this long for each connection that the gateway has. Handshakes
+/// cost far more than transfers, and a crowd of them makes healthy replicas seem silent.
+const SPREAD_PER_CONNECTION: Duration = Duration::from_micros(1600);
+const SPREAD_MAX: Duration = Duration::from_secs(4);
+/// A smaller change in a gateway's latency is not worth telling.
+const LATENCY_STEP: Duration = Duration::from_micros(500);
+/// What a batch takes on its stream until it has had its reply, besides its answers.
+const OWED_BATCH_BYTES: usize = 256;
+
+/// A batch that a [`Session`] owes a reply to.
+#[derive(Debug)]
+pub struct Taken {
+    id: u64,
+    requests: usize,
+    transfers: u64,
+}
+
+/// A batch that has been read, and neither let in nor refused.
+struct Waiting {
+    taken: Taken,
+    offer: Offer,
+    is_within_credit: bool,
+}
+
+/// The gateway's end of one stream. Dropping it abandons the batches that it owes.
+pub struct Session {
+    identity: Identity,
+    listener: Listener,
+    /// What was taken in and has no reply yet.
+    owed_batches: usize,
+    owed_requests: usize,
+    owed_transfers: u64,
+    /// The most that any response so far still allows the client to send.
+    credit_left: u64,
+    /// All are from one message.
+    waiting: VecDeque<Waiting>,
+    waiting_bytes: usize,
+    /// For the next response.
+    replies: Vec<pb::BatchReply>,
+    pong: Option<u64>,
+    /// What it has cost in its present turn, in requests.
+    spent: usize,
+    /// The last response, or when something became owed.
+    quiet_since: Option<Duration>,
+    /// What the member was last told of [`Status::gateways`].
+    gateways: Vec<Option<Duration>>,
+}
+
+impl Session {
+    /// For a stream whose key has been checked.
+    pub fn new(identity: Identity) -> Self {
+        Self {
+            identity,
+            listener: Listener::default(),
+            owed_batches: 0,
+            owed_requests: 0,
+            owed_transfers: 0,
+            credit_left: 1,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            replies: Vec::new(),
+            pong: None,
+            spent: 0,
+            quiet_since: None,
+            gateways: Vec::new(),
+        }
+    }
+
+    /// Whether any batch has had no reply yet.
+    pub fn owes(&self) -> bool {
+        self.owed_batches > 0
+    }
+
+    /// Whether there is a reply or a pong for the next response.
+    pub fn has_news(&self) -> bool {
+        !self.replies.is_empty() || self.pong.is_some()
+    }
+
+    /// Whether a batch waits to be [admitted](Self::admit).
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether more may be read from the stream.
+    pub fn has_room(&self) -> bool {
+        !self.is_waiting()
+            && self.owed_batches < STREAM_BATCHES_MAX
+            && self.owed_requests < STREAM_REQUESTS_MAX
+    }
+
+    /// The memory of the batches that wait, and of the replies that it owes.
+    pub fn bytes(&self) -> usize {
+        self.waiting_bytes
+            + self.owed_batches * OWED_BATCH_BYTES
+            + self.owed_requests * size_of::<Answer>()
+    }
+
+    /// When a response is due even if nothing happens.
+    pub fn keep_alive_at(&self) -> Option<Duration> {
+        self.quiet_since.filter(|_| self.owes()).map(|since| since + KEEP_ALIVE)
+    }
+
+    /// Whether the other streams should be served before this one goes on. If so, its next turn
+    /// begins.
+    pub fn end_turn(&mut self) -> bool {
+        let is_over = self.spent >= TURN_REQUESTS;
+        self.spent *= usize::from(!is_over);
+        is_over
+    }
+
+    /// Takes a message, and has `call` name each of its batches. An error ends the stream.
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        message: pb::SubmitRequest,
+        mut call: impl FnMut() -> CallId,
+    ) -> Result<(), Problem> {
+        if message.batches.len() > STREAM_BATCHES_MAX {
+            return Err(Invalid("a message holds at most 16384 batches").into());
+        }
+        if !self.owes() {
+            self.quiet_since = Some(now);
+        }
+        self.spent += MESSAGE_REQUESTS;
+        self.pong = message.batches.is_empty().then_some(message.ping).or(self.pong);
+        let Identity { member, key } = self.identity;
+        for pb::Batch { id, client, requests } in message.batches {
+            let mut taken = Taken { id, requests: requests.len(), transfers: 0 };
+            self.spent += taken.requests;
+            self.owed_batches += 1;
+            self.owed_requests += taken.requests;
+            match kestrel_api::requests(requests) {
+                Ok(requests) => {
+                    let batch =
+                        Batch { client: ClientId { member, number: client }, key, requests };
+                    let offer = Offer::new(call(), &batch, self.listener.interest());
+                    let is_within_credit = self.credit_left > 0;
+                    taken.transfers = offer.cost.transfers;
+                    self.credit_left = self.credit_left.saturating_sub(taken.transfers);
+                    self.owed_transfers += taken.transfers;
+                    self.waiting_bytes += offer.bytes();
+                    self.waiting.push_back(Waiting { taken, offer, is_within_credit });
+                }
+                Err(invalid) => _ = self.finish(taken, Err(invalid.into())),
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets in or refuses the next batch, unless there is none or it must wait. Call it after each
+    /// message and each response, of which a stream that waits has one with every keep-alive.
+    ///
+    /// A gateway that does not serve makes no batch wait, since there may never be room.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        control: &mut AdmissionControl,
+    ) -> Option<Result<(Taken, Submission), Refusal>> {
+        let next = self.waiting.front()?;
+        let verdict = control.admit(now, &next.offer);
+        let is_load = matches!(verdict, Err(Refusal::Load(_)));
+        if is_load && next.is_within_credit && control.status().is_serving_at(now) {
+            return None;
+        }
+        let Waiting { taken, offer, .. } = self.waiting.pop_front()?;
+        self.waiting_bytes -= offer.bytes();
+        if self.waiting.is_empty() {
+            // One message of many batches must not leave its stream with a large buffer.
+            self.waiting.shrink_to(1);
+        }
+        Some(match verdict {
+            Ok(submission) => Ok((taken, submission)),
+            Err(refusal) => {
+                self.finish(taken, Err(refusal.into()));
+                Err(refusal)
+            }
+        })
+    }
+
+    /// Adds a batch's reply to the next response, and says whether that has room for more.
+    pub fn finish(&mut self, batch: Taken, end: Result<Vec<Answer>, Problem>) -> bool {
+        self.owed_batches -= 1;
+        self.owed_requests -= batch.requests;
+        self.owed_transfers -= batch.transfers;
+        self.spent += batch.requests.max(1);
+        let reply = pb::BatchReply { id: batch.id, ..Default::default() };
+        self.replies.push(match end {
+            Ok(answers) => pb::BatchReply {
+                retry: retry_some(&answers),
+                answers: answers.into_iter().map(Into::into).collect(),
+                ..reply
+            },
+            Err(problem) => pb::BatchReply {
+                retry: retry_all(&problem),
+                problem: Some(problem.into()),
+                ..reply
+            },
+        });
+        self.spent < BATCH_REQUESTS_MAX
+    }
+
+    /// The next response. The client port has this many `connections`.
+    pub fn respond(
+        &mut self,
+        now: Duration,
+        control: &mut AdmissionControl,
+        connections: u32,
+    ) -> pb::SubmitResponse {
+        let credit = control.decide(now, self.identity.member).credit;
+        self.credit_left = self.credit_left.max(credit.saturating_sub(self.owed_transfers));
+        self.quiet_since = Some(now);
+        let spread = (SPREAD_PER_CONNECTION * connections).min(SPREAD_MAX);
+        pb::SubmitResponse {
+            replies: mem::take(&mut self.replies),
+            pong: self.pong.take(),
+            not_serving: !control.status().is_serving_at(now),
+            credit: credit as u32,
+            send_interval_us: control.send_interval().as_micros() as u32,
+            reconnect_spread_ms: spread.as_millis() as u32,
+            gateways: self.news_of_gateways(control.status()),
+        }
+    }
+
+    /// The replicas that serve, if that or their latencies have changed. A replica that does not
+    /// serve may be the one that is cut off, so it says nothing of the others.
+    fn news_of_gateways(&mut self, status: &Status) -> Vec<pb::Gateway> {
+        let is_alike = |(told, now): (&Option<Duration>, &Option<Duration>)| match (told, now) {
+            (Some(told), Some(now)) => told.abs_diff(*now) < LATENCY_STEP,
+            _ => told == now,
+        };
+        let is_known =
+            !self.gateways.is_empty() && self.gateways.iter().zip(&status.gateways).all(is_alike);
+        if is_known || !status.serving {
+            return Vec::new();
+        }
+        self.gateways.clone_from(&status.gateways);
+        let serving = (0..).zip(&self.gateways).filter_map(|(id, latency)| Some((id, (*latency)?)));
+        serving
+            .map(|(replica, it)| pb::Gateway { replica, latency_us: it.as_micros() as u32 })
+            .collect()
+    }
+}
+
+fn retry_all(problem: &Problem) -> Option<pb::Retry> {
+    problem.code.is_retryable().then(|| pb::Retry {
+        after_ms: problem.retry_after.min(RETRY_AFTER_MAX).as_micros().div_ceil(1000) as u32,
+        elsewhere: problem.code != ProblemCode::Overloaded,
+        requests: Vec::new(),
+    })
+}
+
+/// The instruction to send again those requests whose answers may yet change, if there are any.
+pub fn retry_some(answers: &[Answer]) -> Option<pb::Retry> {
+    let is_open = |answer: &Answer| matches!(answer, Answer::HistoryMissing | Answer::OverBound);
+    let requests = Vec::from_iter((0..).zip(answers).filter(|(_, it)| is_open(it)).map(|(i, _)| i));
+    (!requests.is_empty()).then(|| pb::Retry {
+        after_ms: RETRY_ANSWERS_AFTER.as_millis() as u32,
+        elsewhere: answers.contains(&Answer::HistoryMissing),
+        requests,
+    })
+}

@@ -1,0 +1,299 @@
+//! Each rule of admission control. `experiments/planted/admission` takes them out one at a time.
+
+use std::{collections::VecDeque, iter, sync::Arc, time::Duration};
+
+use kestrel_admission::{AdmissionControl, Cost, Offer, Quota, Refusal, Session};
+use kestrel_api::{SEND_INTERVAL_MAX, pb};
+use kestrel_replica::{CallId, Interest, Status, Tuning};
+use kestrel_sim::timed::{Cluster, Setup, transfer};
+use kestrel_types::{
+    Batch, ClientId, Identity, KeyId, MemberId, MemberLimits, Operation, Request, Seq, Timestamp,
+    Transfer,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// One of seven gateways that serve, with a budget of 40,000 transfers.
+struct Gateway {
+    control: AdmissionControl,
+    now: Duration,
+    calls: u64,
+}
+
+impl Gateway {
+    fn new() -> Self {
+        Self::with(&Tuning::default())
+    }
+
+    fn with(tuning: &Tuning) -> Self {
+        let mut status = Status { at: Duration::ZERO, ..Cluster::with(Setup::default()).status(0) };
+        status.admission.as_mut().expect("there is a leader").rate = 100_000;
+        let control = AdmissionControl::new(Arc::new(status), tuning);
+        let mut gateway = Self { control, now: Duration::ZERO, calls: 0 };
+        gateway.pass(SECOND, |_| {});
+        gateway
+    }
+
+    fn pass(&mut self, time: Duration, change: impl FnOnce(&mut Status)) {
+        self.now += time;
+        let mut status = Status { at: self.now, ..self.control.status().clone() };
+        change(&mut status);
+        self.control.on_status(Arc::new(status));
+    }
+
+    fn offer(&mut self, batch: &Batch) -> Result<CallId, Refusal> {
+        self.calls += 1;
+        let offer = Offer::new(CallId(self.calls), batch, Interest::default());
+        self.control.admit(self.now, &offer).map(|it| it.call())
+    }
+
+    /// Offers a batch until it is refused.
+    fn flood(&mut self, batch: &Batch) -> Vec<CallId> {
+        iter::from_fn(|| self.offer(batch).ok()).take(10_000).collect()
+    }
+
+    fn charge(&mut self, ledger_time: Duration, batch: &Batch) {
+        let time = Timestamp(ledger_time.as_micros() as u64);
+        self.control.on_final_block(self.now, time, &[Cost::of(batch)]);
+    }
+
+    /// Sends a message of so many batches of 1,000. Says how many batches then go in, and are refused.
+    fn send(&mut self, session: &mut Session, batches: usize) -> [usize; 2] {
+        let requests = batch(1, 1000).requests.iter().map(pb::Request::from).collect();
+        let batches = vec![pb::Batch { id: 0, client: 0, requests }; batches];
+        let call = || {
+            self.calls += 1;
+            CallId(self.calls)
+        };
+        session.receive(self.now, pb::SubmitRequest { batches, ping: 0 }, call).unwrap();
+        let mut counts = [0; 2];
+        while let Some(verdict) = session.admit(self.now, &mut self.control) {
+            counts[usize::from(verdict.is_err())] += 1;
+        }
+        counts
+    }
+
+    fn credit(&mut self, session: &mut Session) -> u32 {
+        session.respond(self.now, &mut self.control, 0).credit
+    }
+}
+
+/// Transfers with the longest references.
+fn batch(member: u64, transfers: usize) -> Batch {
+    let transfer = Transfer { reference: Some("r".repeat(64).into()), ..transfer() };
+    let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer) };
+    let client = ClientId { member: MemberId(member), number: 0 };
+    Batch { client, key: KeyId(0), requests: vec![request; transfers] }
+}
+
+fn session(member: u64) -> Session {
+    Session::new(Identity { member: MemberId(member), key: KeyId(0) })
+}
+
+fn rate(transfers_per_second: u32) -> MemberLimits {
+    MemberLimits { transfers_per_second, ..MemberLimits::default() }
+}
+
+fn ample_memory() -> Tuning {
+    Tuning { gateway_bytes_max: 1 << 30, ..Tuning::default() }
+}
+
+#[test]
+fn light_members_get_what_they_want_and_the_others_share_by_weight() {
+    let mut gateway = Gateway::new();
+    assert_eq!(gateway.credit(&mut session(1)), 40_000);
+    gateway.control.set_limits(MemberId(4), MemberLimits { weight: 3, ..Default::default() });
+    for (member, transfers) in [(1, 1500), (2, 500), (3, 9000), (4, 20_000)] {
+        gateway.offer(&batch(member, transfers)).unwrap();
+    }
+    gateway.pass(SECOND, |_| {});
+    let share = (40_000 - 3000 - 1000) / 4;
+    assert_eq!([3, 4].map(|member| gateway.credit(&mut session(member))), [share, 3 * share]);
+}
+
+#[test]
+fn members_that_ignore_their_credit_are_refused_and_leave_room_for_others() {
+    let mut gateway = Gateway::with(&ample_memory());
+    assert_eq!(gateway.flood(&batch(1, 1000)).len(), 80);
+    let crowd: usize = (2..=100).map(|member| gateway.flood(&batch(member, 1000)).len()).sum();
+    assert!(crowd <= 12 * 40, "{crowd}");
+    gateway.offer(&batch(101, 1000)).unwrap();
+    assert_eq!(gateway.flood(&batch(1, 1000)), []);
+}
+
+#[test]
+fn the_budget_holds_through_an_election_and_falls_to_its_floor_in_an_outage() {
+    let mut gateway = Gateway::new();
+    gateway.pass(SECOND, |status| status.admission = None);
+    assert_eq!(gateway.control.share(), 40_000);
+    gateway.pass(SECOND, |status| status.leaderless = true);
+    assert_eq!(gateway.control.share(), 16 * 1024);
+}
+
+#[test]
+fn no_member_gets_more_memory_than_it_leaves_free() {
+    let mut probe = Gateway::new();
+    probe.offer(&batch(1, 10)).unwrap();
+    let gateway_bytes_max = 32 * probe.control.bytes();
+    let mut gateway = Gateway::with(&Tuning { gateway_bytes_max, ..Tuning::default() });
+    let held = [1, 2, 3].map(|member| gateway.flood(&batch(member, 10)));
+    assert_eq!(held.each_ref().map(Vec::len), [16, 8, 4]);
+    held.concat().into_iter().for_each(|call| gateway.control.on_reply(call));
+    assert_eq!((gateway.control.bytes(), gateway.flood(&batch(1, 10)).len()), (0, 16));
+}
+
+#[test]
+fn repeats_that_wait_for_the_history_count_against_the_budget_and_not_the_credit() {
+    let mut gateway = Gateway::new();
+    gateway.offer(&batch(2, 20_000)).unwrap();
+    let mut resolve_a_flood = || {
+        let calls = gateway.flood(&batch(1, 1000));
+        calls.iter().for_each(|call| gateway.control.on_resolving(*call));
+        calls.len()
+    };
+    assert_eq!([(); 3].map(|()| resolve_a_flood()), [40, 40, 0]);
+}
+
+#[test]
+fn a_batch_within_any_credit_that_was_given_waits_and_one_beyond_is_refused() {
+    let (mut gateway, mut stream) = (Gateway::new(), session(1));
+    assert_eq!(gateway.credit(&mut stream), 40_000);
+    let abandoned = gateway.flood(&batch(1, 1000));
+    gateway.pass(SECOND, |status| status.admission.as_mut().unwrap().rate = 50_000);
+    assert_eq!(gateway.credit(&mut stream), 20_000);
+    assert_eq!(gateway.send(&mut stream, 42), [0, 0]);
+    assert!(!stream.has_room() && stream.keep_alive_at().is_some());
+    assert!(stream.bytes() > 42 * 1000 * 64, "the references that wait are counted");
+
+    abandoned[..79].iter().for_each(|call| gateway.control.on_reply(*call));
+    assert_eq!(gateway.send(&mut stream, 0), [39, 0]);
+    gateway.control.on_reply(abandoned[79]);
+    assert_eq!(gateway.send(&mut stream, 0), [1, 2]);
+    gateway.credit(&mut stream);
+    assert_eq!(gateway.send(&mut stream, 1), [0, 1], "what is unanswered uses up new credit");
+}
+
+#[test]
+fn a_streams_first_batch_waits_too_but_only_while_the_gateway_serves() {
+    let (mut gateway, mut stream) = (Gateway::new(), session(1));
+    gateway.flood(&batch(1, 1000));
+    assert_eq!(gateway.send(&mut stream, 1), [0, 0]);
+    gateway.pass(SECOND, |status| status.serving = false);
+    assert_eq!(gateway.send(&mut stream, 0), [0, 1]);
+}
+
+#[test]
+fn a_turn_ends_after_one_large_message_or_four_small_ones() {
+    let (mut gateway, mut stream) = (Gateway::new(), session(1));
+    let turns = [1, 0, 0, 0, 0].map(|batches| {
+        gateway.send(&mut stream, batches);
+        stream.end_turn()
+    });
+    assert_eq!(turns, [true, false, false, false, true]);
+}
+
+#[test]
+fn a_member_that_uses_up_a_quota_takes_nothing_from_the_others() {
+    let (mut control, greedy) = (Gateway::new().control, MemberId(1));
+    assert_eq!((0..1000).filter(|_| control.open(greedy, Quota::Stream).is_ok()).count(), 128);
+    assert!(control.open(MemberId(2), Quota::Stream).is_ok());
+    assert!(control.open(greedy, Quota::History).is_ok());
+    control.close(greedy, Quota::Stream);
+    assert!(control.open(greedy, Quota::Stream).is_ok());
+}
+
+#[test]
+fn only_a_crowd_of_busy_members_is_asked_to_pause_and_only_while_it_lasts() {
+    let mut gateway = Gateway::with(&ample_memory());
+    for (members, rate_each, interval) in [
+        (100, 100, Duration::ZERO),
+        (1, 1_000_000, Duration::ZERO),
+        (100, 200, Duration::from_millis(4)),
+        (1000, 1000, SEND_INTERVAL_MAX),
+        (0, 0, Duration::ZERO),
+    ] {
+        for member in 0..members {
+            let call = gateway.offer(&batch(member, rate_each)).unwrap();
+            gateway.control.on_reply(call);
+        }
+        gateway.pass(SECOND, |_| {});
+        assert_eq!(gateway.control.send_interval(), interval, "{members} at {rate_each}/s");
+    }
+}
+
+#[test]
+fn only_a_gateway_that_serves_refuses_a_suspended_member() {
+    let mut gateway = Gateway::new();
+    gateway.control.set_limits(MemberId(1), MemberLimits { suspended: true, ..Default::default() });
+    assert_eq!(gateway.offer(&batch(1, 1)), Err(Refusal::Suspended));
+    gateway.pass(SECOND, |status| status.serving = false);
+    assert!(gateway.offer(&batch(1, 1)).is_ok());
+}
+
+/// Offers each of the first `used` gateways up to so many `batches` every 10 ms, which are final 120 ms
+/// later. Returns how many went in.
+fn admitted(limits: MemberLimits, seconds: u64, used: usize, batches: usize, batch: &Batch) -> u64 {
+    let mut gateways = Vec::from_iter((0..used).map(|_| Gateway::new()));
+    for gateway in &mut gateways {
+        gateway.control.set_limits(MemberId(1), limits);
+        gateway.pass(SECOND, |status| status.admission.as_mut().unwrap().rate = 1_000_000);
+    }
+    let (mut pipeline, mut admitted) = (VecDeque::from(vec![Vec::<(usize, CallId)>::new(); 12]), 0);
+    for _ in 0..100 * seconds {
+        gateways.iter_mut().for_each(|gateway| gateway.now += SECOND / 100);
+        for (origin, call) in pipeline.pop_front().expect("it stays as long") {
+            gateways.iter_mut().for_each(|gateway| gateway.charge(gateway.now, batch));
+            gateways[origin].control.on_reply(call);
+        }
+        let mut block = Vec::new();
+        for (at, gateway) in gateways.iter_mut().enumerate() {
+            block.extend((0..batches).map_while(|_| Some((at, gateway.offer(batch).ok()?))));
+        }
+        admitted += block.len() as u64;
+        pipeline.push_back(block);
+    }
+    admitted
+}
+
+#[test]
+fn the_defaults_leave_alone_a_peak_hour_and_a_file_of_a_million() {
+    assert_eq!(admitted(MemberLimits::default(), 3600, 1, 1, &batch(1, 600)), 360_000);
+    // A million transfers in two seconds, which is more than a gateway takes from one member.
+    assert_eq!(admitted(MemberLimits::default(), 2, 1, 5, &batch(1, 1000)), 1000);
+}
+
+#[test]
+fn seven_gateways_together_let_in_what_one_would() {
+    for (seconds, used) in [(1, 7), (100, 7), (100, 1)] {
+        let transfers = 10 * admitted(rate(1000), seconds, used, 500, &batch(1, 10));
+        let allowed = 1000 * (20 + seconds);
+        // A second's worth is kept back for what the other gateways may have in flight.
+        assert!((allowed - 1000..=allowed * 11 / 10).contains(&transfers), "{transfers}");
+    }
+}
+
+#[test]
+fn the_wait_is_until_the_debt_is_repaid_and_a_cut_leaves_no_debt() {
+    let mut gateway = Gateway::new();
+    gateway.control.set_limits(MemberId(1), rate(10));
+    gateway.charge(100 * SECOND, &batch(1, 250));
+    gateway.charge(101 * SECOND, &batch(2, 1));
+    assert_eq!(gateway.offer(&batch(1, 1)), Err(Refusal::Rate(10, 4 * SECOND)));
+    gateway.control.set_limits(MemberId(1), rate(1));
+    assert!(gateway.offer(&batch(1, 1)).is_ok());
+}
+
+#[test]
+fn a_debt_of_history_is_repaid_also_while_no_block_comes() {
+    // One byte a second, and a burst of 10,800. The batch counts as 14,432.
+    let limits = MemberLimits { history_bytes_per_day: 86_400, ..MemberLimits::default() };
+    let mut gateway = Gateway::new();
+    gateway.control.set_limits(MemberId(1), limits);
+    gateway.charge(100 * SECOND, &batch(1, 100));
+    assert_eq!(gateway.offer(&batch(1, 1)), Err(Refusal::History(86_400, 3632 * SECOND)));
+    // The clock runs a thousandth slow.
+    for (seconds, is_repaid) in [(3634, false), (2, true)] {
+        gateway.pass(seconds * SECOND, |_| {});
+        assert_eq!(gateway.offer(&batch(1, 1)).is_ok(), is_repaid);
+    }
+}

@@ -1,0 +1,84 @@
+//! Shares one [`AdmissionControl`] among the server's threads, and keeps its members' limits current.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_admission::{AdmissionControl, Cost, Quota, Refusal};
+use kestrel_ledger::FinalState;
+use kestrel_node::ExecutionWork;
+use kestrel_replica::ExecutionJob;
+use kestrel_types::{Admin, FinalBlock, MemberId, Operation};
+use parking_lot::{Mutex, MutexGuard};
+
+/// Clones share it.
+#[derive(Clone)]
+pub(crate) struct SharedAdmission(Arc<Mutex<AdmissionControl>>);
+
+/// One of a member's quota, until this is dropped.
+pub(crate) struct Permit(SharedAdmission, MemberId, Quota);
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.0.lock().close(self.1, self.2);
+    }
+}
+
+impl SharedAdmission {
+    pub(crate) fn new(control: AdmissionControl, state: &FinalState<'_>) -> Self {
+        let shared = Self(Arc::new(Mutex::new(control)));
+        shared.copy_limits(state, state.members());
+        shared
+    }
+
+    /// The replica's thread takes it too, so it must not be held for long.
+    pub(crate) fn lock(&self) -> MutexGuard<'_, AdmissionControl> {
+        self.0.lock()
+    }
+
+    pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Refusal> {
+        self.lock().open(member, quota)?;
+        Ok(Permit(self.clone(), member, quota))
+    }
+
+    pub(crate) fn charge(&self, now: Duration, blocks: &[FinalBlock]) {
+        for executed in blocks.iter().map(|block| &block.executed) {
+            let costs = Vec::from_iter(executed.body.batches.iter().map(Cost::of));
+            self.lock().on_final_block(now, executed.header.time, &costs);
+        }
+    }
+
+    /// The look at the state that must follow `job` to keep the limits true, if any. A key is checked
+    /// on the execution worker too, so a member's limits are here before its first batch.
+    pub(crate) fn refresh_after(&self, job: &ExecutionWork) -> Option<ExecutionWork> {
+        let changed = match job {
+            ExecutionWork::Job(ExecutionJob::Install { wanted: true }) => None,
+            ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
+                Some(Some(changed_by(blocks)).filter(|changed| !changed.is_empty())?)
+            }
+            _ => return None,
+        };
+        let shared = self.clone();
+        Some(ExecutionWork::Inspect(Box::new(move |state, _| match changed {
+            Some(changed) => shared.copy_limits(state, changed),
+            None => shared.copy_limits(state, state.members()),
+        })))
+    }
+
+    fn copy_limits(&self, state: &FinalState<'_>, members: impl IntoIterator<Item = MemberId>) {
+        let limits = members.into_iter().filter_map(|id| Some((id, state.limits(id)?)));
+        limits.for_each(|(id, limits)| self.lock().set_limits(id, limits));
+    }
+}
+
+/// The members whose limits these blocks may have set.
+fn changed_by(blocks: &[FinalBlock]) -> Vec<MemberId> {
+    let batches = blocks.iter().flat_map(|block| &block.executed.body.batches);
+    let operators = batches.filter(|batch| batch.client.member == MemberId::OPERATOR);
+    let named = operators.flat_map(|batch| &batch.requests).filter_map(|request| {
+        let Operation::Admin(admin) = &request.operation else { return None };
+        let (Admin::AddMember { member, .. } | Admin::SetLimits { member, .. }) = **admin else {
+            return None;
+        };
+        Some(member)
+    });
+    named.collect()
+}
