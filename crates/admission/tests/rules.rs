@@ -7,8 +7,8 @@ use kestrel_api::{SEND_INTERVAL_MAX, pb};
 use kestrel_replica::{CallId, Interest, Status, Tuning};
 use kestrel_sim::timed::{Cluster, Setup, transfer};
 use kestrel_types::{
-    Batch, ClientId, Identity, KeyId, MemberId, MemberLimits, Operation, Request, Seq, Timestamp,
-    Transfer,
+    Answer, Batch, ClientId, Identity, KeyId, MemberId, MemberLimits, Operation, Request, Seq,
+    Timestamp, Transfer,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -180,6 +180,20 @@ fn a_streams_first_batch_waits_too_but_only_while_the_gateway_serves() {
     assert_eq!(gateway.send(&mut stream, 1), [0, 0]);
     gateway.pass(SECOND, |status| status.serving = false);
     assert_eq!(gateway.send(&mut stream, 0), [0, 1]);
+}
+
+#[test]
+fn the_batch_that_reaches_the_largest_credit_still_fits_on_a_stream() {
+    let mut gateway = Gateway::new();
+    gateway.control.set_limits(MemberId(1), MemberLimits { weight: 100, ..Default::default() });
+    assert_eq!(gateway.credit(&mut session(1)), 262_144 - 1024);
+}
+
+#[test]
+fn a_stream_counts_the_memory_of_the_answers_that_it_owes() {
+    let (mut gateway, mut stream) = (Gateway::new(), session(1));
+    assert_eq!(gateway.send(&mut stream, 2), [2, 0]);
+    assert!(stream.bytes() > 2000 * size_of::<Answer>());
 }
 
 #[test]
