@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from kestrel import Invalid
+from kestrel import Invalid, Unknown
 from kestrel.outbox import Batch, Outbox
 from kestrel.route import Action, Replica, Route, Stream
 from kestrel.v1 import problem_pb2
@@ -170,6 +170,35 @@ def test_it_keeps_to_its_credit_and_a_link_counts_as_its_transfers() -> None:
     assert (sent(outbox, 0, gateway), sent(outbox, 0, gateway)) == ([[1], [2, 3]], [])
     outbox.on_reply(1, gateway, BatchReply(id=link.id, answers=[Answer()]))
     assert link.is_done.is_set() and sent(outbox, 1, gateway) == [[4]]
+
+
+@pytest.mark.parametrize("is_recalled", [False, True])
+def test_a_batch_that_was_given_up_holds_its_credit_until_its_reply_or_the_end_of_its_stream(
+    is_recalled: bool,
+) -> None:
+    outbox, gateway, other = Outbox(), Replica(0, credit=1), Replica(1, credit=1)
+    late, unsent = add(outbox, 1), add(outbox, 2)
+    assert sent(outbox, 0, gateway) == [[1]]
+    for batch in late, unsent:
+        outbox.fail(batch, Unknown("too late"))
+    add(outbox, 3)
+    assert (sent(outbox, 1, gateway), sent(outbox, 1, other)) == ([], [[3]])
+    outbox.recall(other)
+    assert sent(outbox, 1, gateway) == []
+    if is_recalled:
+        outbox.recall(gateway)
+    else:
+        outbox.on_reply(1, gateway, BatchReply(id=late.id, answers=[Answer()]))
+    assert sent(outbox, 1, gateway) == [[3]] and isinstance(late.ends[0], Unknown)
+
+
+def test_a_batch_that_its_reply_fails_frees_its_credit() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=1)
+    malformed, _ = add(outbox, 1), add(outbox, 2)
+    assert sent(outbox, 0, gateway) == [[1]]
+    invalid = problem_pb2.Problem(code=problem_pb2.PROBLEM_CODE_INVALID)
+    outbox.on_reply(0, gateway, BatchReply(id=malformed.id, problem=invalid))
+    assert sent(outbox, 0, gateway) == [[2]]
 
 
 def test_what_comes_up_in_a_send_interval_leaves_in_one_message() -> None:

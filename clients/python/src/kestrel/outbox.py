@@ -47,6 +47,8 @@ class Outbox:
     def __init__(self) -> None:
         self.batches: dict[int, Batch] = {}
         self._ids, self._sent_at = itertools.count(), -math.inf
+        # Batches whose callers gave up. Their replicas still count them against the credit.
+        self._given_up: dict[int, Batch] = {}
 
     def add(self, client: int, requests: Sequence[Request]) -> Batch:
         batch = Batch(client, dict(enumerate(requests)))
@@ -68,9 +70,12 @@ class Outbox:
         if self.batches.pop(batch.id, None):
             batch.ends |= dict.fromkeys(batch.requests, error)
             batch.is_done.set()
+            if batch.held_by:
+                self._given_up[batch.id] = batch
 
     def recall(self, replica: Replica) -> None:
         """The stream to `replica` has ended, so the batches on it must be sent again."""
+        self._given_up = {id: it for id, it in self._given_up.items() if it.held_by is not replica}
         for batch in self.batches.values():
             if batch.held_by is replica:
                 batch.held_by = None
@@ -82,9 +87,10 @@ class Outbox:
         begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
         due = [it for it in begun if not it.held_by and (it.retry_at or 0) <= now]
         new = [batch for batch in self.batches.values() if batch.retry_at is None]
-        held = sum(batch.transfers for batch in begun if batch.held_by is gateway)
+        given_up = sum(it.transfers for it in self._given_up.values() if it.held_by is gateway)
+        held = given_up + sum(batch.transfers for batch in begun if batch.held_by is gateway)
         # What waits for its retry counts too, or each refusal would make room for the next.
-        unanswered = sum(batch.transfers for batch in begun)
+        unanswered = given_up + sum(batch.transfers for batch in begun)
         message, room = ledger_pb2.SubmitRequest(), MESSAGE_BYTES_MAX
         for batch in due + new:
             is_new = batch.retry_at is None
@@ -100,8 +106,10 @@ class Outbox:
 
     def on_reply(self, now: float, replica: Replica, reply: ledger_pb2.BatchReply) -> None:
         """Takes the reply to a batch, whose caller may have stopped waiting."""
+        self._given_up.pop(reply.id, None)
         if not (batch := self.batches.get(reply.id)):
             return
+        batch.held_by = None
         if reply.answers:
             again = reply.retry.requests or range(len(reply.answers) * reply.HasField("retry"))
             self._take_answers(batch, reply.answers, set(again))
@@ -111,7 +119,7 @@ class Outbox:
             return self.fail(batch, error(reply.problem.detail))
         else:
             batch.obstacle = f"replica {replica.id} said: {reply.problem.detail}"
-        batch.held_by, batch.retry_at = None, now + reply.retry.after_ms / 1e3
+        batch.retry_at = now + reply.retry.after_ms / 1e3
 
     def _take_answers(self, batch: Batch, answers: Sequence[Answer], again: set[int]) -> None:
         del self.batches[batch.id]
