@@ -182,6 +182,26 @@ fn a_streams_first_batch_waits_too_but_only_while_the_gateway_serves() {
     assert_eq!(gateway.send(&mut stream, 0), [0, 1]);
 }
 
+/// A reply wakes its own stream at once, and a stream that only waits is woken by its keep-alive.
+#[test]
+fn room_goes_to_the_stream_that_has_waited_longest() {
+    let (mut gateway, mut early, mut late) = (Gateway::new(), session(1), session(1));
+    let held = gateway.flood(&batch(1, 1000));
+    assert_eq!([&mut early, &mut late].map(|it| gateway.send(it, 1)), [[0, 0]; 2]);
+    gateway.control.on_reply(held[0]);
+    assert_eq!([&mut late, &mut early].map(|it| gateway.send(it, 0)), [[0, 0], [1, 0]]);
+}
+
+/// Nothing has been charged, so the member is over no limit: the cluster is only slow to settle.
+#[test]
+fn a_member_with_a_full_bucket_is_not_refused_within_its_credit() {
+    let (mut gateway, mut stream) = (Gateway::with(&ample_memory()), session(1));
+    gateway.pass(SECOND, |status| status.admission.as_mut().unwrap().rate = 1_000_000);
+    let batches = gateway.credit(&mut stream) as usize / 1000;
+    let [_, refused] = gateway.send(&mut stream, batches);
+    assert_eq!(refused, 0, "of {batches} batches");
+}
+
 #[test]
 fn the_batch_that_reaches_the_largest_credit_still_fits_on_a_stream() {
     let mut gateway = Gateway::new();

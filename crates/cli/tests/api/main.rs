@@ -10,6 +10,7 @@ mod http;
 mod limits;
 mod schemathesis;
 mod stream;
+mod waiting;
 
 use kestrel_lab::cluster::{Cluster, Spec};
 
