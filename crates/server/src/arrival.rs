@@ -34,9 +34,9 @@ pub(crate) fn scope<F: Future>(at: Instant, call: F) -> impl Future<Output = F::
     ARRIVAL.scope(Cell::new(at), call)
 }
 
-/// Dates what the current call reads next.
+/// Dates what the current call, if any, has just read.
 pub(crate) fn renew(at: Instant) {
-    ARRIVAL.with(|arrival| arrival.set(at));
+    _ = ARRIVAL.try_with(|arrival| arrival.set(at));
 }
 
 /// When what the current call has just read arrived. Outside a call, that is now.

@@ -133,9 +133,7 @@ async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<
     // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
     // connection has been charged for reading.
     poll_fn(|context| {
-        if pump.poll(context) {
-            arrival::renew(call.connection.valve.input.since());
-        }
+        pump.poll(context, call.connection.valve.input.since());
         work.as_mut().poll(context)
     })
     .await;

@@ -5,9 +5,11 @@
 //! flow-control window opens only as the handler reads.
 
 use std::{
+    collections::VecDeque,
     pin::Pin,
     sync::{Arc, Weak},
     task::{Context, Poll, Waker},
+    time::Instant,
 };
 
 use bytes::{Bytes, BytesMut};
@@ -16,9 +18,9 @@ use http_body::{Body, Frame};
 use parking_lot::Mutex;
 use tonic::Status;
 
-use crate::budget::Lease;
+use crate::{arrival, budget::Lease};
 
-/// The most that a handler is given at once.
+/// The most that a handler is given at once. No HTTP/2 frame is longer.
 const FRAME_BYTES_MAX: usize = 16 << 10;
 
 /// The handler's end.
@@ -29,7 +31,8 @@ pub(super) struct Pump(Weak<Mutex<Received>>);
 
 struct Received {
     stream: RecvStream,
-    unread: BytesMut,
+    /// In pieces, each with the time at which it began to arrive.
+    unread: VecDeque<(Instant, BytesMut)>,
     lease: Lease,
     /// Once set, nothing more arrives. A failure is told once.
     end: Option<Result<(), h2::Error>>,
@@ -38,36 +41,41 @@ struct Received {
 }
 
 pub(super) fn split(stream: RecvStream, lease: Lease) -> (Inbound, Pump) {
-    let received = Received { stream, unread: BytesMut::new(), lease, end: None, reader: None };
+    let received = Received { stream, unread: VecDeque::new(), lease, end: None, reader: None };
     let received = Arc::new(Mutex::new(received));
     let pump = Pump(Arc::downgrade(&received));
     (Inbound(received), pump)
 }
 
 impl Pump {
-    /// Takes all that has arrived. Says whether that is the first since the handler had read everything.
-    pub(super) fn poll(&self, context: &mut Context<'_>) -> bool {
-        let Some(received) = self.0.upgrade() else { return false };
+    /// Takes all that has arrived. It did so at `arrived_at`.
+    pub(super) fn poll(&self, context: &mut Context<'_>, arrived_at: Instant) {
+        let Some(received) = self.0.upgrade() else { return };
         let Received { stream, unread, lease, end, reader } = &mut *received.lock();
-        let was_drained = unread.is_empty();
         while end.is_none()
             && let Poll::Ready(data) = stream.poll_data(context)
         {
             match data {
-                Some(Ok(bytes)) => unread.extend_from_slice(&bytes),
+                Some(Ok(bytes)) => match unread.back_mut() {
+                    Some((_, last)) if last.len() + bytes.len() <= FRAME_BYTES_MAX => {
+                        last.extend_from_slice(&bytes)
+                    }
+                    _ if bytes.is_empty() => {}
+                    _ => unread.push_back((arrived_at, bytes[..].into())),
+                },
                 Some(Err(error)) => *end = Some(Err(error)),
                 None => *end = Some(Ok(())),
             }
         }
         // A little is part of what every call is charged.
-        lease.grow_to(unread.capacity().saturating_sub(FRAME_BYTES_MAX / 4));
+        let held_bytes: usize = unread.iter().map(|(_, piece)| piece.capacity()).sum();
+        lease.resize(held_bytes.saturating_sub(FRAME_BYTES_MAX / 4));
         let has_news = !unread.is_empty() || end.is_some();
         if let Some(reader) = reader.take_if(|_| has_news)
             && !reader.will_wake(context.waker())
         {
             reader.wake();
         }
-        was_drained && !unread.is_empty()
     }
 }
 
@@ -89,20 +97,19 @@ impl Body for Inbound {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let Received { stream, unread, lease, end, reader } = &mut *self.0.lock();
-        if unread.is_empty() {
+        let Some((arrived_at, bytes)) = unread.pop_front() else {
             let Some(end) = end else {
                 *reader = Some(context.waker().clone());
                 return Poll::Pending;
             };
             let failure = std::mem::replace(end, Ok(())).err();
             return Poll::Ready(failure.map(|error| Err(Status::from_error(error.into()))));
-        }
-        let bytes = if unread.len() > FRAME_BYTES_MAX {
-            unread.split_to(FRAME_BYTES_MAX)
-        } else {
-            lease.resize(0);
-            std::mem::take(unread)
         };
+        if unread.is_empty() {
+            lease.resize(0);
+            unread.shrink_to(4);
+        }
+        arrival::renew(arrived_at);
         _ = stream.flow_control().release_capacity(bytes.len());
         Poll::Ready(Some(Ok(Frame::data(bytes.freeze()))))
     }
