@@ -16,7 +16,7 @@ use kestrel_types::{Batch, MemberId, MemberLimits, Timestamp};
 
 use crate::{
     Cost, Quota, Refusal,
-    member::{Conditions, Decision, Member},
+    member::{Conditions, Member},
 };
 
 /// The shares and the send interval are worked out anew this often.
@@ -108,10 +108,18 @@ impl AdmissionControl {
     /// Lets a batch in, or says why not. The replica must get what is let in.
     pub fn admit(&mut self, now: Duration, offer: &Offer) -> Result<Submission, Refusal> {
         let (cost, bytes) = (offer.cost, offer.bytes());
-        if let Some(refusal) = self.decide(now, cost.member).refusal {
+        let conditions = Conditions {
+            ledger_time: self.ledger_time(now),
+            gateways: self.status.gateways.len() as u64,
+            is_serving: self.status.is_serving_at(now),
+            budget: self.budget(),
+            share: self.share,
+            free_bytes: self.bytes_max.saturating_sub(self.bytes),
+        };
+        let member = self.member(cost.member);
+        if let Some(refusal) = member.decide(offer, &conditions) {
             return Err(refusal);
         }
-        let member = self.member(cost.member);
         member.pending_transfers += cost.transfers;
         member.pending_history_bytes += cost.history_bytes;
         member.recent_requests += offer.requests;
@@ -210,19 +218,7 @@ impl AdmissionControl {
         self.send_interval
     }
 
-    pub(crate) fn decide(&mut self, now: Duration, member: MemberId) -> Decision {
-        let conditions = Conditions {
-            ledger_time: self.ledger_time(now),
-            gateways: self.status.gateways.len() as u64,
-            is_serving: self.status.is_serving_at(now),
-            budget: self.budget(),
-            share: self.share,
-            free_bytes: self.bytes_max.saturating_sub(self.bytes),
-        };
-        self.member(member).decide(&conditions)
-    }
-
-    fn member(&mut self, id: MemberId) -> &mut Member {
+    pub(crate) fn member(&mut self, id: MemberId) -> &mut Member {
         self.members.entry(id).or_default()
     }
 

@@ -1,7 +1,7 @@
 //! Admission control: whether a member's batch goes to the replica, waits on its stream, or is refused.
 //!
-//! [`AdmissionControl`] has one record for each member, from which one decision gives the member's
-//! credit and its retry time. A [`Session`] is the gateway's end of one `Submit` stream. Both are pure
+//! [`AdmissionControl`] has one record for each member, which gives its streams their credit, and from
+//! which one decision is made on each batch. A [`Session`] is the gateway's end of one `Submit` stream. Both are pure
 //! state machines, which the server runs over sockets and the simulator in virtual time. Times are on
 //! the clock of the replica's [`Status`](kestrel_replica::Status).
 

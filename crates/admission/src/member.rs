@@ -4,12 +4,16 @@
 //! same levels without a message, whichever gateways the member uses. A batch is let in whole, and may
 //! overdraw a bucket or pass the credit.
 
-use std::time::Duration;
+use std::{
+    ptr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use kestrel_api::STREAM_REQUESTS_MAX;
 use kestrel_types::{BATCH_REQUESTS_MAX, Batch, MemberId, MemberLimits, Operation, TokenBucket};
 
-use crate::Refusal;
+use crate::{Offer, Refusal};
 
 // The most that each part of a batch adds to the history, with its results and its index.
 const BATCH_BYTES: usize = 32;
@@ -24,6 +28,8 @@ const HISTORY_BURST: Duration = Duration::from_hours(3);
 /// A member has room for this many times its credit. The margin is for callers that are told no
 /// credit, and spares a stream a wait whenever its credit falls.
 const ROOM_PER_CREDIT: u64 = 2;
+/// The batch that reaches this credit still fits on a stream.
+const CREDIT_MAX: u64 = (STREAM_REQUESTS_MAX - BATCH_REQUESTS_MAX) as u64;
 /// What a member that has no room is told to wait: about half a trip through the pipeline.
 const RETRY_AFTER: Duration = Duration::from_millis(60);
 
@@ -90,6 +96,10 @@ pub(crate) struct Member {
     pub(crate) recent_requests: usize,
     /// By [`Quota`].
     pub(crate) open: [u32; 3],
+    /// Each stream that has been told a credit holds a clone.
+    pub(crate) streams: Arc<()>,
+    /// The first batch of each stream that waits, the oldest first. It leaves by being dropped.
+    pub(crate) queue: Vec<Weak<Offer>>,
 }
 
 /// What the decision needs to know of the gateway as a whole.
@@ -101,13 +111,6 @@ pub(crate) struct Conditions {
     pub(crate) budget: u64,
     pub(crate) share: u64,
     pub(crate) free_bytes: usize,
-}
-
-pub(crate) struct Decision {
-    /// How many transfers the member may have unanswered. Never zero.
-    pub(crate) credit: u64,
-    /// Why its next batch cannot go in, and until when.
-    pub(crate) refusal: Option<Refusal>,
 }
 
 impl Default for Member {
@@ -122,6 +125,8 @@ impl Default for Member {
             bytes: 0,
             recent_requests: 0,
             open: [0; 3],
+            streams: Arc::default(),
+            queue: Vec::new(),
         };
         member.set_limits(member.limits);
         member
@@ -155,24 +160,54 @@ impl Member {
         self.history_bytes.charge(ledger_time, cost.history_bytes as f64);
     }
 
-    pub(crate) fn decide(&self, conditions: &Conditions) -> Decision {
-        let &Conditions { ledger_time, gateways, budget, .. } = conditions;
-        let share = self.weight() * conditions.share;
+    /// The credit of one of its streams, which has so many transfers `unanswered`. Never zero. The streams
+    /// divide the member's by their use of it, and none gets less than an equal part.
+    pub(crate) fn stream_credit(&self, share: u64, unanswered: u64) -> u64 {
+        let credit = (self.weight() * share).min(CREDIT_MAX);
+        let streams = Arc::strong_count(&self.streams) as u64 - 1;
+        let held = (self.pending_transfers + self.resolving_transfers).max(unanswered);
+        (credit * unanswered / held.max(1)).max(credit.div_ceil(streams))
+    }
+
+    /// Keeps a place for a batch that waits.
+    pub(crate) fn enqueue(&mut self, offer: &Arc<Offer>) {
+        if !self.queue.iter().any(|queued| ptr::eq(queued.as_ptr(), &**offer)) {
+            self.queue.push(Arc::downgrade(offer));
+        }
+    }
+
+    /// Why a batch cannot go in, and until when, if it cannot.
+    pub(crate) fn decide(&mut self, offer: &Offer, conditions: &Conditions) -> Option<Refusal> {
+        let &Conditions { ledger_time, gateways, budget, share, free_bytes, .. } = conditions;
+        // Room is kept for the batches that have waited longer, so no stream need wake another.
+        self.queue.retain(|queued| queued.strong_count() > 0);
+        let ahead = self.queue.iter().take_while(|queued| !ptr::eq(queued.as_ptr(), offer));
+        let (mut transfers, mut bytes_ahead) = (self.pending_transfers, 0);
+        for queued in ahead.filter_map(Weak::upgrade) {
+            transfers += queued.cost.transfers;
+            bytes_ahead += queued.bytes();
+        }
         // A gateway cannot see what the others have in flight, so it allows only its part of what is left.
+        let fits = |bucket: &TokenBucket, pending: u64| {
+            ((pending * gateways) as f64) < bucket.left(ledger_time)
+        };
+        // While most of the burst is left, that part is full only because the cluster is slow to settle.
         let wait_for = |bucket: &TokenBucket, pending: u64| {
-            let is_spent = (pending * gateways) as f64 >= bucket.left(ledger_time);
-            is_spent.then(|| bucket.wait_for(ledger_time, pending as f64))
+            let is_low = bucket.left(ledger_time) - pending as f64 <= bucket.depth() / 2.0;
+            (is_low && !fits(bucket, pending)).then(|| bucket.wait_for(ledger_time, pending as f64))
         };
         let rate_wait = wait_for(&self.transfers, self.pending_transfers);
         let history_wait = wait_for(&self.history_bytes, self.pending_history_bytes);
-        let has_room = self.pending_transfers < ROOM_PER_CREDIT * share
+        let has_room = transfers < ROOM_PER_CREDIT * self.weight() * share
+            && fits(&self.transfers, transfers)
+            && fits(&self.history_bytes, self.pending_history_bytes)
             // This refuses a storm of retries before it has cost an execution. The share would be too
             // tight: what a client left behind in a failover would keep it out once it is back.
             && self.resolving_transfers < ROOM_PER_CREDIT * budget
             // No member gets more memory than it leaves free (Choudhury and Hahne, 1998).
-            && self.bytes < conditions.free_bytes;
+            && self.bytes + bytes_ahead < free_bytes.saturating_sub(bytes_ahead);
         // A gateway that is out of touch may have missed a suspension's end, so it leaves that to execution.
-        let refusal = if self.limits.suspended && conditions.is_serving {
+        if self.limits.suspended && conditions.is_serving {
             Some(Refusal::Suspended)
         } else if history_wait > rate_wait {
             history_wait.map(|wait| Refusal::History(self.limits.history_bytes_per_day, wait))
@@ -180,7 +215,6 @@ impl Member {
             Some(Refusal::Rate(self.limits.transfers_per_second.into(), wait))
         } else {
             (!has_room).then_some(Refusal::Load(RETRY_AFTER))
-        };
-        Decision { credit: share.min((STREAM_REQUESTS_MAX - BATCH_REQUESTS_MAX) as u64), refusal }
+        }
     }
 }

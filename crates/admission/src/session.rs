@@ -2,9 +2,10 @@
 //!
 //! Credit that was given is not taken back, as a TCP receiver does not shrink its window. A batch that
 //! any response has allowed is never refused for load. If its member has no room, it waits here and the
-//! stream is not read, so the rest of what was allowed waits in the client's socket.
+//! stream is not read. What follows it waits in the transport's buffer, which is charged to the member.
+//! That stays small because a member's streams divide its credit between them.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use kestrel_api::{
     Invalid, KEEP_ALIVE, Problem, ProblemCode, STREAM_BATCHES_MAX, STREAM_REQUESTS_MAX, pb,
@@ -44,7 +45,7 @@ pub struct Taken {
 /// A batch that has been read, and neither let in nor refused.
 struct Waiting {
     taken: Taken,
-    offer: Offer,
+    offer: Arc<Offer>,
     is_within_credit: bool,
 }
 
@@ -52,6 +53,8 @@ struct Waiting {
 pub struct Session {
     identity: Identity,
     listener: Listener,
+    /// Counts it among its member's streams, from its first response on.
+    membership: Option<Arc<()>>,
     /// What was taken in and has no reply yet.
     owed_batches: usize,
     owed_requests: usize,
@@ -78,6 +81,7 @@ impl Session {
         Self {
             identity,
             listener: Listener::default(),
+            membership: None,
             owed_batches: 0,
             owed_requests: 0,
             owed_transfers: 0,
@@ -159,7 +163,7 @@ impl Session {
                 Ok(requests) => {
                     let batch =
                         Batch { client: ClientId { member, number: client }, key, requests };
-                    let offer = Offer::new(call(), &batch, self.listener.interest());
+                    let offer = Arc::new(Offer::new(call(), &batch, self.listener.interest()));
                     let is_within_credit = self.credit_left > 0;
                     taken.transfers = offer.cost.transfers;
                     self.credit_left = self.credit_left.saturating_sub(taken.transfers);
@@ -186,6 +190,7 @@ impl Session {
         let verdict = control.admit(now, &next.offer);
         let is_load = matches!(verdict, Err(Refusal::Load(_)));
         if is_load && next.is_within_credit && control.status().is_serving_at(now) {
+            control.member(self.identity.member).enqueue(&next.offer);
             return None;
         }
         let Waiting { taken, offer, .. } = self.waiting.pop_front()?;
@@ -232,7 +237,9 @@ impl Session {
         control: &mut AdmissionControl,
         connections: u32,
     ) -> pb::SubmitResponse {
-        let credit = control.decide(now, self.identity.member).credit;
+        let (share, member) = (control.share(), control.member(self.identity.member));
+        self.membership.get_or_insert_with(|| member.streams.clone());
+        let credit = member.stream_credit(share, self.owed_transfers);
         self.credit_left = self.credit_left.max(credit.saturating_sub(self.owed_transfers));
         self.quiet_since = Some(now);
         let spread = (SPREAD_PER_CONNECTION * connections).min(SPREAD_MAX);

@@ -192,6 +192,41 @@ fn room_goes_to_the_stream_that_has_waited_longest() {
     assert_eq!([&mut late, &mut early].map(|it| gateway.send(it, 0)), [[0, 0], [1, 0]]);
 }
 
+#[test]
+fn memory_too_is_kept_for_the_stream_that_has_waited_longest_until_it_ends() {
+    let mut gateway = Gateway::with(&Tuning { gateway_bytes_max: 1 << 20, ..Tuning::default() });
+    let (mut early, mut late) = (session(1), session(1));
+    let held = gateway.flood(&batch(1, 1000));
+    assert_eq!([&mut early, &mut late].map(|it| gateway.send(it, 1)), [[0, 0]; 2]);
+    gateway.control.on_reply(held[0]);
+    assert_eq!(gateway.send(&mut late, 0), [0, 0]);
+    drop(early);
+    assert_eq!(gateway.send(&mut late, 0), [1, 0]);
+}
+
+#[test]
+fn a_members_streams_divide_its_credit_equally_until_one_uses_more() {
+    let (mut gateway, mut streams) = (Gateway::new(), Vec::from_iter([1; 4].map(session)));
+    let mut credits =
+        |streams: &mut [Session]| Vec::from_iter(streams.iter_mut().map(|it| gateway.credit(it)));
+    assert_eq!(credits(&mut streams), [40_000, 20_000, 13_334, 10_000]);
+    assert_eq!(credits(&mut streams), [10_000; 4]);
+    assert_eq!(gateway.send(&mut streams[0], 9), [9, 0]);
+    assert_eq!(gateway.send(&mut streams[1], 1), [1, 0]);
+    streams.pop();
+    assert_eq!([0, 1, 2].map(|at| gateway.credit(&mut streams[at])), [36_000, 13_334, 13_334]);
+}
+
+/// If it only waited, neither the member nor the operator would learn that a limit is the reason.
+#[test]
+fn a_member_that_has_used_most_of_its_burst_is_told_of_its_limit() {
+    let (mut gateway, mut stream) = (Gateway::new(), session(1));
+    gateway.control.set_limits(MemberId(1), rate(1000));
+    gateway.credit(&mut stream);
+    gateway.charge(100 * SECOND, &batch(1, 13_000));
+    assert_eq!(gateway.send(&mut stream, 2), [1, 1]);
+}
+
 /// Nothing has been charged, so the member is over no limit: the cluster is only slow to settle.
 #[test]
 fn a_member_with_a_full_bucket_is_not_refused_within_its_credit() {

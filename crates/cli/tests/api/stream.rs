@@ -40,13 +40,13 @@ async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
     assert_eq!(pongs, [7, 0]);
 }
 
-/// Each stream uses all of the member's credit, so together they hold twice what there is room for.
+/// The nth stream is told an nth of the member's credit, so together they hold twice what there is room for.
 #[tokio::test]
 async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
     let spec = Spec::with_accounts(1, &[(10, 1, 1000), (20, 2, 1000)]);
     let cluster = Cluster::launch(spec.set("execution.slowdown_ns=5000")).await.unwrap();
     let mut streams = Vec::new();
-    for _ in 0..4 {
+    for _ in 0..32 {
         let (sender, mut responses) = Caller::new(&cluster, 0, 1).submit().await.unwrap();
         sender.send(pb::SubmitRequest::default()).await.unwrap();
         let credit = next(&mut responses).await.unwrap().unwrap().credit;

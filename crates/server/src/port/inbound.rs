@@ -114,3 +114,57 @@ impl Body for Inbound {
         Poll::Ready(Some(Ok(Frame::data(bytes.freeze()))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{net::Ipv4Addr, time::Duration};
+
+    use axum::http::Request;
+    use futures_util::future::poll_fn;
+    use http_body_util::BodyExt;
+
+    use super::*;
+    use crate::{
+        budget::{Budgets, Capacity, CpuBudget, Meter, Occupant, Slots},
+        usage::Usage,
+    };
+
+    async fn open_stream() -> (h2::SendStream<Bytes>, RecvStream) {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (client, server) =
+            tokio::join!(h2::client::handshake(near), h2::server::handshake(far));
+        let ((mut client, connection), mut server) = (client.unwrap(), server.unwrap());
+        tokio::spawn(connection);
+        let request = Request::post("https://replica/").body(()).unwrap();
+        let (_, sender) = client.send_request(request, false).unwrap();
+        let (request, _) = server.accept().await.unwrap().unwrap();
+        tokio::spawn(async move { server.accept().await.map(drop) });
+        (sender, request.into_body())
+    }
+
+    #[tokio::test]
+    async fn input_keeps_its_own_date_on_a_stream_that_is_never_read_to_its_end() {
+        let capacity = Capacity { members_connections: 1, settling_threads: 1 };
+        let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
+        let budgets = Budgets::new(capacity, Slots::new(1, 1), cpu);
+        let meter =
+            Meter::open(&budgets, Usage::default(), Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let (mut sender, stream) = open_stream().await;
+        let (mut body, pump) = split(stream, meter.lease(0));
+        let dates = [1, 2, 3].map(|seconds| Instant::now() + Duration::from_secs(seconds));
+        for date in dates {
+            let held_before = meter.held_bytes();
+            sender.send_data(vec![0; FRAME_BYTES_MAX].into(), false).unwrap();
+            poll_fn(|context| {
+                pump.poll(context, date);
+                if meter.held_bytes() > held_before { Poll::Ready(()) } else { Poll::Pending }
+            })
+            .await;
+        }
+        for date in dates {
+            let read = async { body.frame().await.map(|_| arrival::current()) };
+            assert_eq!(arrival::scope(Instant::now(), read).await, Some(date));
+        }
+        assert_eq!(meter.held_bytes(), 0);
+    }
+}
