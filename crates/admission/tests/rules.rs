@@ -122,6 +122,13 @@ fn members_that_ignore_their_credit_are_refused_and_leave_room_for_others() {
 }
 
 #[test]
+fn a_member_has_room_for_twice_its_weighted_credit() {
+    let mut gateway = Gateway::with(&ample_memory());
+    gateway.control.set_limits(MemberId(1), MemberLimits { weight: 4, ..Default::default() });
+    assert_eq!(gateway.flood(&batch(1, 1000)).len(), 80);
+}
+
+#[test]
 fn the_budget_holds_through_an_election_and_falls_to_its_floor_in_an_outage() {
     let mut gateway = Gateway::new();
     gateway.pass(SECOND, |status| status.admission = None);
@@ -138,6 +145,8 @@ fn no_member_gets_more_memory_than_it_leaves_free() {
     let mut gateway = Gateway::with(&Tuning { gateway_bytes_max, ..Tuning::default() });
     let held = [1, 2, 3].map(|member| gateway.flood(&batch(member, 10)));
     assert_eq!(held.each_ref().map(Vec::len), [16, 8, 4]);
+    let small = gateway.offer(&batch(4, 1)).unwrap();
+    gateway.control.on_reply(small);
     held.concat().into_iter().for_each(|call| gateway.control.on_reply(call));
     assert_eq!((gateway.control.bytes(), gateway.flood(&batch(1, 10)).len()), (0, 16));
 }

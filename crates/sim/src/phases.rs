@@ -205,7 +205,8 @@ impl World {
             calls += process.calls.len() as u64;
             unarchived += self.chain.height().above(status.archived);
             unarchived += self.blocks_to_fill(&process.node.history);
-            unready += u64::from(!status.serving || status.holds_batches);
+            let is_empty = !status.holds_batches && self.admitted_bytes(replica) == 0;
+            unready += u64::from(!status.serving || !is_empty);
             misjudged += self.misjudged_blocks(&process.node.history);
         }
         if self.scenario.is_swamped() {

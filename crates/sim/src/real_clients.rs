@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use kestrel_admission::AdmissionControl;
 use kestrel_client::{Completion, Decision, Error};
 use kestrel_replica::{Event, Reply, Status};
 use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request, codec};
@@ -157,6 +158,12 @@ impl World {
 
     pub(crate) fn port(&mut self, replica: ReplicaId) -> &mut Port {
         self.real_clients.members.port(replica)
+    }
+
+    /// The memory that a replica's admission control counts.
+    pub(crate) fn admitted_bytes(&self, replica: ReplicaId) -> usize {
+        let admission = &self.real_clients.members.ports[replica.index()].admission;
+        admission.as_ref().map_or(0, AdmissionControl::bytes)
     }
 
     /// Gives the port a reply that the oracle has passed.

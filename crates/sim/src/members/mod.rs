@@ -86,7 +86,7 @@ struct Client {
 pub(crate) struct Members {
     clock: Epoch,
     clients: Vec<Client>,
-    ports: Vec<Port>,
+    pub(crate) ports: Vec<Port>,
     streams_opened: u64,
     handshakes: u64,
     sink: Sink,

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_admission::AdmissionControl;
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
     Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, RollCall,
@@ -294,7 +293,7 @@ impl World {
             ComingBack,
             "suspect {replica} says that it serves"
         );
-        let bytes = self.port(replica).admission.as_ref().map_or(0, AdmissionControl::bytes);
+        let bytes = self.admitted_bytes(replica);
         ensure!(
             bytes <= 2 * tuning.gateway_bytes_max,
             NeverLost,
