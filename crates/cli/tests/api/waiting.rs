@@ -82,7 +82,7 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
     pb::Batch { id, client, requests: (BATCH * id..BATCH * (id + 1)).map(request).collect() }
 }
 
-/// A member may have 128 streams, and rule 2 gives each the whole credit.
+/// A member may have 128 streams, and each may always have one batch unanswered.
 async fn a_hundred_streams_pay_until(is_over: impl AsyncFnOnce(&Cluster, &Bulk)) {
     let (cluster, bulk, reference) = (slow_cluster().await, Bulk::default(), "r".repeat(64));
     let pay = |client| Box::pin(bulk.pay(Caller::new(&cluster, 0, 1), client, &reference));
