@@ -60,6 +60,24 @@ One trade-off remains, and we ran both sides on real processes. The step lasted 
 
 None meets the 150 ms for the others. We kept two blocks, since one gives up a tenth of the capacity or more, and the step has little to spare.
 
+## When the host withholds CPU time
+
+With blocks of 8 ms the step met its target only on a quiet host. In nine runs its p99 was 188 to 296 ms four times, and 1.9 to 14 s five times. A trace of why the leader did not cut showed that its
+execution thread was only 58% busy. The time went into waking one stage after another, which a crowded host makes slow, and which a larger block pays for less often. So we ran three rules in one build,
+in turn. The step lasted 6 s, and the share of CPU time that the host withheld is in brackets.
+
+| The leader's executor holds | The step's p99, ms | The others beside ten flooders | In the simulation, whose limit is 150 |
+|---|---|---|---|
+| Two blocks of 8 ms | 207 (4%), 1,016 (8%), 2,875 (17%) | 179, 198, 202 | 140 |
+| Two blocks of 16 ms | 181, 182, 185, 191 (5%), 221 (11%), 283 (12%) | 201, 209, 235 | 155 |
+| One block of 16 ms | 191, 191, 195, 213 (9%), 269 (14%), 4,104 (10%) | 183, 185, 199 | 150 |
+
+More blocks in flight, or no rule for stragglers, cured nothing, and cost the others 218 to 282 ms beside the flood.
+
+No fixed size is right for both loads. They differ in who fills the blocks. In the step it is the members who gain from a cheaper block, and in a flood it is a few members' backlog, while the others only
+lose. **So the quantum is 16 ms, and falls towards 8 with the share of the last block that an earlier block had passed over.** That is one rule about block size more, where we had meant to have fewer. It
+needs no count of members, and no new constant but the half. [Performance](../docs/performance.md) has its figures.
+
 ## What failed, and our wrong guesses
 
 - **Our first runs of the step gave 1,431 and 3,292 ms, and we blamed the rule for stragglers.** A streaming executor always holds some block, so its mean rate can be merely the throughput.

@@ -100,7 +100,7 @@ pub struct Tuning {
     /// The most transfers that a gateway's members may have unanswered together.
     pub gateway_transfers_max: u64,
     /// The most execution time that one block holds, and the longest time between blocks under load.
-    /// Under overload a light member waits about twice this longer than usual.
+    /// Beside a flood blocks hold half of it, and a light member waits about this much longer than usual.
     pub block_work_max: Duration,
     /// What this replica's link can send, if the operator has said so.
     pub link_bytes_per_second: Option<u64>,
@@ -131,7 +131,7 @@ impl Default for Tuning {
             snapshot_gap_blocks: 16_384,
             gateway_bytes_max: 32 * MIB,
             gateway_transfers_max: 256 * 1024,
-            block_work_max: Duration::from_millis(8),
+            block_work_max: Duration::from_millis(16),
             link_bytes_per_second: None,
         }
     }

@@ -11,8 +11,9 @@
 //! - **A replica that falls behind**, if it is about as fast as the rest or most of the load enters
 //!   through it. Its members wait for its executor, and at the others' rate it would never catch up.
 //!
-//! A full block spends one [quantum](Limits::quantum) in an executor, which is about all that a flood
-//! adds to a light member's wait.
+//! A full block spends one *quantum* in an executor. A larger block is cheaper for each transfer, but
+//! holds up everybody in it and behind it. So the quantum is [whole](Limits::quantum) while blocks carry
+//! what has just arrived, and falls to half as they fill with the backlog of members who flood.
 
 use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
 
@@ -130,8 +131,19 @@ pub(crate) struct Budget {
     pub(crate) bytes: usize,
 }
 
+/// What a block holds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Contents {
+    pub(crate) transfers: u64,
+    /// Those of them for which an earlier block had no room.
+    pub(crate) passed_over: u64,
+    pub(crate) bytes: usize,
+}
+
 pub(crate) struct FlowController {
     limits: Limits,
+    /// The most work that the next block holds.
+    quantum: Duration,
     /// What a majority of the executors can do.
     quorum_rate: u64,
     /// The replica that is waited for, and the rate that lets it catch up.
@@ -161,6 +173,7 @@ impl FlowController {
     pub(crate) fn new(limits: Limits) -> Self {
         Self {
             limits,
+            quantum: limits.quantum,
             quorum_rate: 0,
             straggler: None,
             trip: SLACK,
@@ -184,8 +197,7 @@ impl FlowController {
         self.trip = best(quorum, votes).unwrap_or_default() + SLACK;
 
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
-            let excess =
-                capacity.queue_delay.checked_sub(self.limits.quantum.mul_f64(BEHIND_QUANTA))?;
+            let excess = capacity.queue_delay.checked_sub(self.quantum.mul_f64(BEHIND_QUANTA))?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
@@ -194,7 +206,7 @@ impl FlowController {
 
     /// What a block may hold now, or `None` if the pipeline is full.
     pub(crate) fn budget(&self, executor: &Executor) -> Option<Budget> {
-        let Limits { quantum, link_rate, .. } = self.limits;
+        let (quantum, link_rate) = (self.quantum, self.limits.link_rate);
         // A straggler makes blocks rarer and not smaller, which would slow it further.
         let rate = self.quorum_limit();
         let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
@@ -216,15 +228,17 @@ impl FlowController {
     }
 
     /// Takes note of a block that was cut. `own_rate` is the mean rate of the leader's executor.
-    pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Budget, own_rate: u64) {
+    pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Contents, own_rate: u64) {
         let (Limits { interval, quantum, link_rate }, transfers) = (self.limits, held.transfers);
+        let backlog_share = held.passed_over as f64 / transfers.max(1) as f64;
+        self.quantum = quantum.mul_f64(1.0 - backlog_share / 2.0);
         self.transfers_in_flight += transfers;
         let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
         self.in_flight.push_back(InFlight { height, cut_at: now, transfers, share });
 
         let (rate, _) = self.followers_rate();
         let work = time_for(transfers, rate.min(own_rate));
-        self.batch_due = now + (work * DUTY_DIVISOR).min(quantum).max(interval);
+        self.batch_due = now + (work * DUTY_DIVISOR).min(self.quantum).max(interval);
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
         self.paced_until = now + time_for(transfers, rate).max(sending);
     }

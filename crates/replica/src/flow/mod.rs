@@ -16,7 +16,7 @@ mod fair_queue;
 mod meter;
 
 pub use controller::{Admission, Bottleneck, Capacity};
-pub(crate) use controller::{Budget, Executor, FlowController, Limits, Report};
+pub(crate) use controller::{Budget, Contents, Executor, FlowController, Limits, Report};
 pub(crate) use fair_queue::FairQueue;
 pub(crate) use meter::Meter;
 

@@ -7,7 +7,7 @@ use kestrel_types::{Incarnation, Parcel, ReplicaId, Term, Ticket};
 use rangemap::RangeSet;
 
 use crate::{
-    flow::{Budget, FairQueue},
+    flow::{Budget, Contents, FairQueue},
     message::{Endpoint, Forward, Forwarded},
 };
 
@@ -16,19 +16,28 @@ pub(crate) struct Intake {
     term: Term,
     /// The numbers of each gateway that need not be sent again in this term.
     received: BTreeMap<(ReplicaId, Incarnation), RangeSet<u64>>,
-    /// One encoded batch in each, or nothing for a barrier.
-    queue: FairQueue<(Ticket, Bytes)>,
+    queue: FairQueue<Queued>,
+    /// How many blocks have been taken from the queue.
+    blocks: u64,
     /// How many of the queue's transfers came through each gateway.
     transfers: BTreeMap<ReplicaId, u64>,
     bytes: usize,
     bytes_max: usize,
 }
 
+struct Queued {
+    ticket: Ticket,
+    /// One encoded batch, or nothing for a barrier.
+    bytes: Bytes,
+    /// How many blocks had been taken when it came.
+    after_blocks: u64,
+}
+
 impl Intake {
     /// It takes no more while it holds `bytes_max`. Gateways then send again.
     pub(crate) fn new(term: Term, bytes_max: usize) -> Self {
         let (received, queue, transfers) = Default::default();
-        Self { term, received, queue, transfers, bytes: 0, bytes_max }
+        Self { term, received, queue, blocks: 0, transfers, bytes: 0, bytes_max }
     }
 
     pub(crate) fn term(&self) -> Term {
@@ -49,7 +58,8 @@ impl Intake {
                 continue;
             }
             self.bytes += size(&bytes);
-            let item = (Ticket { number, ..first }, bytes);
+            let item =
+                Queued { ticket: Ticket { number, ..first }, bytes, after_blocks: self.blocks };
             match batch {
                 Some(Forwarded { member, weight, transfers, .. }) => {
                     *self.transfers.entry(first.replica).or_default() += u64::from(transfers);
@@ -84,22 +94,24 @@ impl Intake {
     ///
     /// A block that is under half full takes the next batch however large. Otherwise a trickle of small
     /// ones could keep that out for ever, in blocks that are all overhead.
-    pub(super) fn take(&mut self, budget: Budget) -> (Vec<Parcel>, Budget) {
-        let (mut batches, mut taken) = (Vec::new(), Budget { transfers: 0, bytes: 0 });
+    pub(super) fn take(&mut self, budget: Budget) -> (Vec<Parcel>, Contents) {
+        let (mut batches, mut taken) = (Vec::new(), Contents::default());
         let mut parcel_bytes = 0;
         while let Some(next) = self.queue.next_size()
             && (taken.transfers + next <= budget.transfers
                 || 2 * taken.transfers < budget.transfers)
             && taken.bytes < budget.bytes
-            && let Some(((ticket, bytes), transfers)) = self.queue.pop()
+            && let Some((Queued { ticket, bytes, after_blocks }, transfers)) = self.queue.pop()
         {
             *self.transfers.entry(ticket.replica).or_default() -= transfers;
             taken.transfers += transfers;
+            taken.passed_over += if after_blocks < self.blocks { transfers } else { 0 };
             taken.bytes += bytes.len();
             parcel_bytes += size(&bytes);
             batches.push((ticket, bytes));
         }
         self.bytes -= parcel_bytes;
+        self.blocks += 1;
         batches.sort_unstable_by_key(|(ticket, _)| *ticket);
         (batches.chunk_by(continues).map(parcel).collect(), taken)
     }
@@ -120,5 +132,5 @@ fn parcel(run: &[(Ticket, Bytes)]) -> Parcel {
 
 /// What a batch takes in the queue.
 fn size(bytes: &Bytes) -> usize {
-    size_of::<(Ticket, Bytes)>() + bytes.len()
+    size_of::<Queued>() + bytes.len()
 }

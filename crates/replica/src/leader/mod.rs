@@ -19,7 +19,7 @@ pub(crate) use self::{
 use crate::{
     config::{Pipeline, Tuning},
     context::Context,
-    flow::{Admission, Budget, FlowController, Limits, Report},
+    flow::{Admission, Budget, Contents, FlowController, Limits, Report},
     log::Log,
     message::Forward,
     placement::Map,
@@ -134,7 +134,7 @@ impl Leader {
         let salt = blake3::keyed_hash(entropy, position.as_flattened());
         let block = Block::pack_with(time, salt.as_bytes(), &attest(log, cx), &parcels);
 
-        let held = Budget { bytes: block.len(), ..taken };
+        let held = Contents { bytes: block.len(), ..taken };
         self.flow.on_cut(cx.now, height, held, chain.execution().mean());
         self.heard = if self.heard == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         block
