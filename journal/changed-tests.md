@@ -211,3 +211,4 @@ bounded, a refusal of any other member fails the test too.
 | The unit tests of credits, rates, quotas and the send interval moved to `admission/tests/rules.rs`, and use its public calls. The test of memory uses a limit of 32 batches, and not batches of 1 MiB. `guards/repeat-released-early` and `clients/cancelling-abandons-nothing` were made anew | Their code moved | The same figures are demanded. The test of memory now releases everything and floods again, where it looked for a removed row | A second engineer: the three tests of credits, the three of rates, and those of the quota and the send interval demand the same figures, and the log's test only builds its bucket differently. **The test of memory no longer let in a fourth member's small batch**, which is restored below. Its new flood is as strict about leaks as the look for a row. The quota's test no longer drops a permit, but with that `Drop` emptied, three tests in `api` fail. Both patches plant the bugs that they did. No other test lost a line. |
 | The fault simulation again waits until a gateway counts no bytes, and the test of memory again lets in a small batch | The two reviews above | Both only add a demand | Not yet reviewed |
 | `streams_that_each_keep_to_their_credit_wait_and_are_not_refused` opens 32 streams, and not 4. Eleven planted patches were made anew | It passed unchanged, but [streams now divide the credit](admission.md#what-a-review-found), so four would hardly have waited. The patches' lines moved | Together they are told 4.06 credits, where it was 4. The demands are the same | Not yet reviewed |
+| The file of 200,000 has its old limit of 450 ms again, and large machines their old cost of 750 ns | The cheaper gateway was judged not as strict. [The system was fixed instead](streaming-executor.md#reading-before-replying) | The test is as it first was, and passes on seeds 0 to 20. The simulated port reads before it replies, as the server now does | Not yet reviewed |

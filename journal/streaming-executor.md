@@ -78,6 +78,12 @@ No fixed size is right for both loads. They differ in who fills the blocks. In t
 lose. **So the quantum is 16 ms, and falls towards 8 with the share of the last block that an earlier block had passed over.** That is one rule about block size more, where we had meant to have fewer. It
 needs no count of members, and no new constant but the half. [Performance](../docs/performance.md) has its figures.
 
+## Reading before replying
+
+The simulated file of 200,000 missed its 450 ms on 15 seeds of 21, at up to 473. We first blamed the simulated gateway's cost and lowered it, which a reviewer rightly found less strict. The cause was an order of
+work. Once the first answers were back, a stream spent half of its time or more on replies, while its last batches still had the whole pipeline ahead of them. It now reads what it has first. The file takes 418 to 445 ms,
+and the others wait 3 ms longer, since the blocks are fuller.
+
 ## What failed, and our wrong guesses
 
 - **Our first runs of the step gave 1,431 and 3,292 ms, and we blamed the rule for stragglers.** A streaming executor always holds some block, so its mean rate can be merely the throughput.

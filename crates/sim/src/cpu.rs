@@ -45,12 +45,7 @@ impl Costs {
     };
 
     /// The real ledger on a large machine, as traced in a cluster (`journal/streaming-executor.md`).
-    pub const LEDGER: Self = Self {
-        request: Duration::from_nanos(350),
-        execute: Duration::ZERO,
-        ledger: us(2200),
-        ..Self::MEASURED
-    };
+    pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(2200), ..Self::MEASURED };
 
     /// What a block of this many transfers costs the thread that applies it, and those that hash it
     /// meanwhile, beyond what any block does. A large block is much cheaper for each transfer: its accounts share more of the

@@ -177,9 +177,10 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 self.keep_alive.as_mut().reset(at);
             }
             let open = self.ending.is_none();
+            // Reading comes before replying, since what is read has the whole pipeline ahead of it.
+            // The credit bounds how long that lasts.
             tokio::select! {
                 biased;
-                Some(first) = self.finished.recv() => break self.finish(first),
                 _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
                 Ok(()) = self.routing.changed() => break,
                 () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
@@ -188,6 +189,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                     Some(Err(problem)) => self.ending = Some(Err(problem)),
                     None => self.ending = Some(Ok(())),
                 },
+                Some(first) = self.finished.recv() => break self.finish(first),
             }
         }
         self.routing.mark_unchanged();

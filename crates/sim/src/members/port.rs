@@ -251,9 +251,11 @@ impl Port {
             self.streams.remove(&id);
             return;
         }
+        // As in the server, a stream reads what it has before it replies.
+        let has_input = !stream.unread.is_empty() && stream.session.has_room();
         if std::mem::take(&mut stream.has_news)
             || stream.session.has_news()
-            || !stream.finished.is_empty()
+            || !stream.finished.is_empty() && !has_input
         {
             while let Some((taken, end)) = stream.finished.pop_front() {
                 cost += costs.batch + costs.request * end.as_ref().map_or(0, Vec::len) as u32;

@@ -73,7 +73,7 @@ fn a_full_block_is_followed_at_once() {
 }
 
 #[test]
-fn a_file_of_200_000_settles_within_400_ms_and_hardly_delays_the_others() {
+fn a_file_of_200_000_settles_within_450_ms_and_hardly_delays_the_others() {
     let mut cluster = warm(large(), 60_000);
     cluster.pay(FLOODER, 200_000);
     let others =
@@ -83,7 +83,7 @@ fn a_file_of_200_000_settles_within_400_ms_and_hardly_delays_the_others() {
     let due = cluster.now - 1000 * MS;
     assert_within(
         own.filter(|it| it.due_at < due).map(|it| it.latency.unwrap()).max().unwrap(),
-        0..=400,
+        0..=450,
     );
 }
 
