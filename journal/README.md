@@ -100,7 +100,7 @@ prototypes that came before the first commit.
 | [Incremental snapshots](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [A client protocol for banks](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. |
 | [One flow controller](flow-control.md) | reported capacity times a gain that follows delay; a fair queue; credit |
-| [Failing over in half a round trip](succession.md) | votes that are sent unasked and can be taken back. Built and model-checked, not merged |
+| [Failing over in two hops](succession.md) | Pre-votes and votes are sent unasked. Votes that can be taken back were faster, and lost. |
 
 ## Round three
 

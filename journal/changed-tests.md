@@ -212,3 +212,7 @@ bounded, a refusal of any other member fails the test too.
 | The fault simulation again waits until a gateway counts no bytes, and the test of memory again lets in a small batch | The two reviews above | Both only add a demand | Not yet reviewed |
 | `streams_that_each_keep_to_their_credit_wait_and_are_not_refused` opens 32 streams, and not 4. Eleven planted patches were made anew | It passed unchanged, but [streams now divide the credit](admission.md#what-a-review-found), so four would hardly have waited. The patches' lines moved | Together they are told 4.06 credits, where it was 4. The demands are the same | Not yet reviewed |
 | The file of 200,000 has its old limit of 450 ms again, and large machines their old cost of 750 ns | The cheaper gateway was judged not as strict. [The system was fixed instead](streaming-executor.md#reading-before-replying) | The test is as it first was, and passes on seeds 0 to 20. The simulated port reads before it replies, as the server now does | Not yet reviewed |
+| Three scenarios of placement run on the reference network with one delay changed | They need a gain of 2 ms without replica 1. On the reference network [that gain was an error of the placement](succession.md#where-the-leader-belongs) | Scripts, times and demands are the same | Not yet reviewed |
+| The overload check measures half a second later if the lead is handed back to its first place just then | That handover is planned, and holds up what is in flight. It failed about one seed in a hundred, with no overload left | The same limit, once. Any other change of leader still fails it | Not yet reviewed |
+| The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | Not yet reviewed |
+| The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | Not yet reviewed |

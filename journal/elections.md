@@ -1,5 +1,7 @@
 # Elections and the leader's place
 
+This is the first design. [The election has since been replaced](succession.md), and placement changed.
+
 **The problem.** When the leader fails, every site goes without answers for an election timeout, two round trips of
 voting, and then the time it takes to get transfers to the new leader and through it. The target for that stall is
 550 ms, and the bare trial of raft-rs took 510 ms without executing anything.

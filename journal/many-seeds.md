@@ -11,13 +11,16 @@ no members would be the same on every seed. Seed 0 is the old schedule. `.ci/sce
 
 On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now 65 of the 66 scenarios pass on all twenty, and CI runs them so.
 
-**`overload::forty_seeds_recover` still fails**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`. Of overloads 0 to 839,
-14 fail, and they are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one. Six others, whose backlog did not drain, were fixed by [abandoning batches](contract.md).
+**`overload::forty_seeds_recover` still fails on two of them**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`. Overloads 0 to 299 pass, where
+seven failed. Of 300 to 839 two fail, and they are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
 
-| What is wrong | Overloads |
+| Overload | What is wrong |
 |---|---|
-| 2 s after the backlog, the p99 is 197 to 234 ms, against 119 before | 15, 51, 100, 127, 185, 227, 254, 326, 458, 608, 760, 835 |
-| The same, at 142 ms | 275, 605 |
+| 302 | Two cores, 900 members, costly messages and a leader that is cut off. Half of the transfers are ordered twice, and the backlog takes 9.3 s where 9.1 are allowed |
+| 605 | A leader that wakes from a pause says that it serves for half a second, although it is 2 s behind. The p99 is 142 ms two seconds later, against 119 |
+
+Overload 253 was like 605, after a partition. A replica took the certificate that it had known before for the newest, and so thought itself up to date. It now waits for a majority's heartbeats.
+In a pause those lie unread, and ignoring the old ones did not help.
 
 ## The fault simulator
 
@@ -38,8 +41,8 @@ the member's credit, because the copies that a client left behind when it failed
 
 ## Two tests on real processes that fail on a starved machine
 
-Both are open, and neither test was changed.
+Neither test was changed.
 
-- `a_suspended_member_is_told_so_and_writes_nothing_even_after_a_restart` failed 9 of 1,500 runs, with 24 at once on four cores. Just after the restart, the gateway lets the
-  batch in and execution answers *suspended*. Nothing is applied, but a block is written. We suspect that the replica serves before the block that holds the suspension is final again.
+- `a_suspended_member_is_told_so_and_writes_nothing_even_after_a_restart` failed 9 of 1,500 runs, with 24 at once on four cores. Just after the restart the replica served before the block
+  that held the suspension was final again. It now serves only once it has been up to date in its present life.
 - `large_blocks_wake_each_replicas_threads_and_give_one_result` failed once, at a load average of 200: a replica's threads had not gone back to sleep. We did not find out why.

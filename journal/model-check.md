@@ -61,8 +61,7 @@ need for the second election that would show the harm.
 that the guarantee's wording was too generous: the count of lost disks may start afresh only once all replicas are trusted *and in
 touch*. Drop the comparison of generations from `faults::steps` to see that trace.
 
-**Extending it.** Any trusted replica may stand at any time, so a successor that skips the pre-vote is covered already. Votes that are
-sent unasked need a step in `election.rs`, and a place to keep them until the successor stands.
+**Extending it.** Any trusted replica may stand at any time, so a successor that skips the pre-vote is covered already. [Votes that are given early](succession.md) have a step of their own, under `early_votes`.
 
 ## Running the real rules
 

@@ -1,48 +1,66 @@
-# Failing over in half a round trip
-
-**This is not merged.** The code is [a patch](../experiments/succession/README.md), and the last section says why.
+# Failing over in two hops
 
 ## The problem, and how we knew
 
-Losing the leader stalls everybody for 430 ms: 150 of timeout, 70 of pre-vote, 70 of vote, and the rest to certify. A shorter timeout alone makes false alarms common, and in Raft
-a follower that votes in error has entered a later term, which unseats a sound leader.
+Losing the leader stalled everybody for 430 ms: 150 of timeout, 70 of pre-vote, 70 of vote, and the rest to certify. A shorter timeout alone makes false alarms common, and in Raft
+a follower that votes in error has entered a later term, which unseats a sound leader. On a starved host we had also seen 48 terms in 80 s.
 
 ## Options
 
-The first three figures are from a model of the reference network.
+The figures are the longest stall at any site on the reference network, by arithmetic and with no time for work. That site is always the lost leader's own, whose members also change their gateway.
+A silent leader adds its timeout, 45 ms on average.
 
-| | Stall, silent leader | Against |
-|---|---|---|
-| A 60 ms timeout, and a named successor that skips the pre-vote | 310 ms | a successor that is cut off unseats a sound leader |
-| Pre-votes sent unasked, then Raft's vote | about 300 | it keeps a whole round trip |
-| Votes sent unasked | 230 | a follower that votes in error is lost to the present term |
-| **Votes sent unasked that can be taken back**: pledges | 136 to 162 ms in the timed simulation; 103 for a killed leader | it goes beyond Raft, and needs its own proof |
+| | Killed leader | A false alarm by a minority | Against |
+|---|---|---|---|
+| Raft's pre-vote and vote, once the link is reset | 252 ms | is free | two round trips |
+| Pre-votes sent unasked, then Raft's vote | 223 | is free | three hops |
+| **Pre-votes and votes both sent unasked**, as in Viewstamped Replication | 202 | is free | a vote may be given before its candidate stands |
+| A named successor that skips the pre-vote | 184 | unseats the leader | it fails the requirement |
+| [Pledges](../experiments/succession/README.md): votes that can be taken back | 155 | stops that follower for a round trip, and may strand it | a new hard state, which recovery must know of, beside an ordinary election |
 
-The simulated stalls are at the six sites that survive. They leave out the members at the leader's own site, who must also change their gateway.
+We built the third and the fifth, and model-checked both. Pledges are 47 ms faster on a rare day. But each false alarm then costs transfers, and a short timeout brings many on noisy machines. They
+also add 400 lines to the part of the system in which two audits found most defects. The two-hop election *replaces* the old one: five kinds of message became one, and a handover is no longer a state.
 
 ## How it works
 
-The leader names its successor in each heartbeat. A follower suspects the leader when the link from it ends, or when a heartbeat is late by twice the worst recent lateness, and by 30 ms at least.
-It then writes a *pledge* to disk, takes no more blocks, and sends the pledge and its open batches to the successor, which wins the next term once it has a majority.
-The follower stays in its term. If the leader speaks again it withdraws the pledge, and is released once the successor has heard that without having used it.
-If the successor dies meanwhile, the leader frees the follower by standing again. Ordinary elections skip the term that is pledged.
+- A follower suspects its leader when the link from it ends, or when its next message is late by a margin. The margin is twice the worst recent lateness of that peer's heartbeats, and 30 ms at least.
+- It then puts a *pre-vote* in its heartbeats: its term and the end of its log. That promises nothing, and it goes on taking blocks.
+- The leader's heartbeats name its successors in order. Whoever sees a majority's pre-votes votes for the first of those that can win, and sends the *ballot* to all. Whoever hears a ballot votes likewise.
+- A leader hands over by voting for its successor.
+- If that election fails, a replica that sees a majority's pre-votes stands itself. The waits double with each failure, and no pre-vote is given while a vote is being synced.
 
-The model checker came first. Within its bounds on three replicas agreement holds, and it finds each of three bugs that we put in: taking blocks while pledged, a release that does not ask
-whether the pledge was used, and a replica that recovers from a lost disk without regard to its peers' pledges.
+**What is new for safety** is only that a ballot may come before its candidate has stood. So it names the end of the candidate's log, and counts for no other. Our first thought was that any longer log would do, as it
+would in Raft. But a replica that has lost its disk makes its old votes void by a barrier, which works only because the old candidate's log lacks that barrier. The model checker elects two leaders in one term
+without this rule (`an_early_vote_is_safe_only_for_the_very_log_that_it_names`).
+
+## Results
+
+In the timed simulation with the real client, `cargo test --test scenarios failover -- --nocapture`. [Performance](../docs/performance.md) has real processes.
+
+| Longest stall, ms | The network alone | Killed | Silent |
+|---|--:|--:|--:|
+| Reference | 202 | 209 | 263 |
+| `oceans.csv` | 223 | 234 | 287 |
+| `continent.csv` | 78 | 90 | 141 |
+
+The other six sites stall for 115 to 145 ms when the leader is killed. A planned handover stalls a site for 94 ms, where it took 117. A leader that pauses for under 60 ms keeps its place. One that comes back during
+the election may split it, which costs up to 250 ms at one site and about 130 at the others.
+
+**The target of 200 ms cannot be met by this design**, since the network alone takes 202. Site 1 as the successor would give 187. We did not choose by that: the lead would then move once more, for 3 ms, and
+members would lose more than they had gained.
+
+## Where the leader belongs
+
+- Placement assumed that members use their nearest gateway, although clients choose by total latency. So it moved the lead for gains that did not exist, such as 2 ms with replica 1 down. It now chooses as they do.
+- On noisy machines the lead stayed at a worse site for minutes. A gain had to exceed the measured noise without a break. Now the time in which there is a gain adds up, and noise only makes an idle cluster wait as long as a busy one.
+- A leader that could certify nothing for 2 s stepped down whenever any replica was absent. With a bare majority and a disk that took 3.2 s, it did so for ever. It now does only if another replica reaches more peers.
 
 ## What failed, and our wrong guesses
 
-- **A killed leader stalled one site for 256 ms, and a silent one for only 162.** A new leader sends each follower all that follows its last known final block. raft-rs ignores an append that begins below the
-  follower's commit index, however far it reaches, and after a quick election it does. That cost two round trips. The follower now skips the committed part.
-- **The leader never noticed a stranded follower**, because that follower kept leaving to catch up, which restarted the wait. The wait now adds up.
-- Our first test demanded that the term never changes while three followers flap. Once they had been away for 1.5 s, the lead moved to a site that was then better, as it should. The test now allows such moves.
+The fault simulator found the first three, each in one seed of 300 to 20,000.
 
-## What is left
-
-Two of the forty overload seeds fail with the patch. Neither is a wrong answer, and neither cause is in the patch, which only changes the schedule:
-
-- **Seed 31.** A member leaves a paused gateway and comes back. Thousands of its abandoned batches are there, all repeats by now, and each costs a lookup of 5 ms. Its new repeats wait behind
-  them for more than 10 s. The history should not look up what nobody waits for.
-- **Seed 19.** A pause of 183 ms now changes the leader. Five seconds later the lead moves back for a gain of 2 ms, in the half second in which the check demands normal latency.
-
-The new test of a stranded follower also fails, at its last step: the lead moves to a better site while it measures. The patch has not been through the fault simulator's seeds, the golden files or real processes.
+- **We let replicas vote unasked in every election.** With some links down they chose, again and again, a candidate that could not hear a majority. Only the first election after a leader's loss is now unasked.
+- **We put the random wait before the pre-vote.** The fourth pre-vote then set off two candidates at once, in every term. It now comes before standing.
+- **A voter repeated its ballot whenever the candidate's log differed.** Two ballots for different logs then echoed each other for ever.
+- **We counted pre-votes of earlier terms.** A leader that woke from a pause saw those that had deposed it, stood at once, and unseated its successor: a stall of 411 ms.
+- With pledges, a killed leader first stalled one site longer than a silent one, because raft-rs ignores an append that begins below the follower's commit index. Here the pre-vote says where each log ends, so no guess is needed.

@@ -7,7 +7,7 @@ use kestrel_modelcheck::{Bounds, Bug, Fault, PROPERTIES, Protocol};
 
 const FAULTS: [Fault; 5] =
     [Fault::Restart, Fault::Reboot, Fault::Wipe, Fault::Restore, Fault::Move];
-const BUGS: [Bug; 1] = [Bug::SignOlderTerm];
+const BUGS: [Bug; 2] = [Bug::SignOlderTerm, Bug::VoteForAnyLaterLog];
 
 /// Visits every state of the protocol within these bounds. A hundred million take about 5 GB.
 #[derive(Parser)]
@@ -36,6 +36,9 @@ struct Args {
     /// Let an honest operator vouch.
     #[arg(long)]
     vouching: bool,
+    /// Let replicas vote for a candidate that has not stood yet.
+    #[arg(long)]
+    early_votes: bool,
     /// A bug to put back.
     #[arg(long, value_parser = |name: &str| by_name(name, &BUGS))]
     bug: Option<Bug>,
@@ -58,13 +61,23 @@ fn main() -> ExitCode {
         victims,
         lost_max,
         vouching,
+        early_votes,
         bug,
         threads,
     } = Args::parse();
     let faults = if faults.is_empty() { FAULTS.into() } else { faults };
     let [victims, lost_max] = [victims, lost_max].map(|it| it.unwrap_or(replicas / 2));
-    let bounds =
-        Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching };
+    let bounds = Bounds {
+        replicas,
+        terms,
+        blocks,
+        faults,
+        faults_max,
+        victims,
+        lost_max,
+        vouching,
+        early_votes,
+    };
     let start = Instant::now();
     let verdict = Protocol { bounds, bug }.check(&PROPERTIES, threads);
     println!("{} states in {:.1?}", verdict.states, start.elapsed());

@@ -1,14 +1,16 @@
-//! Raft's elections.
+//! Raft's elections, with votes that may be given before the candidate has asked for them.
 //!
-//! Any trusted replica may stand at any time. That covers every rule that only says who stands and
-//! when: timeouts, pre-votes, handovers, and a successor that skips the pre-vote. A new way of
-//! *granting* a vote needs a step of its own here.
+//! Any trusted replica may stand at any time, and may vote early for any other. That covers every
+//! rule that only says who stands and when: timeouts, pre-votes and handovers. A new way of
+//! *counting* a vote needs a step of its own here.
 
 use kestrel_types::ReplicaId;
 
 use crate::{
-    Protocol, replication,
-    state::{Cluster, Stage},
+    Bug, Protocol,
+    log::Position,
+    replication,
+    state::{Cluster, EarlyVotes, Stage},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +19,12 @@ pub(crate) enum Step {
     RequestVote {
         candidate: u8,
         voter: u8,
+    },
+    /// The vote is for a term that the candidate has not entered, and for a log that some replica has.
+    VoteEarly {
+        candidate: u8,
+        voter: u8,
+        end: Position,
     },
     /// The votes may be old by now, and their senders' disks gone.
     Win {
@@ -28,8 +36,13 @@ pub(crate) enum Step {
 pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnMut(Step)) {
     for candidate in protocol.ids().filter(|id| cluster[*id].is_trusted()) {
         let replica = &cluster[candidate];
+        let voters = || protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
         if replica.disk.term < protocol.bounds.terms {
             offer(Step::Stand(candidate));
+            for owner in protocol.ids().filter(|_| protocol.bounds.early_votes) {
+                let end = cluster[owner].disk.log.end();
+                voters().for_each(|voter| offer(Step::VoteEarly { candidate, voter, end }));
+            }
         }
         if replica.stage != Stage::Candidate {
             continue;
@@ -38,25 +51,35 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
             let cuts_block = replica.disk.log.height() < protocol.bounds.blocks;
             offer(Step::Win { candidate, cuts_block });
         }
-        let voters = protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
-        voters.for_each(|voter| offer(Step::RequestVote { candidate, voter }));
+        voters().for_each(|voter| offer(Step::RequestVote { candidate, voter }));
     }
 }
 
-pub(crate) fn take(cluster: &mut Cluster, step: Step) {
+pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     match step {
         Step::Stand(id) => {
-            let replica = &mut cluster[id];
-            (replica.disk.term, replica.disk.has_voted) = (replica.disk.term + 1, true);
-            replica.enter(Stage::Candidate);
+            let (replica, early) = (cluster[id], cluster[id].early_votes);
+            let end = replica.disk.log.end();
+            let counts =
+                early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
+            cluster[id].raise_term(replica.disk.term + 1);
+            cluster[id].disk.has_voted = true;
+            cluster[id].enter(Stage::Candidate);
+            cluster[id].votes = Some(early.voters).filter(|_| counts).unwrap_or_default();
         }
         Step::RequestVote { candidate, voter } => {
             let request = cluster[candidate].disk;
-            cluster[voter].raise_term(request.term);
-            let disk = &mut cluster[voter].disk;
-            if disk.term == request.term && !disk.has_voted && request.log.end() >= disk.log.end() {
-                disk.has_voted = true;
+            if grants(cluster, voter, request.term, request.log.end()) {
                 cluster[candidate].votes.set(ReplicaId(voter), true);
+            }
+        }
+        Step::VoteEarly { candidate, voter, end } => {
+            if grants(cluster, voter, cluster[candidate].disk.term + 1, end) {
+                let early = &mut cluster[candidate].early_votes;
+                if early.end != end {
+                    *early = EarlyVotes { end, ..EarlyVotes::default() };
+                }
+                early.voters.set(ReplicaId(voter), true);
             }
         }
         Step::Win { candidate, cuts_block } => {
@@ -69,4 +92,13 @@ pub(crate) fn take(cluster: &mut Cluster, step: Step) {
             }
         }
     }
+}
+
+/// Has the voter give its vote in `term` to a log that ends at `end`, if Raft allows that.
+fn grants(cluster: &mut Cluster, voter: u8, term: u8, end: Position) -> bool {
+    cluster[voter].raise_term(term);
+    let disk = &mut cluster[voter].disk;
+    let grants = disk.term == term && !disk.has_voted && end >= disk.log.end();
+    disk.has_voted |= grants;
+    grants
 }

@@ -99,7 +99,7 @@ fn strike(cluster: &mut Cluster, id: u8, fault: Fault) {
 fn restart(protocol: &Protocol, cluster: &mut Cluster, id: u8) {
     let replica = &mut cluster[id];
     replica.enter(Stage::Recovering(rules::Protocol::new(replica.disk.provenance)));
-    replica.fresh = Some(BlockSet::default());
+    (replica.fresh, replica.early_votes) = (Some(BlockSet::default()), Default::default());
     for peer in protocol.peers(id) {
         recovery::apply(protocol, cluster, peer, |it, local| it.on_restart(ReplicaId(id), local));
     }

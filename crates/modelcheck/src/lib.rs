@@ -62,6 +62,8 @@ pub struct Bounds {
     pub lost_max: u8,
     /// Whether an honest operator vouches for disks.
     pub vouching: bool,
+    /// Whether replicas vote for a candidate that has not stood yet.
+    pub early_votes: bool,
 }
 
 /// A mistake to put into the model's own rules, which shows that the check can fail. Those of
@@ -70,6 +72,8 @@ pub struct Bounds {
 pub enum Bug {
     /// A replica signs blocks of earlier terms: Figure 8 of the Raft paper.
     SignOlderTerm,
+    /// An early vote counts although the candidate's log has grown since it was given.
+    VoteForAnyLaterLog,
 }
 
 /// The protocol within some bounds, perhaps with a bug.
@@ -152,7 +156,7 @@ impl Model for Search {
     fn next_state(&self, state: &Self::State, step: Step) -> Option<Self::State> {
         let (protocol, mut cluster) = (&self.0, state.0);
         match step {
-            Step::Election(step) => election::take(&mut cluster, step),
+            Step::Election(step) => election::take(protocol, &mut cluster, step),
             Step::Replication(step) => replication::take(&mut cluster, step),
             Step::Recovery(step) => recovery::take(protocol, &mut cluster, step),
             Step::Fault(step) => faults::take(protocol, &mut cluster, step),

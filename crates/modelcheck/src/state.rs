@@ -34,6 +34,7 @@ pub(crate) struct Replica {
     pub(crate) stage: Stage,
     /// The peers that have voted for it, while it is a candidate.
     pub(crate) votes: ReplicaSet,
+    pub(crate) early_votes: EarlyVotes,
     /// The blocks cut since this incarnation began, any of which may hold its barrier. `None` once
     /// it has taken its generation.
     pub(crate) fresh: Option<BlockSet>,
@@ -47,6 +48,14 @@ pub(crate) struct Replica {
     pub(crate) has_forgotten: bool,
     /// Whether its disk has gone back since the cluster was last healthy.
     pub(crate) counts_as_lost: bool,
+}
+
+/// The votes that a replica holds for the term after its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct EarlyVotes {
+    pub(crate) voters: ReplicaSet,
+    /// The end of the log for which they were given.
+    pub(crate) end: Position,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -122,6 +131,7 @@ impl Replica {
     pub(crate) fn raise_term(&mut self, term: u8) {
         if term > self.disk.term {
             (self.disk.term, self.disk.has_voted) = (term, false);
+            self.early_votes = EarlyVotes::default();
             if self.is_trusted() {
                 self.enter(Stage::Follower);
             }

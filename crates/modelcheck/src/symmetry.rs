@@ -47,6 +47,7 @@ impl Renaming {
                 survey.owner.0 = owner.expect("all ids are kept") as u8;
             }
         }
+        replica.early_votes.voters = self.set(replica.early_votes.voters);
         Replica {
             disk: self.disk(replica.disk),
             spare: replica.spare.map(|disk| self.disk(disk)),

@@ -10,7 +10,8 @@ const THREADS: usize = 4;
 /// A minority may lose its disks, and nobody vouches.
 fn bounds(replicas: u8, terms: u8, blocks: u8, faults: &[Fault], faults_max: u8) -> Bounds {
     let (victims, lost_max, faults) = (replicas / 2, replicas / 2, faults.into());
-    Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching: false }
+    let (vouching, early_votes) = (false, false);
+    Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching, early_votes }
 }
 
 /// With a bug planted, `ONLY_PROPERTY` shows that the bounds reach the harm that it names.
@@ -67,4 +68,18 @@ fn two_of_five_that_move_and_return_cannot_confirm_each_other() {
 fn a_move_is_not_forgotten_with_the_disk_of_a_peer_that_acknowledged_it() {
     let bounds = bounds(5, 1, 2, &[Move, Wipe], 3);
     assert_holds(&bounds);
+}
+
+#[test]
+fn early_votes_elect_one_leader_that_holds_all_that_is_certified() {
+    assert_holds(&Bounds { early_votes: true, ..bounds(3, 3, 2, &[], 0) });
+}
+
+/// A voter that lost its disk votes again in that term. Its barrier makes the first vote void, but
+/// only if no log that holds the barrier can use that vote.
+#[test]
+fn an_early_vote_is_safe_only_for_the_very_log_that_it_names() {
+    let bounds = Bounds { early_votes: true, ..bounds(3, 2, 2, &[Wipe, Restore, Move], 1) };
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::VoteForAnyLaterLog, ONE_LEADER);
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 
-use crate::{average::Average, config::Tuning, context::Context, log::Log, placement::Map};
+use crate::{average::Average, context::Context, log::Log, placement::Map};
 
 /// A replica is slow when its lag is above this, and several times the median replica's.
 const SLOW_LAG: Duration = Duration::from_millis(30);
@@ -26,7 +26,7 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
-    /// Added to the election timeout while the whole cluster lags.
+    /// Added to timeouts while the whole cluster lags.
     slack: Duration,
     /// When this replica was last in touch with a leader or, being one, with a majority.
     led_at: Option<Duration>,
@@ -45,11 +45,13 @@ impl Health {
         cx: &Context<'_>,
     ) {
         let now = cx.now;
-        // What was certified meanwhile is not new, although it is news here.
+        // What was certified meanwhile is not new, although it is news here. So the record begins
+        // again only once a majority has said how far that is.
         if self.is_leaderless(now) {
             self.certified.clear();
+        } else if !self.certified.is_empty() || cx.peers.trusted(now) + 1 >= cx.quorum() {
+            self.certified.push_back((now, certified));
         }
-        self.certified.push_back((now, certified));
         let allowed =
             if self.is_behind(log.chain().final_height()) { CAUGHT_UP } else { BEHIND_MAX };
         while self.certified.get(1).is_some_and(|(at, _)| now - *at >= allowed) {
@@ -85,8 +87,8 @@ impl Health {
         self.slow_until = now + ASIDE_FOR;
     }
 
-    pub(crate) fn election_timeout(&self, tuning: &Tuning) -> Duration {
-        tuning.election_timeout + self.slack
+    pub(crate) fn slack(&self) -> Duration {
+        self.slack
     }
 
     pub(crate) fn note_led(&mut self, now: Duration) {
@@ -101,9 +103,9 @@ impl Health {
         self.leaderless_for(now) >= LEADERLESS_MAX
     }
 
-    /// Whether a block that was certified a while ago is still not final here.
+    /// Whether a block that was certified a while ago may still not be final here.
     pub(crate) fn is_behind(&self, final_height: Height) -> bool {
-        self.certified.front().is_some_and(|(_, certified)| *certified > final_height)
+        self.certified.front().is_none_or(|(_, certified)| *certified > final_height)
     }
 
     /// The process is about to stop.
@@ -120,6 +122,9 @@ impl Health {
         let is_slow = |id| if id == cx.id() { self.is_slow(cx.now) } else { cx.peers.is_slow(id) };
         let mut ids = map.voters().to_vec();
         ids.retain(|id| *id != cx.id() || !self.is_draining);
+        // Another replica's map cannot tell which of a peer's links are down, but the peer can.
+        let reach = |id| cx.peers.last_heartbeat(id).map(|it| usize::from(it.reach));
+        ids.retain(|id| reach(*id).is_none_or(|peers| peers + 1 >= cx.quorum()));
         ids.sort_by_cached_key(|id| (is_slow(*id), map.worst_floor(*id).as_millis(), *id));
         ids
     }

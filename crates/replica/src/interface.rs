@@ -133,6 +133,8 @@ pub enum Event {
     Message(Envelope),
     /// The link to a peer was made anew, so messages to it may have been lost.
     Reconnected(ReplicaId),
+    /// The link from a peer has ended, as it does at once when the peer's process dies.
+    Disconnected(ReplicaId),
     /// This write and all before it are synced and, if trusted, witnessed.
     Synced(WriteId),
     /// A block has been executed.

@@ -92,10 +92,10 @@ impl Message {
     /// Whether the message is small and timed: a peer whose signals are late is taken for dead, and
     /// an election is lost. Nothing rests on their order among the other messages.
     pub fn is_signal(&self) -> bool {
-        use RaftKind::{Ballot, Canvass, Heartbeat, HeartbeatReply};
+        use RaftKind::{Ballot, Heartbeat, HeartbeatReply};
         match self {
             Self::Raft(RaftMessage { kind, .. }) => {
-                matches!(kind, Heartbeat | HeartbeatReply | Canvass { .. } | Ballot { .. })
+                matches!(kind, Heartbeat | HeartbeatReply | Ballot(_))
             }
             other => matches!(other, Self::Pulse(_)),
         }
@@ -151,6 +151,10 @@ pub struct Pulse {
     pub leads: Option<Leading>,
     /// Its term, if it is in touch with another replica that leads that term.
     pub follows: Option<Term>,
+    /// Its wish for an election, while it hears no leader.
+    pub pre_vote: Option<PreVote>,
+    /// How many peers it is in touch with.
+    pub reach: u8,
     /// The end of its log.
     pub ordered: Height,
     /// How far it is final.
@@ -173,11 +177,22 @@ pub struct Pulse {
     pub capacity: Capacity,
 }
 
-/// The leader's part of a heartbeat.
+/// Says that a replica would vote in a later term, for any log that is as good as its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreVote {
+    /// The term that it is in.
+    pub term: Term,
+    /// The last block of its log.
+    pub end: BlockId,
+}
+
+/// The leader's part of a heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leading {
     /// The term that it leads.
     pub term: Term,
+    /// Who should lead if it fails, best first.
+    pub successors: Vec<ReplicaId>,
     /// Its flow control.
     pub admission: Admission,
     /// In this term it needs nothing more of what the receiver has numbered below this.
@@ -257,7 +272,7 @@ pub enum RollCall {
 /// from the network, and so that only these kinds can reach it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RaftMessage {
-    /// The sender's term, or the one it proposes in a pre-vote.
+    /// The sender's term.
     pub term: Term,
     /// The rest.
     pub kind: RaftKind,
@@ -283,10 +298,16 @@ pub enum RaftKind {
     Heartbeat,
     /// So is the follower.
     HeartbeatReply,
-    /// A request for a vote or a pre-vote, from a candidate whose log ends at `end`.
-    Canvass { pre: bool, end: BlockId },
-    /// The answer.
-    Ballot { pre: bool, granted: bool },
-    /// From the leader: stand for election now.
-    TakeOver,
+    /// The sender's vote in this term. It goes to all, and asks them to vote likewise.
+    Ballot(Ballot),
+}
+
+/// A vote in an election. The candidate need not have stood yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// Who is to lead.
+    pub candidate: ReplicaId,
+    /// It counts only if the candidate's log ends at exactly this block. A later log might hold the
+    /// barrier by which the voter, having lost its disk, has made this vote void.
+    pub end: BlockId,
 }

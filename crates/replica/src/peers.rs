@@ -19,6 +19,11 @@ const SAMPLES_MAX: usize = 64;
 /// With fewer, the least of them is no measure yet.
 const SAMPLES_MIN: usize = 8;
 
+/// A peer's noise loses one part in this many at each heartbeat, and so half in about a minute.
+const NOISE_DECAY: u32 = 3000;
+/// A longer silence was an outage, and says nothing of the noise.
+const OUTAGE: Duration = Duration::from_secs(1);
+
 /// What a round trip is taken to be until it is measured.
 const UNMEASURED: Duration = Duration::from_millis(150);
 
@@ -31,6 +36,9 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// A peer that has been silent for this long is taken to be gone.
     silence: Duration,
+    heartbeat_interval: Duration,
+    /// The least by which a message must be late for its sender to be suspected.
+    margin_min: Duration,
 }
 
 #[derive(Default)]
@@ -42,6 +50,17 @@ struct Peer {
     /// Its latest heartbeat, and when that arrived.
     heard: Option<(Pulse, Duration)>,
     round_trips: VecDeque<Duration>,
+    /// The most by which a heartbeat has lately been late.
+    noise: Duration,
+    /// When its link ended, unless it has answered a later heartbeat.
+    disconnected_at: Option<Duration>,
+}
+
+impl Peer {
+    /// How late a message may be. One that is later doubles this, however late it is.
+    fn margin(&self, margin_min: Duration) -> Duration {
+        margin_min.max(2 * self.noise)
+    }
 }
 
 /// What [`Peers::screen`] makes of a message.
@@ -71,7 +90,8 @@ impl Peers {
     ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
         let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
-        Self { me, timeline, supported_rules, peers, silence }
+        let (heartbeat_interval, margin_min) = (tuning.pulse_interval, tuning.election_timeout / 5);
+        Self { me, timeline, supported_rules, peers, silence, heartbeat_interval, margin_min }
     }
 
     /// From now on only the peers in this timeline are heard.
@@ -149,11 +169,33 @@ impl Peers {
             peer.round_trips.truncate(SAMPLES_MAX - 1);
             peer.round_trips.push_front(round_trip);
         }
+        let gap = peer.heard.as_ref().map(|(_, at)| now - *at).filter(|gap| *gap < OUTAGE);
+        let lateness = gap.unwrap_or_default().saturating_sub(self.heartbeat_interval);
+        let lateness = lateness.min(peer.margin(self.margin_min));
+        peer.noise = lateness.max(peer.noise - peer.noise / NOISE_DECAY);
+        peer.disconnected_at.take_if(|at| heartbeat.echo > Some(*at));
         let was_away =
             peer.heard.as_ref().is_some_and(|(last, _)| last.standing != Standing::Active);
         let has_returned = was_away && heartbeat.standing == Standing::Active;
         peer.heard = Some((heartbeat, now));
         Some(News { round_trip, has_returned })
+    }
+
+    pub(crate) fn on_disconnected(&mut self, id: ReplicaId, now: Duration) {
+        self.peers[id.index()].disconnected_at = Some(now);
+    }
+
+    /// From when a peer is suspected of having failed, if its next message is `due` then. That is far
+    /// sooner than it stops being live, so a mistake must cost little.
+    pub(crate) fn suspected_from(&self, id: ReplicaId, due: Duration) -> Duration {
+        let peer = &self.peers[id.index()];
+        peer.disconnected_at.unwrap_or(due + peer.margin(self.margin_min))
+    }
+
+    /// The same, by its heartbeats alone.
+    pub(crate) fn is_suspected(&self, id: ReplicaId, now: Duration) -> bool {
+        let heard = self.peers[id.index()].heard.as_ref();
+        heard.is_none_or(|(_, at)| self.suspected_from(id, *at + self.heartbeat_interval) <= now)
     }
 
     pub(crate) fn me(&self) -> Endpoint {
@@ -239,7 +281,9 @@ impl Peers {
 
     /// The live peer that says it leads the highest term.
     pub(crate) fn claimed_leader(&self, now: Duration) -> Option<(Term, ReplicaId)> {
-        self.live(now).filter_map(|(id, heartbeat)| Some((heartbeat.leads?.term, id))).max()
+        self.live(now)
+            .filter_map(|(id, heartbeat)| Some((heartbeat.leads.as_ref()?.term, id)))
+            .max()
     }
 
     /// The nearest live peer that is in touch with a leader, with that leader's term.

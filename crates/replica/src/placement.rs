@@ -82,13 +82,16 @@ impl Map {
         floors.max_by_key(|(id, floor)| (floor.as_millis(), *id))
     }
 
-    /// The floor at the worst site, or `Duration::MAX` if `leader` could not serve them all. The
-    /// members at a site without a voter use the nearest one.
+    /// The floor at the worst site, or `Duration::MAX` if `leader` could not serve them all. Each
+    /// site's members use the gateway through which a transfer takes least time.
     pub(crate) fn worst_floor(&self, leader: ReplicaId) -> Duration {
+        let floor = |id: &ReplicaId| (*id, self.floor(*id, leader).unwrap_or(Duration::MAX));
+        let gateways = Vec::from_iter(self.voters.iter().map(floor));
         let wait = |site| {
-            let reach = |voter: &ReplicaId| Some((self.delay(site, *voter)?, *voter));
-            let (detour, gateway) = self.voters.iter().filter_map(reach).min()?;
-            Some(self.floor(gateway, leader).map_or(Duration::MAX, |wait| 2 * detour + wait))
+            let through = |(id, floor): &(_, Duration)| {
+                Some(floor.saturating_add(2 * self.delay(site, *id)?))
+            };
+            gateways.iter().filter_map(through).min()
         };
         (0..self.sites as u8).map(ReplicaId).filter_map(wait).max().unwrap_or(Duration::MAX)
     }

@@ -4,7 +4,7 @@
 /// timer than the heartbeat is looked at then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Timer {
-    /// A follower has not heard from a leader for too long.
+    /// A follower gives up on its leader, or on the outcome of an election.
     Election,
     /// The gateway sends the leader what it has admitted.
     Forward,

@@ -70,7 +70,7 @@ fn message(message: &Message) -> String {
             let vote = pulse.vote.map(|vote| name(vote.claim.block));
             let certified = pulse.certificate.as_ref().map(|one| name(one.claim.block));
             let (standing, leads, height) =
-                (pulse.standing, pulse.leads.map(|it| it.term), pulse.final_height);
+                (pulse.standing, pulse.leads.as_ref().map(|it| it.term), pulse.final_height);
             format!("Pulse {standing:?} leads {leads:?} final {height} {vote:?} {certified:?}")
         }
         Message::Forward(it) => format!("Forward {} from {}", it.batches.len(), it.first.number),

@@ -160,6 +160,7 @@ impl World {
         match happening {
             Happening::Deliver(envelope) => self.deliver(*envelope),
             Happening::Reconnect { from, to } => {
+                self.tell(to, Event::Disconnected(from));
                 if self.transports.is_none() && !self.network.is_cut(from, to, self.now()) {
                     self.tell(from, Event::Reconnected(to));
                 }

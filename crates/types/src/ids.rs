@@ -55,6 +55,14 @@ numbers! {
     Timestamp(u64);
 }
 
+impl Term {
+    /// The term after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
 impl Height {
     /// The height after this one.
     #[must_use]

@@ -7,7 +7,7 @@ use kestrel_types::{Height, ReplicaId};
 
 use crate::{context::Context, health::Health, log::Chain, message::Standing, placement::Map};
 
-/// A move must gain this much, besides what the measurements leave uncertain.
+/// A move must gain this much.
 const GAIN_MIN: Duration = Duration::from_micros(800);
 /// The reason for a move must hold this long.
 const CONFIRM_FOR: Duration = Duration::from_millis(600);
@@ -17,13 +17,13 @@ const CONFIRM_FOR_RESTART: Duration = Duration::from_secs(5);
 const CONFIRM_FOR_SLOW: Duration = Duration::from_secs(1);
 /// A move holds up this much time's worth of transfers, for about as long.
 const MOVE_STALL: Duration = Duration::from_millis(100);
-/// A leader gives up after this long without finality, if some replica is out of its reach.
+/// A leader gives up after this long without finality, if another replica reaches more peers.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// What the leader should do.
 pub(crate) enum Verdict {
     Stay,
-    /// Tell this replica to stand for election at once.
+    /// Vote for this replica in the next term.
     HandOver(ReplicaId),
     StepDown,
 }
@@ -32,22 +32,17 @@ pub(crate) enum Verdict {
 pub(crate) struct Handover {
     /// The final height, and since when blocks have waited on top of it.
     stalled_since: Option<(Height, Duration)>,
-    /// Since when a better leader has been known.
-    misplaced_since: Option<Duration>,
+    /// For how long a better leader has been known, less the time since in which none was. Noise that
+    /// hides the gain for a moment so delays the move only by as much.
+    misplaced_for: Duration,
     /// A peer counts as restarting until then: it is a voter only a round trip after it is back.
     restart_until: Duration,
-    /// No block is cut until then, so that the successor's log is as long as any.
-    under_way_until: Option<Duration>,
     /// Where the log ended at each heartbeat, for about the last [`CONFIRM_FOR`].
     ends: VecDeque<(Duration, Height)>,
     is_placed: bool,
 }
 
 impl Handover {
-    pub(crate) fn is_under_way(&self) -> bool {
-        self.under_way_until.is_some()
-    }
-
     /// Whether every live peer has been measured, and none would make a better leader.
     pub(crate) fn is_placed(&self) -> bool {
         self.is_placed
@@ -64,54 +59,58 @@ impl Handover {
         cx: &Context<'_>,
     ) -> Verdict {
         let now = cx.now;
+        let elapsed = self.ends.back().map_or(Duration::ZERO, |(at, _)| now - *at);
+        let elapsed = elapsed.min(2 * cx.tuning.pulse_interval);
         self.ends.push_back((now, chain.end().height));
         self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
         if self.is_stalled(chain, cx) {
             health.stand_aside(now);
             return Verdict::StepDown;
         }
-        if health.leaderless_for(now) > health.election_timeout(cx.tuning) {
+        if health.leaderless_for(now) > cx.tuning.election_timeout + health.slack() {
             return Verdict::StepDown;
         }
-        self.under_way_until.take_if(|until| *until <= now);
         if expects_a_return(cx) {
             self.restart_until = now + CONFIRM_FOR;
         }
         let better = better_leader(map, health, cx);
         self.is_placed = better.is_none() && map.is_complete();
-        let Some(to) = better.filter(|_| !self.is_under_way()) else {
-            self.misplaced_since = None;
+        let Some(to) = better else {
+            self.misplaced_for = self.misplaced_for.saturating_sub(elapsed);
             return Verdict::Stay;
         };
-        let since = *self.misplaced_since.get_or_insert(now);
         let confirm_for = match health.is_slow(now) {
             true => CONFIRM_FOR_SLOW,
             false if now < self.restart_until => CONFIRM_FOR_RESTART,
             false => CONFIRM_FOR.max(self.payback_time(map, to, cx)),
         };
-        let is_time = now - since >= confirm_for && self.is_within_call(to, cx);
+        self.misplaced_for = confirm_for.min(self.misplaced_for + elapsed);
+        let is_time = self.misplaced_for == confirm_for && self.is_within_call(to, cx);
         if !keeps_up(to) || !(is_time || health.is_draining()) {
             return Verdict::Stay;
         }
         if health.is_slow(now) {
             health.stand_aside(now);
         }
-        self.under_way_until = Some(now + 2 * cx.tuning.election_timeout);
         Verdict::HandOver(to)
     }
 
     /// How long staying takes to cost members as much as moving would. Waiting that long never costs
     /// more than twice the best choice, whether or not the replica that tipped the map tips it back.
+    /// An idle cluster need not wait, unless the gain may be only noise.
     fn payback_time(&self, map: &Map, to: ReplicaId, cx: &Context<'_>) -> Duration {
         let gain = map.worst_floor(cx.id()).saturating_sub(map.worst_floor(to)).max(GAIN_MIN);
         let is_busy = self.ends.front().map(|it| it.1) != self.ends.back().map(|it| it.1);
-        let stall = if is_busy { MOVE_STALL } else { Duration::ZERO };
+        let stall = if is_busy || gain < 2 * cx.peers.uncertainty(cx.now) {
+            MOVE_STALL
+        } else {
+            Duration::ZERO
+        };
         stall.mul_f64(stall.div_duration_f64(gain))
     }
 
-    /// Whether the blocks on their way to `follower` are so recent that the word to take over, which
-    /// goes behind them, would arrive before this leader gives up and cuts more. Too late, it would
-    /// unseat the leader for a candidate that cannot win.
+    /// Whether few blocks are on their way to `follower`. It can take over only once it has them all,
+    /// and everybody waits meanwhile.
     fn is_within_call(&self, follower: ReplicaId, cx: &Context<'_>) -> bool {
         let Some(heartbeat) = cx.peers.live_heartbeat(follower, cx.now) else { return false };
         let allowed =
@@ -124,7 +123,9 @@ impl Handover {
     /// elects nobody else, may still be unable to certify: one of them may have a stuck disk, say.
     /// A leader that also reaches the replicas that this one cannot might not need that one.
     fn is_stalled(&mut self, chain: &Chain, cx: &Context<'_>) -> bool {
-        if chain.blocks() == 0 || cx.peers.absent(cx.now).next().is_none() {
+        let reach = cx.peers.live(cx.now).count();
+        let reaches_most = cx.peers.live(cx.now).all(|(_, it)| usize::from(it.reach) <= reach);
+        if chain.blocks() == 0 || reaches_most {
             self.stalled_since = None;
             return false;
         }
@@ -143,8 +144,7 @@ fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<Replica
     if health.is_slow(cx.now) {
         return Some(best).filter(|best| !cx.peers.is_slow(*best));
     }
-    let margin = GAIN_MIN + 2 * cx.peers.uncertainty(cx.now);
-    let gains = map.worst_floor(best).saturating_add(margin) < map.worst_floor(me);
+    let gains = map.worst_floor(best).saturating_add(GAIN_MIN) < map.worst_floor(me);
     (cx.tuning.place_leader && map.is_complete() && gains).then_some(best)
 }
 

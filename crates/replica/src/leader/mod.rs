@@ -102,7 +102,7 @@ impl Leader {
     /// A new leader's empty block comes from Raft itself, and so passes a full window: one that is
     /// full of inherited blocks becomes final only through it.
     pub(crate) fn block_due(&self, log: &Log, tuning: &Tuning) -> Option<Duration> {
-        if self.intake.is_empty() || self.handover.is_under_way() || !log.has_room(tuning) {
+        if self.intake.is_empty() || !log.has_room(tuning) {
             return None;
         }
         self.flow.budget(&log.chain().executor())?;

@@ -2,7 +2,7 @@
 //! tracker, so its version is pinned exactly.
 //!
 //! One entry is one block, and an entry's index is the block's height. raft-rs is never ticked:
-//! the `voter` says when to stand and when to send heartbeats, so its random timeouts play no part.
+//! the `voter` says when to vote and when to send heartbeats, so its random timeouts play no part.
 //! Nor does it ever send a snapshot. A follower that has fallen behind the leader's memory stops
 //! its Raft instance, pulls what it lacks (see `catch_up`), and starts another, which to Raft looks
 //! like a restart.
@@ -30,7 +30,7 @@ use crate::{
     context::Context,
     interface::WriteId,
     log::Log,
-    message::{Message, RaftKind, RaftMessage, Standing},
+    message::{Ballot, Message, RaftKind, RaftMessage, Standing},
 };
 
 /// Appends that may be on their way to one follower: a second's worth at the default interval.
@@ -43,7 +43,7 @@ pub(crate) struct Order {
     early: Early,
 }
 
-/// Raft's role. A replica that only asks for pre-votes has promised nothing, and is a follower.
+/// Raft's role.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum State {
     Follower,
@@ -57,6 +57,7 @@ impl Order {
         let config = raft::Config {
             id: raft_id(id),
             applied: log.base().height.0,
+            // Only with this does it tell the leader of an earlier term that there is a later one.
             pre_vote: true,
             // On a link that has been idle, a follower must see blocks arrive before it gives up.
             max_size_per_msg: tuning.block_bytes_max as u64 / 16,
@@ -152,20 +153,24 @@ impl Order {
         raft.bcast_append();
     }
 
-    /// Asks for pre-votes, and then for votes if a majority agrees.
-    pub(crate) fn stand(&mut self) {
-        // A lone replica wins at once, and raft-rs insists that a winner's log is durable.
-        let log = &self.node.raft.raft_log;
-        if log.persisted == log.last_index() {
-            self.node.campaign().expect("standing cannot fail");
-        }
+    /// Enters a later `term` as a candidate. It has no vote until it [counts](Self::count) its own.
+    pub(crate) fn stand(&mut self, term: Term) {
+        assert!(term > self.term(), "a replica stands in a term that is new to it");
+        self.enter(Term(term.0 - 1));
+        self.node.raft.become_candidate();
     }
 
-    /// Stops asking for pre-votes. Nothing has been promised to anyone yet.
-    pub(crate) fn withdraw(&mut self) {
-        if self.node.raft.state == StateRole::PreCandidate {
-            self.step_down();
-        }
+    /// Gives this replica's vote in `term` to another, if Raft allows that. Returns whether it did.
+    pub(crate) fn vote(&mut self, term: Term, ballot: Ballot) -> bool {
+        self.step(ballot.candidate, RaftMessage { term, kind: RaftKind::Ballot(ballot) });
+        let has_vote = self.hard_state() == Promise { term, voted_for: Some(ballot.candidate) };
+        has_vote && self.leader().is_none() && ballot.end >= self.end()
+    }
+
+    /// Counts a vote for this candidate, whose log must be durable.
+    pub(crate) fn count(&mut self, voter: ReplicaId) {
+        let vote = wire::granted_vote(voter, self.id(), self.term());
+        self.node.raft.step(vote).expect("counting a vote cannot fail");
     }
 
     pub(crate) fn heartbeat(&mut self) {
@@ -176,9 +181,9 @@ impl Order {
         }
     }
 
-    pub(crate) fn step_down(&mut self) {
-        let raft = &mut self.node.raft;
-        raft.become_follower(raft.term, INVALID_ID);
+    /// Becomes a follower that knows no leader, in the present term or a later one.
+    pub(crate) fn enter(&mut self, term: Term) {
+        self.node.raft.become_follower(term.0, INVALID_ID);
     }
 
     /// Whether the whole log has been sent to `follower`, and it has been taking what was sent.
@@ -208,16 +213,19 @@ impl Order {
         }
     }
 
+    fn id(&self) -> ReplicaId {
+        replica_id(self.node.raft.id).expect("this replica has an id")
+    }
+
     fn hard_state(&self) -> Promise {
         Promise { term: self.term(), voted_for: replica_id(self.node.raft.vote) }
     }
 
     fn step(&mut self, from: ReplicaId, message: RaftMessage) {
-        let to = replica_id(self.node.raft.id).expect("this replica has an id");
         if self.node.raft.state == StateRole::Leader && message.term == self.term() {
             self.correct_progress(from, &message.kind);
         }
-        if let Some(message) = wire::to_raft(from, to, message, self.end()) {
+        if let Some(message) = wire::to_raft(from, self.id(), message, self.end()) {
             // The only errors are for kinds of message that `wire` cannot make.
             let _ = self.node.step(message);
         }
@@ -288,11 +296,9 @@ fn send(to: ReplicaId, message: RaftMessage, after: WriteId, log: &mut Log, cx: 
     {
         return;
     }
-    // These speak for no more than the term. Behind a slow disk they would cause elections.
+    // This speaks for no more than the term, and must not wait behind a slow disk's blocks.
     let after = match message.kind {
-        RaftKind::HeartbeatReply
-        | RaftKind::Canvass { pre: true, .. }
-        | RaftKind::Ballot { pre: true, .. } => log.writer.hard_state_written(),
+        RaftKind::HeartbeatReply => log.writer.hard_state_written(),
         _ => after,
     };
     log.writer.send_after(after, to, Message::Raft(message), cx);

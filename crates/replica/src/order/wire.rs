@@ -3,7 +3,7 @@
 use kestrel_types::{Block, BlockId, Height, ReplicaId, Term};
 use raft::eraftpb::{Entry, Message, MessageType as Type};
 
-use crate::message::{RaftKind, RaftMessage};
+use crate::message::{Ballot, RaftKind, RaftMessage};
 
 /// raft-rs keeps id 0 for "nobody".
 pub(super) fn raft_id(id: ReplicaId) -> u64 {
@@ -22,6 +22,7 @@ pub(super) fn block(entry: Entry) -> Block {
     Block { id: BlockId { term: Term(entry.term), height: Height(entry.index) }, bytes: entry.data }
 }
 
+/// raft-rs's answers to requests for votes are left out: the `voter` sends ballots itself.
 pub(super) fn from_raft(message: Message) -> Option<(ReplicaId, RaftMessage)> {
     let (height, log_term) = (Height(message.index), Term(message.log_term));
     let at = BlockId { term: log_term, height };
@@ -38,13 +39,14 @@ pub(super) fn from_raft(message: Message) -> Option<(ReplicaId, RaftMessage)> {
         Type::MsgAppendResponse => RaftKind::Appended { height },
         Type::MsgHeartbeat => RaftKind::Heartbeat,
         Type::MsgHeartbeatResponse => RaftKind::HeartbeatReply,
-        Type::MsgRequestPreVote => RaftKind::Canvass { pre: true, end: at },
-        Type::MsgRequestVote => RaftKind::Canvass { pre: false, end: at },
-        Type::MsgRequestPreVoteResponse => RaftKind::Ballot { pre: true, granted: !message.reject },
-        Type::MsgRequestVoteResponse => RaftKind::Ballot { pre: false, granted: !message.reject },
         _ => return None,
     };
     Some((replica_id(message.to)?, RaftMessage { term: Term(message.term), kind }))
+}
+
+pub(super) fn granted_vote(from: ReplicaId, to: ReplicaId, term: Term) -> Message {
+    let (msg_type, from, to) = (Type::MsgRequestVoteResponse, raft_id(from), raft_id(to));
+    Message { msg_type, from, to, term: term.0, ..Message::default() }
 }
 
 /// `None` for what no sound peer sends and raft-rs would panic on. `end` is that of our own log.
@@ -91,13 +93,9 @@ pub(super) fn to_raft(
         },
         RaftKind::Heartbeat => plain(Type::MsgHeartbeat),
         RaftKind::HeartbeatReply => plain(Type::MsgHeartbeatResponse),
-        RaftKind::Canvass { pre: true, end } => at(Type::MsgRequestPreVote, end),
-        RaftKind::Canvass { pre: false, end } => at(Type::MsgRequestVote, end),
-        RaftKind::Ballot { pre, granted } => {
-            let kind =
-                if pre { Type::MsgRequestPreVoteResponse } else { Type::MsgRequestVoteResponse };
-            Message { reject: !granted, ..plain(kind) }
+        // To raft-rs, a vote for somebody is that replica's request for one.
+        RaftKind::Ballot(Ballot { candidate, end }) => {
+            Message { from: raft_id(candidate), ..at(Type::MsgRequestVote, end) }
         }
-        RaftKind::TakeOver => plain(Type::MsgTimeoutNow),
     })
 }

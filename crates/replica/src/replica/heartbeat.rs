@@ -10,7 +10,7 @@ use crate::{
     flow::Admission,
     interface::{ArchiveJob, Command, Notice},
     leader::Leader,
-    message::{Leading, Pulse},
+    message::{Leading, PreVote, Pulse},
     mode::Mode,
     placement::Map,
     voter::Voter,
@@ -22,19 +22,17 @@ impl Replica {
         self.heartbeat_due = self.heartbeat_due.min(self.shell.clock.monotonic);
     }
 
-    /// Makes a new leader or standing known at once.
+    /// Makes a new leader, standing or pre-vote known at once.
     pub(super) fn announce(&mut self) {
-        let (now, term, me) = (self.shell.clock.monotonic, self.log.term(), self.shell.peers.me());
-        let is_durable =
-            |id: &ReplicaId| *id != me.replica || self.log.writer.is_hard_state_synced();
-        if let Some(leader) = self.mode.voter().and_then(Voter::leader).filter(is_durable)
+        let (now, term) = (self.shell.clock.monotonic, self.log.term());
+        if let Some(leader) = self.mode.voter().and_then(Voter::leader)
             && self.leader.replace((term, leader)) != Some((term, leader))
         {
             self.health.note_led(now);
             self.shell.context().notice(Notice::Leader { leader, term });
             self.heartbeat_soon();
         }
-        let state = (self.standing(), self.mode.voter().is_some());
+        let state = (self.standing(), self.mode.voter().is_some(), self.pre_vote().is_some());
         if std::mem::replace(&mut self.announced, state) != state {
             self.heartbeat_soon();
         }
@@ -65,7 +63,7 @@ impl Replica {
         self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
         self.review_floors(&map);
         self.review_kept_elsewhere();
-        self.send_heartbeats();
+        self.send_heartbeats(map);
     }
 
     pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Pulse) {
@@ -101,9 +99,9 @@ impl Replica {
         let voter = self.mode.voter()?;
         match voter.as_leader() {
             Some(leader) => Some(leader.admission(&self.log)),
-            None => {
-                Some(self.shell.peers.last_heartbeat(self.leader_in_touch()?)?.leads?.admission)
-            }
+            None => Some(
+                self.shell.peers.last_heartbeat(self.leader_in_touch()?)?.leads.as_ref()?.admission,
+            ),
         }
     }
 
@@ -142,7 +140,14 @@ impl Replica {
         }
     }
 
-    fn send_heartbeats(&mut self) {
+    fn pre_vote(&mut self) -> Option<PreVote> {
+        self.mode.voter()?.pre_vote(&self.log, &self.health, &self.shell.context())
+    }
+
+    fn send_heartbeats(&mut self, map: Map) {
+        let pre_vote = self.pre_vote();
+        let (leader, cx) = (self.mode.voter().and_then(Voter::as_leader), self.shell.context());
+        let leader = leader.map(|it| (it, self.health.successors(&map.without(cx.id()), &cx)));
         let (clock, chain) = (self.shell.clock, self.log.chain());
         let (now, header) = (clock.monotonic, chain.final_header());
         let heartbeat = Pulse {
@@ -156,6 +161,8 @@ impl Replica {
             supported_rules: self.shell.peers.supported_rules(),
             leads: None,
             follows: self.leader_in_touch().map(|_| self.log.term()),
+            pre_vote,
+            reach: self.shell.peers.live(now).count() as u8,
             ordered: chain.end().height,
             final_height: header.height,
             final_requests: header.requests_total,
@@ -167,13 +174,14 @@ impl Replica {
             is_slow: self.health.is_slow(now),
             capacity: chain.capacity(),
         };
-        let leader = self.mode.voter().and_then(Voter::as_leader);
-        let leading = |leader: &Leader, gateway| Leading {
+        let leading = |(leader, successors): &(&Leader, Vec<_>), gateway| Leading {
             term: self.log.term(),
+            successors: successors.clone(),
             admission: leader.admission(&self.log),
             acknowledged: leader.intake().acknowledged(gateway),
         };
-        let address = |to| Pulse { leads: leader.map(|it| leading(it, to)), ..heartbeat.clone() };
+        let address =
+            |to| Pulse { leads: leader.as_ref().map(|it| leading(it, to)), ..heartbeat.clone() };
         self.shell.peers.send_heartbeats(now, address, &mut self.shell.commands);
     }
 }

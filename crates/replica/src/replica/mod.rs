@@ -49,7 +49,7 @@ pub struct Replica {
     entropy: [u8; 32],
 
     /// What the peers were last told, so that they hear of a change at once.
-    announced: (Standing, bool),
+    announced: (Standing, bool, bool),
     /// The last leader that was known.
     leader: Option<(Term, ReplicaId)>,
     /// By gateway, under that leader.
@@ -105,7 +105,7 @@ impl Replica {
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
             entropy,
-            announced: (Standing::Suspect, false),
+            announced: (Standing::Suspect, false, false),
             leader: None,
             floors: vec![Duration::ZERO; replicas],
             farthest: None,
@@ -146,6 +146,7 @@ impl Replica {
                 report_resent(self.gateway.forwarder.on_reconnected(peer, now), cx);
                 self.heartbeat_soon();
             }
+            Event::Disconnected(peer) => self.shell.peers.on_disconnected(peer, now),
             Event::Executed(executed) => self.log.on_executed(executed, cx),
             Event::Synced(write) => {
                 self.log.on_synced(write, cx);
@@ -189,7 +190,9 @@ impl Replica {
         if self.wants_barrier() && self.gateway.forwarder.is_idle() {
             self.gateway.forwarder.barrier();
         }
-        self.fire_if_due(Timer::Election);
+        if let Some(voter) = self.mode.voter_mut() {
+            voter.elect(&self.health, &mut self.log, &mut self.shell.context());
+        }
         self.fire_if_due(Timer::Forward);
         self.forward();
         while self.fire_if_due(Timer::Block) {}
@@ -218,7 +221,11 @@ impl Replica {
     fn due(&mut self, timer: Timer) -> Option<Duration> {
         let cx = &self.shell.context();
         match timer {
-            Timer::Election => self.mode.voter()?.election_due(&self.health, cx),
+            Timer::Election => self
+                .mode
+                .voter()?
+                .gives_up_at(&self.log, &self.health, cx)
+                .filter(|at| *at > cx.now),
             Timer::Forward => self.gateway.forwarder.due(cx.now),
             Timer::Block => {
                 let leader =
@@ -239,11 +246,11 @@ impl Replica {
         }
         let cx = &mut self.shell.context();
         match (timer, self.mode.voter_mut()) {
-            (Timer::Election, Some(voter)) => voter.stand(&mut self.log, cx),
             (Timer::Block, Some(voter)) => {
                 voter.cut(self.ledger_clock.stamp(wall, now), &self.entropy, &mut self.log, cx);
             }
-            (Timer::Election | Timer::Block, None) => unreachable!("only a voter has these timers"),
+            (Timer::Block, None) => unreachable!("only a voter has this timer"),
+            (Timer::Election, _) => unreachable!("it only wakes the replica"),
             (Timer::Forward, _) => self.gateway.forwarder.seal(now),
             (Timer::Heartbeat, _) => self.on_heartbeat_timer(),
             (Timer::Tick, _) => {
@@ -317,7 +324,7 @@ impl Replica {
 
     fn on_forward(&mut self, batches: Forward) {
         if let Some(voter) = self.mode.voter_mut() {
-            voter.on_forward(batches);
+            voter.on_forward(batches, &self.shell.context());
         }
     }
 

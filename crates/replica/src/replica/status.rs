@@ -25,7 +25,7 @@ impl Replica {
             round_trip: peers.round_trip(id),
         };
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
-            Some(heartbeat) => heartbeat.is_serving,
+            Some(heartbeat) => heartbeat.is_serving && !peers.is_suspected(gateway, now),
             None => gateway == id && serving,
         };
         let floors = peers.all().zip(&self.floors);
@@ -86,6 +86,7 @@ impl Replica {
         self.standing() == Standing::Active
             && !self.is_halted
             && peers.trusted(now) + 1 >= quorum(peers.replicas())
+            && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)
             && !self.health.is_behind(self.log.chain().final_height())
             && !self.gateway.is_stalled(now)

@@ -1,132 +1,215 @@
-//! When a follower stands for election.
+//! When to hold an election, and for whom to vote. None of this bears on safety.
 //!
-//! Followers rank themselves by where the leader would best be if the present one failed. The first
-//! waits one election timeout and each next one a little longer, so the best placed usually stands
-//! alone and wins in one round. Two that stand at once anyway would split the vote, and with fixed
-//! timers they would do so for ever. So one of them withdraws if it hears of the other in time, and
-//! whoever has stood in vain waits a random extra. None of this bears on safety, which is Raft's.
+//! As in Viewstamped Replication, nobody asks for anything, so an election takes two one-way hops:
+//!
+//! 1. A follower that has given up on its leader says so in its heartbeats, with the end of its log.
+//!    That is its *pre-vote*. It promises nothing, and is taken back if the leader speaks again. So a
+//!    minority that is cut off or too impatient disturbs nobody.
+//! 2. Whoever sees a majority's pre-votes votes in the next term, for the first of the leader's
+//!    designated successors that can win. Every replica that hears of the vote does likewise.
+//!
+//! If that fails, or there was no leader, a replica that sees a majority's pre-votes stands itself,
+//! the later the lower it ranks. That takes one hop more.
 
 use std::time::Duration;
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{ReplicaId, Term};
 
 use crate::{
     context::Context,
     health::Health,
     log::Log,
-    message::{RaftKind, RaftMessage},
+    message::{Ballot, PreVote, Standing},
     placement::Map,
 };
 
-pub(super) struct ElectionTimer {
-    /// It runs from here.
-    since: Duration,
-    /// How many replicas should stand before this one.
-    rank: u32,
-    /// Whether it has been put back for another's pre-vote since this replica last stood.
-    has_deferred: bool,
-    /// Added after an election that this replica did not win.
+/// The wait for an election's outcome doubles with each that fails, this many times at most.
+const DOUBLINGS_MAX: u32 = 3;
+
+pub(super) struct Election {
+    awaited: Awaited,
+    /// How many elections it has waited for since it last heard a leader.
+    attempts: u32,
+    /// Added to its wait before it stands.
     backoff: Duration,
-    /// When a leader last spoke to this follower.
-    leader_heard_at: Option<Duration>,
+    /// Since when a majority's pre-votes would have elected this replica.
+    electable_since: Option<Duration>,
 }
 
-/// What to do with a Raft message.
-#[derive(PartialEq, Eq)]
-pub(super) enum Heed {
-    Step,
-    /// Stop asking for pre-votes first, since its sender is the better candidate.
-    Withdraw,
-    Ignore,
+/// What a replica waits for before it gives its pre-vote.
+enum Awaited {
+    /// The leader of `term`, whose next message is `due` then.
+    Leader {
+        id: ReplicaId,
+        term: Term,
+        due: Duration,
+    },
+    /// The outcome of the election in `term`, in which it gave this `ballot`.
+    Outcome {
+        term: Term,
+        ballot: Option<Ballot>,
+        since: Duration,
+        patience: Duration,
+    },
+    Nothing,
 }
 
-impl ElectionTimer {
-    pub(super) fn new(now: Duration) -> Self {
-        let backoff = Duration::ZERO;
-        Self { since: now, rank: 0, has_deferred: false, backoff, leader_heard_at: None }
+pub(super) enum Step {
+    /// Join the replicas that have no leader in this later term.
+    Enter(Term),
+    /// In the next term.
+    Vote(Ballot),
+}
+
+impl Election {
+    /// A replica that has just begun to vote first listens for a leader.
+    pub(super) fn new(term: Term, cx: &Context<'_>) -> Self {
+        let (awaited, backoff) = (Awaited::Nothing, Duration::ZERO);
+        let mut election = Self { awaited, attempts: 0, backoff, electable_since: None };
+        election.await_outcome(term, None, cx);
+        election
     }
 
-    /// Sets the timer by a Raft message, and says what to do with that.
-    pub(super) fn observe(
+    /// The leader of `term` has spoken. Only a heartbeat says when the next is due.
+    pub(super) fn on_leader(
         &mut self,
-        from: ReplicaId,
-        message: &RaftMessage,
-        log: &Log,
-        cx: &Context<'_>,
-    ) -> Heed {
-        let (now, term, own_end) = (cx.now, log.term(), log.chain().end());
-        match message.kind {
-            RaftKind::Append { .. } | RaftKind::Heartbeat if message.term >= term => {
-                (self.leader_heard_at, self.backoff) = (Some(now), Duration::ZERO);
-                self.restart(now);
-            }
-            // One replica that cannot hear a sound leader must not unseat it.
-            RaftKind::Canvass { pre: true, .. } if self.hears_a_leader(cx) => return Heed::Ignore,
-            RaftKind::Canvass { pre: true, end }
-                if end >= own_end && cx.peers.live_heartbeat(from, now).is_some() =>
-            {
-                if !std::mem::replace(&mut self.has_deferred, true) {
-                    self.since = now;
-                }
-                if message.term > term && (end > own_end || from < cx.id()) {
-                    return Heed::Withdraw;
-                }
-            }
-            RaftKind::Canvass { pre: false, end } if message.term > term && end >= own_end => {
-                self.since = now;
-            }
-            RaftKind::TakeOver if message.term == term => self.since = now,
-            _ => {}
-        }
-        Heed::Step
-    }
-
-    /// Whether a leader has spoken too lately to be taken for failed.
-    pub(super) fn hears_a_leader(&self, cx: &Context<'_>) -> bool {
-        let lease = cx.tuning.election_timeout * 2 / 3;
-        self.leader_heard_at.is_some_and(|at| cx.now - at < lease)
-    }
-
-    /// When to stand, for a follower of `leader`.
-    pub(super) fn due(
-        &self,
-        leader: Option<ReplicaId>,
-        health: &Health,
-        cx: &Context<'_>,
-    ) -> Duration {
-        let timeout = cx.tuning.election_timeout;
-        // Without a leader an election may be under way, and that takes two round trips.
-        let first = match leader {
-            Some(_) => health.election_timeout(cx.tuning),
-            None if cx.peers.replicas() == 1 => cx.tuning.pulse_interval,
-            None => timeout + 2 * cx.peers.longest_round_trip(cx.now) + self.backoff,
-        };
-        self.since + first + timeout * 2 / 5 * self.rank
-    }
-
-    /// Runs at every heartbeat.
-    pub(super) fn rank(
-        &mut self,
-        map: &Map,
-        leader: Option<ReplicaId>,
-        health: &Health,
+        (term, id): (Term, ReplicaId),
+        is_heartbeat: bool,
         cx: &Context<'_>,
     ) {
-        let map = leader.into_iter().fold(map.clone(), Map::without);
-        let rank = health.successors(&map, cx).iter().position(|id| *id == cx.id());
-        self.rank = rank.unwrap_or(cx.peers.replicas() + cx.id().index()) as u32;
+        let due = match self.awaited {
+            Awaited::Leader { term: known, due, .. } if known == term && !is_heartbeat => {
+                due.max(cx.now)
+            }
+            _ => cx.now + cx.tuning.pulse_interval,
+        };
+        self.reset(Awaited::Leader { id, term, due });
     }
 
-    pub(super) fn restart(&mut self, now: Duration) {
-        (self.since, self.has_deferred) = (now, false);
-    }
-
-    /// This replica has stood. Should it lose, it waits up to two election timeouts longer. The
-    /// incarnation is random, and the time tells draws apart.
-    pub(super) fn back_off(&mut self, cx: &Context<'_>) {
+    /// This replica has voted. Two whose maps differ may both rank first, and would split the vote for
+    /// ever, so each election that fails lengthens a random wait too.
+    pub(super) fn await_outcome(&mut self, term: Term, ballot: Option<Ballot>, cx: &Context<'_>) {
+        let usual = match cx.peers.replicas() {
+            1 => cx.tuning.pulse_interval,
+            _ => cx.tuning.election_timeout + cx.peers.longest_round_trip(cx.now),
+        };
         let seed = [cx.peers.me().incarnation.0, cx.now.as_micros() as u64];
         let draw = blake3::hash(seed.map(u64::to_le_bytes).as_flattened()).as_bytes()[0];
-        self.backoff = cx.tuning.election_timeout * u32::from(draw) / 128;
-        self.restart(cx.now);
+        let patience = usual * (1 << self.attempts.min(DOUBLINGS_MAX));
+        self.backoff = (patience - usual) * u32::from(draw) / 256;
+        self.attempts += u32::from(ballot.is_some());
+        self.awaited = Awaited::Outcome { term, ballot, since: cx.now, patience };
     }
+
+    /// This replica leads, and so will have nobody to wait for once it stops.
+    pub(super) fn on_won(&mut self) {
+        self.reset(Awaited::Nothing);
+    }
+
+    fn reset(&mut self, awaited: Awaited) {
+        (self.awaited, self.attempts, self.backoff) = (awaited, 0, Duration::ZERO);
+    }
+
+    /// Whether it has voted in `term` for a log that is at least as good. It votes again only for the
+    /// same candidate's better log, or two ballots would echo each other for ever.
+    pub(super) fn has_given(&self, term: Term, ballot: Ballot) -> bool {
+        matches!(self.awaited, Awaited::Outcome { term: at, ballot: Some(given), .. }
+            if at == term && given.end >= ballot.end)
+    }
+
+    /// From when this replica gives its pre-vote.
+    pub(super) fn gives_up_at(&self, log: &Log, health: &Health, cx: &Context<'_>) -> Duration {
+        match self.awaited {
+            Awaited::Leader { id, term, due } if term == log.term() => {
+                cx.peers.suspected_from(id, due + health.slack())
+            }
+            Awaited::Outcome { term, ballot, since, patience }
+                if term == log.term() && ballot.is_none_or(|it| may_win(it, log, cx)) =>
+            {
+                since + patience
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// None is given while the last vote is on its way to the disk. Terms therefore follow each other
+    /// no faster than a majority can write, however slow that is.
+    pub(super) fn pre_vote(&self, log: &Log, health: &Health, cx: &Context<'_>) -> Option<PreVote> {
+        (self.gives_up_at(log, health, cx) <= cx.now && log.writer.is_hard_state_synced())
+            .then(|| PreVote { term: log.term(), end: log.chain().end() })
+    }
+
+    /// What the pre-votes call for now.
+    pub(super) fn advance(&mut self, log: &Log, health: &Health, cx: &Context<'_>) -> Option<Step> {
+        if let Awaited::Outcome { since, .. } = &mut self.awaited
+            && !log.writer.is_hard_state_synced()
+        {
+            *since = cx.now;
+        }
+        let was_electable_since = self.electable_since.take();
+        let (me, own) = (cx.id(), self.pre_vote(log, health, cx)?);
+        let theirs = cx.peers.live(cx.now).filter_map(|(id, it)| Some((id, it.pre_vote?)));
+        // Those of earlier terms may be from replicas that have voted since.
+        let mut pre_votes = Vec::from_iter(theirs.filter(|(_, it)| it.term >= own.term));
+        if let Some(term) =
+            pre_votes.iter().map(|(_, it)| it.term).max().filter(|it| *it > own.term)
+        {
+            return Some(Step::Enter(term));
+        }
+        pre_votes.push((me, own));
+        if pre_votes.len() < cx.quorum() {
+            return None;
+        }
+
+        let ballot_for = |candidate| {
+            let (_, pre_vote) = pre_votes.iter().find(|(id, _)| *id == candidate)?;
+            Some(Ballot { candidate, end: pre_vote.end })
+        };
+        let is_electable = |ballot: &Ballot| {
+            let supporters = pre_votes.iter().filter(|(_, it)| it.end <= ballot.end);
+            own.end <= ballot.end && supporters.count() >= cx.quorum()
+        };
+        let designated = self.designated(cx);
+        let others = health.successors(&Map::new(cx.peers, cx.now), cx);
+        let others = others.into_iter().filter(|id| !designated.contains(id));
+        let is_hopeful =
+            |id: &ReplicaId| ballot_for(*id).map_or(!is_gone(*id, cx), |it| may_win(it, log, cx));
+        let candidates =
+            Vec::from_iter(designated.iter().copied().chain(others).filter(is_hopeful));
+        let first = candidates.first().filter(|id| designated.contains(id));
+        if let Some(ballot) = first.and_then(|id| ballot_for(*id)).filter(is_electable) {
+            return Some(Step::Vote(ballot));
+        }
+
+        let ballot = ballot_for(me).filter(is_electable)?;
+        let since = *self.electable_since.insert(was_electable_since.unwrap_or(cx.now));
+        let rank = candidates.iter().position(|id| *id == me).unwrap_or(candidates.len());
+        let wait = cx.tuning.pulse_interval + cx.peers.longest_round_trip(cx.now);
+        (since + wait * rank as u32 + self.backoff <= cx.now).then_some(Step::Vote(ballot))
+    }
+
+    /// The successors that the lost leader named. All its followers have the same list, and it serves
+    /// for one election only, since a vote that nobody asked for may go to a replica that cannot use it.
+    fn designated<'a>(&self, cx: &Context<'a>) -> &'a [ReplicaId] {
+        let Awaited::Leader { id, .. } = self.awaited else { return &[] };
+        let leads = cx.peers.last_heartbeat(id).and_then(|it| it.leads.as_ref());
+        leads.map_or(&[], |it| &it.successors)
+    }
+}
+
+/// Whether nothing is known yet that would keep the ballot's candidate from a majority.
+fn may_win(Ballot { candidate, end }: Ballot, log: &Log, cx: &Context<'_>) -> bool {
+    let may_vote = |id: &ReplicaId| {
+        let pre_vote = cx.peers.last_heartbeat(*id).and_then(|it| it.pre_vote);
+        !is_gone(*id, cx) && pre_vote.is_none_or(|it| it.end <= end)
+    };
+    let votes = cx.peers.others().filter(may_vote).count() + usize::from(log.chain().end() <= end);
+    !is_gone(candidate, cx) && votes >= cx.quorum()
+}
+
+/// Whether a replica seems to take no part in elections.
+fn is_gone(id: ReplicaId, cx: &Context<'_>) -> bool {
+    let standing = cx.peers.live(cx.now).find(|(it, _)| *it == id).map(|(_, it)| it.standing);
+    let votes = matches!(standing, Some(Standing::Active | Standing::Draining));
+    id != cx.id() && (!votes || cx.peers.is_suspected(id, cx.now))
 }

@@ -5,18 +5,18 @@
 
 mod elect;
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use kestrel_types::{BlockId, BlockTime, Height, ReplicaId, Term};
 
-use self::elect::{ElectionTimer, Heed};
+use self::elect::{Election, Step};
 use crate::{
     context::Context,
     health::Health,
     interface::Notice,
     leader::{Intake, Leader, Verdict},
     log::Log,
-    message::{Forward, Message, RaftKind, RaftMessage, Standing},
+    message::{Ballot, Forward, Message, PreVote, Pulse, RaftKind, RaftMessage, Standing},
     order::{Order, State},
     placement::Map,
 };
@@ -28,14 +28,16 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 pub(crate) struct Voter {
     order: Order,
     role: Role,
-    timer: ElectionTimer,
+    election: Election,
+    /// Each replica's latest vote for this one, its own included: the term, and the log's end.
+    votes: BTreeMap<ReplicaId, (Term, BlockId)>,
     /// When the log last held every block that is known to be certified.
     caught_up_at: Duration,
 }
 
 enum Role {
-    Follower,
-    Candidate(Intake),
+    /// Batches travel with the votes, and so may arrive before this replica has won, or even stood.
+    FollowerOrCandidate(Option<Intake>),
     Leader(Box<Leader>),
 }
 
@@ -44,8 +46,9 @@ impl Voter {
         assert!(log.writer.is_order_synced(), "raft-rs takes what it starts from to be durable");
         Self {
             order: Order::new(cx.id(), cx.peers.replicas(), log, cx.tuning),
-            role: Role::Follower,
-            timer: ElectionTimer::new(cx.now),
+            role: Role::FollowerOrCandidate(None),
+            election: Election::new(log.term(), cx),
+            votes: BTreeMap::new(),
             caught_up_at: cx.now,
         }
     }
@@ -63,7 +66,7 @@ impl Voter {
     pub(crate) fn as_leader(&self) -> Option<&Leader> {
         match &self.role {
             Role::Leader(leader) => Some(leader),
-            Role::Follower | Role::Candidate(_) => None,
+            Role::FollowerOrCandidate(_) => None,
         }
     }
 
@@ -79,26 +82,39 @@ impl Voter {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
-        let is_pre_vote = matches!(message.kind, RaftKind::Canvass { pre: true, .. });
-        if is_pre_vote && self.as_leader().is_some() {
-            return;
+        let term = message.term;
+        match message.kind {
+            RaftKind::Ballot(Ballot { candidate, end }) if candidate == cx.id() => {
+                let latest = self.votes.entry(from).or_default();
+                *latest = (term, end).max(*latest);
+                return self.advance(log, cx);
+            }
+            RaftKind::Ballot(ballot) if ballot.candidate.index() < cx.peers.replicas() => {
+                self.vote(term, ballot, log, cx);
+                return self.advance(log, cx);
+            }
+            RaftKind::Ballot(_) => return,
+            RaftKind::Append { .. } | RaftKind::Heartbeat if term >= log.term() => {
+                self.election.on_leader((term, from), message.kind == RaftKind::Heartbeat, cx);
+            }
+            _ => {}
         }
-        match self.timer.observe(from, &message, log, cx) {
-            Heed::Ignore => return,
-            // A follower that cannot keep up lets blocks go by, rather than hold them in memory.
-            Heed::Step if message.carries_blocks() && log.is_backlogged(cx.tuning) => return,
-            Heed::Step => {}
-            Heed::Withdraw => self.order.withdraw(),
+        // A follower that cannot keep up lets blocks go by, rather than hold them in memory.
+        if !(message.carries_blocks() && log.is_backlogged(cx.tuning)) {
+            self.order.receive(from, message);
+            self.advance(log, cx);
         }
-        self.order.receive(from, message);
-        self.advance(log, cx);
     }
 
-    pub(crate) fn on_forward(&mut self, message: Forward) {
+    pub(crate) fn on_forward(&mut self, message: Forward, cx: &Context<'_>) {
+        let may_lead = self.may_lead(message.term);
         match &mut self.role {
-            Role::Follower => {}
-            Role::Candidate(intake) => intake.receive(message),
             Role::Leader(leader) => leader.receive(message),
+            Role::FollowerOrCandidate(intake) if may_lead => {
+                intake.take_if(|it| it.term() < message.term);
+                intake.get_or_insert_with(|| new_intake(message.term, cx)).receive(message);
+            }
+            Role::FollowerOrCandidate(_) => {}
         }
     }
 
@@ -129,13 +145,30 @@ impl Voter {
         self.order.probe(peer);
     }
 
-    pub(crate) fn election_due(&self, health: &Health, cx: &Context<'_>) -> Option<Duration> {
-        self.as_leader().is_none().then(|| self.timer.due(self.leader(), health, cx))
+    /// From when this replica gives its pre-vote, unless it leads.
+    pub(crate) fn gives_up_at(
+        &self,
+        log: &Log,
+        health: &Health,
+        cx: &Context<'_>,
+    ) -> Option<Duration> {
+        self.as_leader().is_none().then(|| self.election.gives_up_at(log, health, cx))
     }
 
-    pub(crate) fn stand(&mut self, log: &mut Log, cx: &mut Context<'_>) {
-        self.order.stand();
-        self.timer.back_off(cx);
+    pub(crate) fn pre_vote(&self, log: &Log, health: &Health, cx: &Context<'_>) -> Option<PreVote> {
+        self.election.pre_vote(log, health, cx).filter(|_| self.as_leader().is_none())
+    }
+
+    /// Votes in a new term, if the pre-votes call for that.
+    pub(crate) fn elect(&mut self, health: &Health, log: &mut Log, cx: &mut Context<'_>) {
+        if self.as_leader().is_some() {
+            return;
+        }
+        match self.election.advance(log, health, cx) {
+            Some(Step::Enter(term)) => self.order.enter(term),
+            Some(Step::Vote(ballot)) => self.vote(log.term().next(), ballot, log, cx),
+            None => return,
+        }
         self.advance(log, cx);
     }
 
@@ -166,7 +199,7 @@ impl Voter {
             if self.leader().is_some_and(|id| cx.peers.live_heartbeat(id, cx.now).is_some()) {
                 health.note_led(cx.now);
             }
-            return self.timer.rank(map, self.leader(), health, cx);
+            return;
         };
         if cx.peers.trusted(cx.now) + 1 >= cx.quorum() {
             health.note_led(cx.now);
@@ -176,15 +209,12 @@ impl Voter {
         match leader.handover.review(map, log.chain(), keeps_up, health, cx) {
             Verdict::Stay => self.order.heartbeat(),
             Verdict::HandOver(to) => {
-                self.order.heartbeat();
-                // The link keeps order, so this arrives right behind the last block.
-                let message = RaftMessage { term: log.term(), kind: RaftKind::TakeOver };
-                cx.send(to, Message::Raft(message));
+                let ballot = Ballot { candidate: to, end: log.chain().end() };
+                self.vote(log.term().next(), ballot, log, cx);
                 cx.notice(Notice::HandingOver { to });
             }
             Verdict::StepDown => {
-                self.order.step_down();
-                self.timer.restart(cx.now);
+                self.order.enter(log.term());
                 cx.notice(Notice::SteppedDown);
             }
         }
@@ -212,42 +242,88 @@ impl Voter {
         (is_supplied && (is_stuck || behind > cx.tuning.retained_blocks_max)).then_some(behind)
     }
 
-    /// Carries out what Raft has decided, and takes the role that follows from it.
-    fn advance(&mut self, log: &mut Log, cx: &mut Context<'_>) {
-        let (state, term) = (self.order.state(), self.order.term());
-        let has_won = state == State::Leader && self.as_leader().is_none();
-        if has_won {
-            self.start_streaming(cx);
+    /// Votes, if Raft allows that, and tells everybody once the vote is on disk.
+    fn vote(&mut self, term: Term, ballot: Ballot, log: &mut Log, cx: &mut Context<'_>) {
+        if ballot.candidate == cx.id() {
+            self.order.stand(term);
+            self.votes.insert(cx.id(), (term, ballot.end));
+        } else if self.election.has_given(term, ballot) || !self.order.vote(term, ballot) {
+            return;
         }
         self.order.flush(log, cx);
+        self.election.await_outcome(term, Some(ballot), cx);
+        let others = cx.peers.others().filter(|id| *id != ballot.candidate);
+        for to in [ballot.candidate].into_iter().chain(others) {
+            let message = Message::Raft(RaftMessage { term, kind: RaftKind::Ballot(ballot) });
+            log.writer.send_after(log.writer.hard_state_written(), to, message, cx);
+        }
+    }
+
+    /// Stands if another has voted for it, and counts the votes for the log that it has.
+    ///
+    /// A leader's vote for its successor may overtake its last blocks, so that waits for them. And
+    /// nothing is counted before the candidate's own term is on disk, or it might win that twice.
+    fn count_votes(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        let end = self.order.end();
+        let asked = self.votes.values().filter(|(_, theirs)| *theirs <= end).map(|(term, _)| *term);
+        if let Some(term) = asked.max().filter(|term| *term > self.order.term()) {
+            self.vote(term, Ballot { candidate: cx.id(), end }, log, cx);
+        }
+        if self.order.state() == State::Candidate && log.writer.is_order_synced() {
+            let current = (self.order.term(), end);
+            let voters = self.votes.iter().filter(|(_, vote)| **vote == current);
+            voters.for_each(|(voter, _)| self.order.count(*voter));
+            if self.order.state() == State::Leader {
+                self.election.on_won();
+                self.start_streaming(cx);
+            }
+        }
+    }
+
+    fn may_lead(&self, term: Term) -> bool {
+        term > self.order.term()
+            || term == self.order.term() && self.order.state() != State::Follower
+    }
+
+    /// Carries out what Raft has decided, and takes the role that follows from it.
+    fn advance(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        self.count_votes(log, cx);
+        self.order.flush(log, cx);
+        let (leads, term) = (self.order.state() == State::Leader, self.order.term());
         assert_eq!(term, log.term(), "the log has Raft's hard state");
 
-        let intake = |role| match role {
-            Role::Candidate(intake) if intake.term() == term => intake,
-            _ => Intake::new(term, cx.peers.replicas() * cx.tuning.gateway_bytes_max),
-        };
-        self.role = match (mem::replace(&mut self.role, Role::Follower), state) {
-            (_, State::Follower) => Role::Follower,
-            (role, State::Candidate) => Role::Candidate(intake(role)),
-            (Role::Leader(leader), State::Leader) => {
+        self.role = match mem::replace(&mut self.role, Role::FollowerOrCandidate(None)) {
+            Role::Leader(leader) if leads => {
                 assert_eq!(leader.intake().term(), term, "a leader steps down before a new term");
                 Role::Leader(leader)
             }
-            (role, State::Leader) => Role::Leader(Box::new(Leader::new(intake(role), log, cx))),
+            Role::Leader(_) => Role::FollowerOrCandidate(None),
+            Role::FollowerOrCandidate(intake) if leads => {
+                let intake = intake.filter(|it| it.term() == term);
+                let intake = intake.unwrap_or_else(|| new_intake(term, cx));
+                Role::Leader(Box::new(Leader::new(intake, log, cx)))
+            }
+            Role::FollowerOrCandidate(intake) => {
+                Role::FollowerOrCandidate(intake.filter(|it| self.may_lead(it.term())))
+            }
         };
     }
 
-    /// Raft would spend a round trip on asking each follower where its log ends. After a handover
-    /// that is where the leader's does. A leader that failed may have left some of them short, but
-    /// the silence since has made nearly all that they hold final, and their heartbeats say how far.
+    /// Raft would spend a round trip on asking each follower where its log ends. The heartbeat of one
+    /// that has given up on the last leader says that. Any other has all that the leader sent.
     fn start_streaming(&mut self, cx: &Context<'_>) {
-        let was_handed_over = self.timer.hears_a_leader(cx);
         let inherited = self.order.end().height.previous();
+        let is_at_rest = |it: &&Pulse| {
+            it.standing == Standing::Active && (it.pre_vote.is_some() || it.follows.is_none())
+        };
         for follower in cx.peers.others() {
-            let heartbeat = cx.peers.live_heartbeat(follower, cx.now).filter(|_| !was_handed_over);
-            let heartbeat = heartbeat.filter(|it| it.standing == Standing::Active);
-            let held = heartbeat.map_or(inherited, |it| it.final_height.min(inherited));
+            let heartbeat = cx.peers.live_heartbeat(follower, cx.now).filter(is_at_rest);
+            let held = heartbeat.map_or(inherited, |it| it.ordered.min(inherited));
             self.order.stream_after(follower, held);
         }
     }
+}
+
+fn new_intake(term: Term, cx: &Context<'_>) -> Intake {
+    Intake::new(term, cx.peers.replicas() * cx.tuning.gateway_bytes_max)
 }

@@ -77,6 +77,9 @@ impl Peers {
         if let Some(class) = class {
             self.exchange.lock().transport.close_inbound(greeting.replica, class, &key);
         }
+        if greeting.lane == Lane::Signal {
+            self.inbox.tell(Event::Disconnected(greeting.replica), None);
+        }
         if !matches!(why, Broken::Io(_) | Broken::Closed | Broken::Silent) {
             tracing::error!(peer = greeting.replica.0, %why, "dropped a link from a peer");
         }

@@ -148,7 +148,10 @@ async fn a_ballot_passes_a_link_that_is_jammed() {
     let (sender, receiver) = (rig.run(0), rig.run(1));
     until_linked(&sender, 1).await;
     let _jam = receiver.unhandled[Lane::Urgent as usize].charge(ENVELOPE_BYTES_MAX).await;
-    let kind = RaftKind::Ballot { pre: false, granted: true };
+    let kind = RaftKind::Ballot(kestrel_replica::Ballot {
+        candidate: ReplicaId(1),
+        end: Default::default(),
+    });
     let ballot = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
     sender.send(&[envelope(0, 1, Message::Pull(Height(1))), ballot.clone()]);
     let mut received = Vec::new();

@@ -38,6 +38,7 @@ pub(crate) enum Mischief {
     MoveAndReturn,
     StaleTail,
     LastCopy,
+    Dispute,
     WrongClocks,
 }
 
@@ -52,6 +53,7 @@ impl Mischief {
             Self::MoveAndReturn,
             Self::StaleTail,
             Self::LastCopy,
+            Self::Dispute,
             Self::WrongClocks,
         ];
         let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
@@ -61,8 +63,9 @@ impl Mischief {
         swarm.truncate(size);
         // Undoing a guess is this system's own risk, and little else leaves much to undo.
         swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
-        // This one needs three elections to go its way, so few attempts get to its end.
-        swarm.extend(dice.chance(0.2).then_some(Self::FigureEight));
+        // These need several steps to go their way, so few attempts get to their ends.
+        let long_plots = [Self::FigureEight, Self::StaleTail, Self::LastCopy];
+        swarm.extend(long_plots.into_iter().filter(|_| dice.chance(0.2)));
         swarm
     }
 }
@@ -131,6 +134,7 @@ impl World {
             Mischief::MoveAndReturn => self.plot_move_and_return(victim),
             Mischief::StaleTail => self.plot_stale_tail(),
             Mischief::LastCopy => self.plot_last_copy(),
+            Mischief::Dispute => self.plot_dispute(),
             Mischief::WrongClocks => self.plot_wrong_clocks(victim),
         }
     }
@@ -153,10 +157,7 @@ impl World {
         self.forge(envelope);
         let weighty = match &envelope.message {
             Message::RollCall(_) | Message::Welcome(_) => true,
-            Message::Raft(raft) => matches!(
-                raft.kind,
-                RaftKind::Canvass { .. } | RaftKind::Ballot { .. } | RaftKind::TakeOver
-            ),
+            Message::Raft(raft) => matches!(raft.kind, RaftKind::Ballot(_)),
             _ => false,
         };
         if self.scenario.haunted && (weighty || self.dice.chance(0.01)) {

@@ -56,6 +56,16 @@ impl World {
         self.keep_busy(leader);
     }
 
+    /// The leader logs wrong headers for blocks that nobody can certify, and restarts on a sound build.
+    pub(super) fn plot_dispute(&mut self) {
+        let Some(leader) = self.nemesis.leader else { return };
+        let restart = self.now() + self.dice.spread(ms(10), ms(100));
+        self.partition(&[leader], restart);
+        self.strike(leader, Fault::Miscompute);
+        self.keep_busy(leader);
+        self.agenda.at(restart, Happening::Strike(leader, Fault::Kill));
+    }
+
     fn keep_busy(&mut self, leader: ReplicaId) {
         for step in 0..self.dice.within(40..=80) {
             self.agenda.after(us(2100 * step), Happening::Press(leader));

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
-    Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage, RollCall,
-    SnapshotJob, Standing, Status,
+    Ballot, Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage,
+    RollCall, SnapshotJob, Standing, Status,
 };
 use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
@@ -201,11 +201,7 @@ impl World {
         }
         let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
         ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
-        let backed = match kind {
-            RaftKind::Ballot { pre: false, granted: true } => envelope.route.to.replica,
-            RaftKind::Canvass { pre: false, .. } => replica,
-            _ => return Ok(()),
-        };
+        let RaftKind::Ballot(Ballot { candidate: backed, .. }) = *kind else { return Ok(()) };
         let before = self.machines[replica.index()].word.ballots.insert(*term, backed);
         ensure!(
             before.is_none_or(|before| before == backed),

@@ -207,6 +207,10 @@ impl Cluster {
     /// Ends a replica's process for good. Its machine resets the connections that it had.
     pub fn kill(&mut self, site: usize) {
         self.sites[site].halted = true;
+        for peer in (0..self.sites.len()).filter(|peer| *peer != site) {
+            let at = self.now + self.setup.delays.one_way(site, peer);
+            self.deliver_at(at, peer, Event::Disconnected(ReplicaId(site as u8)));
+        }
         self.members.port(ReplicaId(site as u8)).close(true, &mut self.agenda);
     }
 

@@ -4,11 +4,14 @@
 //! A seed draws a cluster, an overload and perhaps a fault in the middle of it. Afterwards:
 //!
 //! - the backlog must drain at half of the model's capacity or better, and every replica must serve;
-//! - two seconds after that and after the fault, latency must be back to normal;
+//! - two seconds after that and after the fault, latency must be back to normal, or else right after
+//!   the lead has returned to its place, if it does so just then;
 //! - a second later, all that was sent until then must have its answer;
 //! - and the cluster must have ordered at most half as much again as it was offered.
 
 use std::time::Duration;
+
+use kestrel_replica::Notice;
 
 use super::{Cluster, Costs, Setup};
 use crate::{
@@ -22,6 +25,10 @@ const USUAL_RATE: u64 = 10_000;
 /// For the faults, and for a failover or two.
 const GRACE: Duration = ms(5000);
 const SETTLING: Duration = ms(2000);
+/// The time whose transfers must then be as fast as usual.
+const MEASURED: Duration = ms(500);
+/// No transfer that a handover holds up is due further from it than this.
+const IN_FLIGHT: Duration = ms(200);
 /// How far above its level before the overload the p99 may stay.
 const NORMAL_WITHIN: Duration = ms(20);
 
@@ -93,7 +100,8 @@ impl Overload {
     pub fn run(&self) -> Result<Cluster, Violation> {
         let mut cluster = Cluster::with(self.setup.clone());
         cluster.run(ms(1500), |cluster| cluster.offer(USUAL_RATE));
-        let start = cluster.now;
+        let (start, first_leader) =
+            (cluster.now, cluster.status(0).leader.expect("it has settled"));
         let normal = cluster.worst_p99(|payment| payment.due_at + ms(1000) < start);
 
         let half_capacity = capacity(&self.setup) / 2 - USUAL_RATE;
@@ -110,9 +118,20 @@ impl Overload {
             cluster.run(ms(100), |cluster| self.press(cluster, cluster.now - start));
         }
 
-        let drained = cluster.now;
-        cluster.run(SETTLING + ms(1500), |cluster| self.press(cluster, cluster.now - start));
-        let later = drained + SETTLING..drained + SETTLING + ms(500);
+        let press = |cluster: &mut Cluster| self.press(cluster, cluster.now - start);
+        cluster.run(SETTLING - IN_FLIGHT, press);
+        // The fault may have moved the lead. Its return holds up all that is in flight, once and on purpose.
+        let returns = |cluster: &Cluster| {
+            let is_return = |notice| notice == Notice::HandingOver { to: first_leader };
+            cluster.notices.iter().filter(|(_, notice)| is_return(*notice)).count()
+        };
+        let before = returns(&cluster);
+        cluster.run(IN_FLIGHT + MEASURED + IN_FLIGHT, press);
+        if returns(&cluster) > before {
+            cluster.run(IN_FLIGHT + MEASURED + IN_FLIGHT, press);
+        }
+        let later = cluster.now - IN_FLIGHT - MEASURED..cluster.now - IN_FLIGHT;
+        cluster.run(ms(1000) - IN_FLIGHT, press);
         let p99 = cluster.worst_p99(|payment| later.contains(&payment.due_at));
         ensure!(
             p99 <= normal + NORMAL_WITHIN,

@@ -1,6 +1,7 @@
 //! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
 //! same on any machine. Safety under random faults is the simulator's business.
 
+mod failover;
 mod flow;
 mod isolation;
 mod links;
@@ -12,7 +13,7 @@ mod seed;
 use std::time::Duration;
 
 use kestrel_replica::{Event, Freshness, Notice, Pipeline, Reply, Retry, Standing, Tuning};
-use kestrel_sim::timed::{Call, Cluster};
+use kestrel_sim::timed::{Call, Cluster, Setup};
 
 use self::seed::launch;
 
@@ -156,9 +157,16 @@ fn a_hiccup_of_its_disk_does_not_cost_the_leader_its_place() {
     assert_eq!(cluster.status(0).term, term);
 }
 
+/// The reference network, but with sites 0 and 5 further apart. Site 3 is the better place to lead by
+/// 2 ms, and without replica 1 site 2 is.
+fn finely_balanced() -> Cluster {
+    let delays = include_str!("../../../wan/wan7.csv").replace("42", "48");
+    Cluster::with(Setup { delays: delays.parse().unwrap(), ..seed::setup() })
+}
+
 #[test]
 fn the_lead_moves_for_a_stopped_follower_only_once_it_stays_away() {
-    let mut cluster = launch(&Tuning::default());
+    let mut cluster = finely_balanced();
     cluster.tell(1, Event::Drain);
     cluster.run(200 * MS, |_| {});
     cluster.sites[1].cut_off = true;
@@ -170,9 +178,8 @@ fn the_lead_moves_for_a_stopped_follower_only_once_it_stays_away() {
 
 #[test]
 fn under_load_the_lead_moves_for_a_small_gain_only_once_that_would_have_paid() {
-    let mut cluster = launch(&Tuning::default());
+    let mut cluster = finely_balanced();
     let term = cluster.status(0).term;
-    // Without replica 1, site 2 is the better place by 2 ms.
     for (cut_off, seconds) in [(true, 3), (false, 2), (true, 3)] {
         cluster.sites[1].cut_off = cut_off;
         cluster.run(1000 * seconds * MS, trickle);
@@ -184,7 +191,7 @@ fn under_load_the_lead_moves_for_a_small_gain_only_once_that_would_have_paid() {
 
 #[test]
 fn the_lead_does_not_move_to_a_replica_whose_link_is_jammed() {
-    let mut cluster = launch(&Tuning::default());
+    let mut cluster = finely_balanced();
     let term = cluster.status(0).term;
     cluster.sites[2].jam = 450 * MS;
     cluster.run(1000 * MS, trickle);
