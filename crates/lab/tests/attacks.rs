@@ -30,6 +30,7 @@ const CHAINS: &str = "long-chains";
 const PINNED: &str = "pinned-headers+pinned-by-member";
 const REVOKED: &str = "revoked-key+admin-writes";
 const CROWDED: &str = "idle-strangers";
+const KNOWN: &str = "known-addresses";
 const READS: &str = "client-reads";
 const FORGED: &str = "forged-packets";
 const JSON: &str = "json-batches+json-feed";
@@ -132,6 +133,17 @@ fn idle_strangers_evict_none_of_a_crowd_of_members() {
     assert!(attack["newcomers"]["retries"].as_u64().unwrap() < 900, "{attack:#}");
 }
 
+#[test]
+fn a_member_that_floods_from_where_it_has_shown_its_key_keeps_no_other_out() {
+    for addresses in [4, 256] {
+        let attack =
+            withstands_beside(&format!("{SMALL} --attack-addresses {addresses}"), KNOWN, 10);
+        // None of the 30 is evicted, or waits the five seconds after which it tries again. An election
+        // may cost a few of them a try.
+        assert!(attack["newcomers"]["retries"].as_u64().unwrap() < 30, "{attack:#}");
+    }
+}
+
 /// A busy machine gives a thread less CPU time and never more, so this limit is no timed test.
 fn cores(attack: &Value, thread: &str) -> f64 {
     attack["thread_cores"][thread].as_f64().unwrap()
@@ -165,7 +177,8 @@ fn a_bank_that_sends_and_reads_json_as_fast_as_it_may() {
 #[test]
 fn every_attack_has_a_short_form() {
     let groups = [HELD_CALLS, FRAMES, CONNECTIONS, HANDSHAKES, PACKETS, UNREAD, WORK, JUNK];
-    let groups = [&groups[..], &[CHAINS, PINNED, REVOKED, CROWDED, READS, FORGED, JSON]].concat();
+    let groups =
+        [&groups[..], &[CHAINS, PINNED, REVOKED, CROWDED, KNOWN, READS, FORGED, JSON]].concat();
     for kind in Kind::value_variants().iter().map(Kind::to_string) {
         assert!(groups.iter().any(|group| group.split('+').any(|it| it == kind)), "{kind}");
     }

@@ -17,7 +17,7 @@ use super::{
     Attacker,
     calls::{Calls, Conduct, PING, PREFACE, SETTINGS, put_frame},
     chains, forgery,
-    sockets::{Churn, Hold, Port, Spray},
+    sockets::{Churn, Hold, Port, Queue, Spray},
 };
 
 /// The client with which the hostile member makes its past, before an attack that reads it.
@@ -83,6 +83,8 @@ pub enum Kind {
     AdminWrites,
     /// A member fills the HTTP/2 header tables of 1,000 connections, and leaves them idle
     PinnedByMember,
+    /// A member shows its key from 4 addresses, and keeps 16,000 connections of one byte open from them
+    KnownAddresses,
     /// A member reads a client's used numbers, 1,000 times at once
     ClientReads,
     /// An honest bank sends JSON batches of 1,000 transfers, 8 at once
@@ -172,6 +174,7 @@ pub(super) fn launch(attacker: &Arc<Attacker>) -> Result<()> {
         Kind::RevokedKey => flood(member(ping()), 16, 1000, StallBriefly),
         Kind::AdminWrites => admin_writes(&order.key).launch(attacker),
         Kind::PinnedByMember => flood(member(Call::get("/v1/ping")), 1000, 1, Pin),
+        Kind::KnownAddresses => known_addresses(&order.key).launch(attacker),
         Kind::ClientReads => flood(member(get_client()), 1, 1000, Read),
         Kind::JsonBatches => flood(member(json_batches(client)), 1, 8, Read),
         Kind::JsonFeed => {
@@ -295,16 +298,22 @@ fn slow_headers() -> Hold {
     }
 }
 
+fn ping_with(key: &str) -> Bytes {
+    format!("GET /v1/ping HTTP/1.1\r\nhost: kestrel\r\nauthorization: Bearer {key}\r\n\r\n").into()
+}
+
 fn idle_connections(key: &str) -> Hold {
-    let request =
-        format!("GET /v1/ping HTTP/1.1\r\nhost: kestrel\r\nauthorization: Bearer {key}\r\n\r\n");
     Hold {
         port: Port::Clients("http/1.1"),
         connections: 8000,
-        opening: request.into(),
+        opening: ping_with(key),
         refrain: Bytes::new(),
         pause: Duration::ZERO,
     }
+}
+
+fn known_addresses(key: &str) -> Queue {
+    Queue { addresses_min: 4, connections: 16_000, introduction: ping_with(key) }
 }
 
 fn idle_strangers() -> Hold {

@@ -11,9 +11,10 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::{interval, sleep},
+    time::{interval, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
 
@@ -49,6 +50,61 @@ impl Churn {
                 }
             }
         });
+    }
+}
+
+/// Fills the queue for handshakes at the client port, from addresses that have shown a key.
+pub(super) struct Queue {
+    /// The order may ask for more.
+    pub(super) addresses_min: u16,
+    /// Each sends one byte, and is opened again as soon as the replica closes it.
+    pub(super) connections: u16,
+    /// A request in HTTP/1.1 that shows the key.
+    pub(super) introduction: Bytes,
+}
+
+impl Queue {
+    /// How long it waits for the kernel to accept it. TCP itself would try again only after a second.
+    const DIAL_MAX: Duration = Duration::from_millis(200);
+    const TLS_HANDSHAKE: u8 = 22;
+
+    pub(super) fn launch(self, attacker: &Arc<Attacker>) -> Result<()> {
+        let (tls, attacker) = (TlsConnector::from(attacker.tls("http/1.1")?), attacker.clone());
+        let addresses = self.addresses_min.max(attacker.order.addresses);
+        // Each replica's attacker has addresses of its own, or together they would run out of ports.
+        let first = u16::from(attacker.order.replica.0).wrapping_mul(addresses);
+        let from = move |nth: u16| Some(first.wrapping_add(1 + nth % addresses));
+        tokio::spawn(async move {
+            let introduce = async |nth| {
+                let stream = attacker.connect_from(from(nth), attacker.order.client_port).await?;
+                let mut stream = tls.connect(attacker.server_name(), stream).await?;
+                stream.write_all(&self.introduction).await?;
+                stream.read_u8().await
+            };
+            let introduce = async |nth| {
+                while introduce(nth).await.is_err() {
+                    sleep(REDIAL_PAUSE).await;
+                }
+            };
+            join_all(Vec::from_iter((0..addresses).map(introduce))).await;
+            for nth in 0..self.connections {
+                tokio::spawn(Self::keep_one_open(attacker.clone(), from(nth)));
+            }
+        });
+        Ok(())
+    }
+
+    async fn keep_one_open(attacker: Arc<Attacker>, from: Option<u16>) {
+        loop {
+            let dial = attacker.connect_from(from, attacker.order.client_port);
+            match timeout(Self::DIAL_MAX, dial).await {
+                Ok(Ok(mut stream)) => {
+                    _ = (stream.write_u8(Self::TLS_HANDSHAKE).await, stream.read_u8().await);
+                }
+                Ok(Err(_)) => sleep(Self::DIAL_MAX).await,
+                Err(_) => {}
+            }
+        }
     }
 }
 
