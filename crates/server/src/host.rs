@@ -94,7 +94,6 @@ pub(crate) fn keeps_boot_marker(config: &Config) -> bool {
         && device(&marker) != device(&config.data_dir)
 }
 
-/// Listens with a backlog long enough for every member to reconnect at once.
 pub(crate) fn listen(key: &str, address: SocketAddr) -> Result<TcpListener, Failure> {
     let listener = TcpListener::bind(address).map_err(|error| match error.kind() {
         io::ErrorKind::AddrInUse => Failure::Occupied(format!(
@@ -105,7 +104,7 @@ pub(crate) fn listen(key: &str, address: SocketAddr) -> Result<TcpListener, Fail
             ConfigError::new(key, problem, "give an address of this machine").into()
         }
     })?;
-    rustix::net::listen(&listener, 4096).map_err(io::Error::from)?;
+    rustix::net::listen(&listener, crate::backlog::LENGTH as i32).map_err(io::Error::from)?;
     Ok(listener)
 }
 

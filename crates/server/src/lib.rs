@@ -14,6 +14,7 @@ mod admin;
 mod admission;
 mod api;
 mod arrival;
+mod backlog;
 mod bootstrap;
 mod budget;
 mod capped;

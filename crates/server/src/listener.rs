@@ -6,27 +6,24 @@
 //! between the steps of those that have begun, so a flood of either kind leaves a genuine caller the
 //! few round trips that it needs to show who it is.
 //!
-//! When the queue is full, either accepting pauses or somebody is evicted. Pausing extends the queue
-//! into the kernel, which cannot tell one address from another. Evicting can, but within one address
-//! it favours whoever dials again the fastest. So a connection from a [`KnownAddresses`] entry keeps its
-//! place once it has spoken, and any other can be evicted. Only a flood from a known address makes
-//! accepting pause. Known addresses also have a queue of their own.
+//! Accepting never waits for room, since the queue would then stand in the kernel, which cannot tell one
+//! caller from another. A full queue evicts from whoever has the most in it. [`KnownAddresses`] have a
+//! queue of their own, in which all the addresses of one member count as one. The [`Backlog`] deals
+//! with an address that dials faster than its connections can be evicted.
 //!
 //! A connection whose handshake has begun has a second to show who it is. Until the oldest has had
 //! that, a full port lets no other begin, so no number of addresses can turn it over any faster.
 
-use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::{
-    io::Interest,
-    net::{TcpListener, TcpStream},
-    sync::Semaphore,
-};
+use tokio::{io::Interest, net::TcpStream, sync::Semaphore};
 
 use crate::{
+    backlog::Backlog,
     budget::{CpuBudget, Occupant, Slot, Slots},
+    service::Revocation,
     tcp,
     usage::{Party, Resource, Usage},
 };
@@ -40,7 +37,7 @@ const GATE_PLACES: usize = 64;
 const KNOWN_ADDRESSES_MAX: usize = 1 << 16;
 /// Three round trips across the world.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
-/// An address's share of the connections that wait is one in this many.
+/// A party's share of a queue is one in this many.
 const SILENT_SHARES: usize = 64;
 const HUNG_UP: &str = "hung_up_early";
 
@@ -59,20 +56,41 @@ pub(crate) struct Listener {
 
 /// The addresses from which somebody has proved who it is. Clones share the set.
 #[derive(Clone, Default)]
-pub(crate) struct KnownAddresses(Arc<Mutex<HashSet<Party>>>);
+pub(crate) struct KnownAddresses(Arc<Mutex<HashMap<Party, Proof>>>);
+
+/// Who has proved itself from an address.
+#[derive(Clone)]
+pub(crate) struct Proof {
+    pub(crate) party: Party,
+    /// That of a member's key. A peer has none.
+    pub(crate) revocation: Option<Revocation>,
+}
+
+impl Proof {
+    fn stands(&self) -> bool {
+        self.revocation.as_ref().is_none_or(|is_revoked| !*is_revoked.borrow())
+    }
+}
 
 impl KnownAddresses {
-    /// A full set starts afresh. To be forgotten costs a caller only its advantage in a flood.
-    pub(crate) fn add(&self, address: IpAddr) {
-        let mut known = self.0.lock();
-        if known.len() == KNOWN_ADDRESSES_MAX {
-            known.clear();
+    /// The first proof counts until it is revoked, so that a flood from one address is one party's.
+    pub(crate) fn add(&self, address: IpAddr, proof: Proof) {
+        let (address, mut known) = (Party::Address(address).canonical(), self.0.lock());
+        if known.get(&address).is_some_and(Proof::stands) {
+            return;
         }
-        known.insert(Party::Address(address).canonical());
+        if known.len() == KNOWN_ADDRESSES_MAX {
+            // Only those with the most are forgotten, so one member cannot wipe out the rest.
+            let mut counts = HashMap::<Party, usize>::new();
+            known.values().for_each(|it| *counts.entry(it.party).or_default() += 1);
+            known.retain(|_, it| counts[&it.party] < KNOWN_ADDRESSES_MAX / counts.len());
+        }
+        known.insert(address, proof);
     }
 
-    fn contains(&self, address: IpAddr) -> bool {
-        self.0.lock().contains(&Party::Address(address).canonical())
+    fn party_at(&self, address: IpAddr) -> Option<Party> {
+        let known = self.0.lock();
+        known.get(&Party::Address(address).canonical()).filter(|it| it.stands()).map(|it| it.party)
     }
 }
 
@@ -134,18 +152,15 @@ impl Listener {
         serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
     ) {
         let Self { socket, silent_max, strangers, cpu, accepting, usage, known } = self;
-        let socket = TcpListener::from_std(socket).expect("the runtime has an IO driver");
-        let places = [(); 2].map(|()| Semaphore::new(GATE_PLACES));
-        let gate = Arc::new(Gate { cpu, strangers, usage, known, places });
+        let mut backlog = Backlog::new(socket);
+        let gate = Arc::new(Gate { cpu, strangers, usage });
+        let [for_known, for_others] = [(); 2].map(|()| Arc::new(Queue::new(silent_max / 2)));
         let serve = Arc::new(serve);
         // An evicted connection keeps its file until its task has run, and accepting can be faster.
-        // So evicting begins before the files run out, and then accepting waits for it.
         let files = Arc::new(Semaphore::new(silent_max));
-        let silent =
-            Slots::new(silent_max - silent_max.div_ceil(8), silent_max.div_ceil(SILENT_SHARES));
         loop {
             let file = files.clone().acquire_owned().await.expect("it is never closed");
-            let (stream, address) = match accepting.meter(socket.accept()).await {
+            let (stream, address) = match accepting.meter(backlog.accept()).await {
                 Ok((stream, address)) => (stream, address.ip()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -153,11 +168,15 @@ impl Listener {
                     continue;
                 }
             };
-            let (occupant, gate, serve) = (Occupant::new(address), gate.clone(), serve.clone());
-            let slot = silent.take(&occupant);
+            let (queue, party) = match known.party_at(address) {
+                Some(party) => (for_known.clone(), party),
+                None => (for_others.clone(), Party::Address(address)),
+            };
+            let occupant = Occupant::counted_as(party, address);
+            let (slot, gate, serve) = (queue.waiting.take(&occupant), gate.clone(), serve.clone());
             tokio::spawn(async move {
                 gate.usage.charge(Party::Address(address), Resource::Connections, 1);
-                let passed = gate.pass(&stream, &occupant, slot).await;
+                let passed = gate.pass(&stream, &occupant, &queue, slot).await;
                 drop(file);
                 match passed {
                     // Boxed only now, so that a silent connection does not pay for its size.
@@ -169,14 +188,29 @@ impl Listener {
     }
 }
 
-/// Lets connections begin their handshakes, in the order in which they spoke.
+/// The connections that have yet to begin their handshakes, in the order in which they spoke.
+struct Queue {
+    waiting: Slots,
+    /// For its head, which cannot be evicted.
+    places: Semaphore,
+}
+
+impl Queue {
+    /// It leaves some of its files to evicted connections, so that accepting waits for nothing but
+    /// their closing.
+    fn new(files: usize) -> Self {
+        Self {
+            waiting: Slots::new(files - files.div_ceil(8), files.div_ceil(SILENT_SHARES)),
+            places: Semaphore::new((files / 16).clamp(1, GATE_PLACES)),
+        }
+    }
+}
+
+/// Lets the head of each queue begin its handshake.
 struct Gate {
     cpu: Arc<CpuBudget>,
     strangers: Slots,
     usage: Usage,
-    known: KnownAddresses,
-    /// For other addresses, and for known ones.
-    places: [Semaphore; 2],
 }
 
 impl Gate {
@@ -186,16 +220,14 @@ impl Gate {
         &self,
         stream: &TcpStream,
         occupant: &Occupant,
+        queue: &Queue,
         slot: Slot,
     ) -> Result<(), &'static str> {
-        let mut slot = Some(slot);
-        let queue = async {
+        let reach_head = async {
             stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
-            let is_known = self.known.contains(occupant.address);
-            slot.take_if(|_| is_known);
-            self.places[usize::from(is_known)].acquire().await.ok()
+            queue.places.acquire().await.ok()
         };
-        let _place = occupant.unless_evicted(queue).await?.ok_or(HUNG_UP)?;
+        let _place = occupant.unless_evicted(reach_head).await?.ok_or(HUNG_UP)?;
         // The head of the queue is the oldest, and would be evicted before its turn came.
         drop(slot);
         self.strangers.until_room(FAIR_CHANCE).await;
@@ -207,43 +239,97 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
+    use std::net::{Ipv4Addr, SocketAddr};
 
+    use kestrel_types::MemberId;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
-        sync::mpsc,
+        net::TcpSocket,
+        sync::{mpsc, watch},
         time::{sleep, timeout},
     };
 
     use super::*;
 
+    const PATIENCE: Duration = Duration::from_secs(120);
+
+    fn host(nth: u32) -> IpAddr {
+        Ipv4Addr::from_bits(Ipv4Addr::new(127, 66, 0, 1).to_bits() + nth).into()
+    }
+
+    fn member(id: u64) -> Proof {
+        Proof { party: Party::Member(MemberId(id)), revocation: None }
+    }
+
+    async fn speak(from: IpAddr, to: SocketAddr, byte: u8) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((from, 0).into()).unwrap();
+        let mut stream = socket.connect(to).await.unwrap();
+        stream.write_u8(byte).await.unwrap();
+        stream
+    }
+
+    /// Each flood has more addresses than its queue has room.
     #[tokio::test]
-    async fn a_known_address_keeps_its_place_in_the_queue_and_one_that_hangs_up_gets_no_handshake()
-    {
+    async fn a_member_keeps_its_place_in_floods_and_one_that_hangs_up_gets_no_handshake() {
+        const FLOOD: u32 = 100;
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         rustix::net::listen(&socket, 1024).unwrap();
-        let (address, limits) =
+        let (port, limits) =
             (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0, strangers_share: 0 });
         let listener = Listener::new(socket, limits, 1.0, Usage::default());
-        listener.known.add(Ipv4Addr::LOCALHOST.into());
+        (0..FLOOD).for_each(|nth| listener.known.add(host(nth), member(66)));
+        (0..16).for_each(|nth| listener.known.add(host(1000 + nth), member(nth.into())));
         let (cpu, (sender, mut served)) = (listener.cpu.clone(), mpsc::unbounded_channel());
         let busy = cpu.exclusive_turn().await;
         tokio::spawn(listener.run(move |mut stream, _| {
             let sender = sender.clone();
             async move { _ = sender.send(stream.read_u8().await.unwrap()) }
         }));
-        let mut callers = Vec::new();
-        for name in 0..=u8::MAX {
-            callers.push(TcpStream::connect(address).await.unwrap());
-            callers.last_mut().unwrap().write_u8(name).await.unwrap();
+        let flood = async || {
+            let mut streams = Vec::new();
+            for nth in 0..2 * FLOOD {
+                streams.push(speak(host(nth), port, u8::MAX).await);
+            }
+            streams
+        };
+        let (_before, mut members) = (flood().await, Vec::new());
+        for name in 0..16 {
+            members.push(speak(host(1000 + u32::from(name)), port, name).await);
         }
-        let _odd_ones = Vec::from_iter(callers.into_iter().skip(1).step_by(2));
+        let _odd_ones = Vec::from_iter(members.into_iter().skip(1).step_by(2));
+        let mut after = flood().await;
+        let evicted = timeout(PATIENCE, after[0].read_u8()).await;
+        assert!(evicted.expect("accepting goes on while no handshake can begin").is_err());
         // It lets the runtime see the others hang up.
         sleep(Duration::from_millis(10)).await;
         drop(busy);
-        for _ in 0..128 {
-            let name = timeout(Duration::from_secs(120), served.recv()).await;
-            assert_eq!(name.expect("none was evicted").unwrap() % 2, 1);
+        let mut names = Vec::new();
+        while names.len() < 8 {
+            let name = timeout(PATIENCE, served.recv()).await.expect("no member was evicted");
+            names.extend(name.filter(|name| *name != u8::MAX));
         }
+        assert!(names.iter().all(|name| name % 2 == 1), "{names:?}");
+    }
+
+    #[test]
+    fn an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked() {
+        let (known, (revoke, revocation)) = (KnownAddresses::default(), watch::channel(false));
+        known.add(host(0), Proof { revocation: Some(revocation), ..member(1) });
+        known.add(host(0), member(2));
+        assert_eq!(known.party_at(host(0)), Some(member(1).party));
+        revoke.send_replace(true);
+        assert_eq!(known.party_at(host(0)), None);
+        known.add(host(0), member(2));
+        assert_eq!(known.party_at(host(0)), Some(member(2).party));
+    }
+
+    #[test]
+    fn a_member_with_too_many_addresses_loses_only_its_own() {
+        let known = KnownAddresses::default();
+        known.add(host(0), member(1));
+        (1..=2 * KNOWN_ADDRESSES_MAX as u32).for_each(|nth| known.add(host(nth), member(66)));
+        assert!(known.0.lock().len() <= KNOWN_ADDRESSES_MAX);
+        assert_eq!(known.party_at(host(0)), Some(member(1).party));
     }
 }

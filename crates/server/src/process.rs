@@ -51,7 +51,7 @@ const STAND_INS_MAX: usize = 8;
 /// The share of the threads for chores that each port's strangers may use.
 const PUBLIC_PORT_SHARE: f64 = 0.45;
 const ADMIN_PORT_CORES: f64 = 0.2;
-const ADMIN_CONNECTIONS: Limits = Limits { silent: 64, strangers: 256, strangers_share: 4 };
+const ADMIN_CONNECTIONS: Limits = Limits { silent: 128, strangers: 256, strangers_share: 4 };
 
 /// Runs a replica until SIGTERM or SIGINT has drained it. Once it has started, a failure ends the
 /// process instead of returning: see [`Failure::exit`].

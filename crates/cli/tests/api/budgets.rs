@@ -85,6 +85,25 @@ async fn responses_that_a_member_leaves_unread_use_up_only_its_own_memory() {
     eventually(is_served).await.expect("the memory is returned");
 }
 
+/// Reflection quotes an unknown symbol in its trailers, at three bytes for each space.
+#[tokio::test]
+async fn trailers_that_would_quote_a_long_question_keep_only_their_code() {
+    let cluster = launch(1).await;
+    let stranger = Caller::new(&cluster, 0, 1).with_authorization(None);
+    for (spaces, is_quoted) in [(10, true), (1000, false)] {
+        let mut question = Vec::new();
+        prost::encoding::string::encode(4, &" ".repeat(spaces), &mut question);
+        let framed = [&[0], &(question.len() as u32).to_be_bytes()[..], &question].concat();
+        let body = Body::new(http_body_util::Full::new(Bytes::from(framed)));
+        let path = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+        let reply = stranger.start("POST", path, body).await.unwrap().into_body();
+        let reply = http_body_util::BodyExt::collect(reply).await.unwrap();
+        let status = Status::from_header_map(reply.trailers().unwrap()).unwrap();
+        assert_eq!(status.code(), tonic::Code::NotFound);
+        assert_eq!(status.message().contains("symbol"), is_quoted);
+    }
+}
+
 #[tokio::test]
 async fn a_message_is_charged_as_soon_as_its_length_is_known() {
     let cluster = launch(1).await;

@@ -26,6 +26,8 @@ use crate::usage::Party;
 /// What the budgets know of one connection.
 pub(crate) struct Occupant {
     pub(crate) address: IpAddr,
+    /// Whose share of a set it takes.
+    origin: Party,
     since: Instant,
     /// The memory that is leased to it.
     pub(super) held_bytes: AtomicUsize,
@@ -35,8 +37,14 @@ pub(crate) struct Occupant {
 
 impl Occupant {
     pub(crate) fn new(address: IpAddr) -> Arc<Self> {
+        Self::counted_as(Party::Address(address), address)
+    }
+
+    /// One that shares with all others of this party, whatever their addresses.
+    pub(crate) fn counted_as(party: Party, address: IpAddr) -> Arc<Self> {
+        let (origin, since) = (party.canonical(), Instant::now());
         let (held_bytes, eviction, evicted) = Default::default();
-        Arc::new(Self { address, since: Instant::now(), held_bytes, eviction, evicted })
+        Arc::new(Self { address, origin, since, held_bytes, eviction, evicted })
     }
 
     /// Runs `work` to its end, or else says why the connection must close.
@@ -49,10 +57,6 @@ impl Occupant {
             output = work => Ok(output),
             () = self.evicted.notified() => Err(self.eviction.get().expect("it is set first")),
         }
-    }
-
-    fn origin(&self) -> Party {
-        Party::Address(self.address).canonical()
     }
 
     /// Has the connection closed.
@@ -85,13 +89,13 @@ impl Taken {
     fn insert(&mut self, occupant: Arc<Occupant>) {
         self.arrivals += 1;
         let arrival = self.arrivals;
-        self.edit(occupant.origin(), |own| own.insert(arrival));
+        self.edit(occupant.origin, |own| own.insert(arrival));
         self.by_arrival.insert(arrival, occupant);
     }
 
     fn remove(&mut self, arrival: u64) -> Option<Arc<Occupant>> {
         let occupant = self.by_arrival.remove(&arrival)?;
-        self.edit(occupant.origin(), |own| own.remove(&arrival));
+        self.edit(occupant.origin, |own| own.remove(&arrival));
         Some(occupant)
     }
 

@@ -19,7 +19,12 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
-use crate::{capped::Capped, listener::Listener, tcp, tls, usage::Party};
+use crate::{
+    capped::Capped,
+    listener::{Listener, Proof},
+    tcp, tls,
+    usage::Party,
+};
 
 type Greeted = (TlsStream<Capped>, Greeting);
 
@@ -37,7 +42,8 @@ impl Peers {
                 let greeted = occupant.unless_evicted(greet).await.ok().and_then(Result::ok);
                 match greeted.unwrap_or(Err(Broken::Silent)) {
                     Ok((stream, greeting)) => {
-                        known.add(occupant.address);
+                        let party = Party::Address(occupant.address);
+                        known.add(occupant.address, Proof { party, revocation: None });
                         links.spawn(peers.serve(stream, greeting));
                     }
                     // Anyone can cause this as often as they like, so it is counted and not logged.

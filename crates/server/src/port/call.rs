@@ -25,7 +25,8 @@ use tonic::Status;
 use tower::ServiceExt;
 
 use super::{
-    connection::{CALL_BYTES, Connection},
+    connection::{Connection, ENDED_CALL_BYTES},
+    head,
     upload::{Framing, Upload},
 };
 use crate::{
@@ -59,14 +60,27 @@ pub(super) struct Call {
     pub(super) connection: Arc<Connection>,
     work: Work,
     refusal: Option<Problem>,
-    _lease: Lease,
+    charge: Arc<Charge>,
     is_large_due: Arc<AtomicBool>,
+}
+
+/// A call's lease. Its chunks share it, because its trailers wait behind them.
+struct Charge {
+    connection: Arc<Connection>,
+    _lease: Lease,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.connection.call_ended();
+    }
 }
 
 /// Part of a response. It is charged until the HTTP library has written it, and drops it.
 pub(super) struct Chunk {
     bytes: Bytes,
     _lease: Lease,
+    _call: Arc<Charge>,
 }
 
 impl Api {
@@ -89,14 +103,14 @@ impl Call {
         let pings = matches!(path, "/kestrel.v1.Ledger/Ping" | "/v1/ping");
         let (lease, refusal) = match admission {
             Ok(lease) => (lease, None),
-            Err(problem) => (connection.meter.lease(CALL_BYTES / 4), Some(problem)),
+            Err(problem) => (connection.meter.lease(ENDED_CALL_BYTES), Some(problem)),
         };
         Self {
             api: api.clone(),
             connection: connection.clone(),
             work: if submits || pings { Work::Settling } else { Work::Reading },
             refusal,
-            _lease: lease,
+            charge: Arc::new(Charge { connection: connection.clone(), _lease: lease }),
             is_large_due: Arc::default(),
         }
     }
@@ -149,11 +163,14 @@ impl Call {
         };
         let date = httpdate::fmt_http_date(SystemTime::now());
         response.headers_mut().insert(DATE, date.try_into().expect("a date is ASCII"));
-        response
+        // A new response, since tonic keeps a second copy of a refusal among the extensions.
+        let (original, body) = response.into_parts();
+        (original.status, head::bounded(original.headers), body).into_response()
     }
 
     pub(super) fn chunk(&self, bytes: Bytes) -> Chunk {
-        Chunk { _lease: self.connection.meter.lease(CHUNK_BYTES + bytes.len()), bytes }
+        let lease = self.connection.meter.lease(CHUNK_BYTES + bytes.len());
+        Chunk { bytes, _lease: lease, _call: self.charge.clone() }
     }
 }
 

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use rustls::{ServerConnection, pki_types::CertificateDer};
 use tokio::{sync::Notify, task::JoinSet, time::sleep};
 
-use super::socket::Valve;
+use super::{head, socket::Valve};
 use crate::{
     budget::{Lease, Meter},
+    listener::Proof,
     service::{Revocation, Service, bearer},
     tls,
     usage::Resource,
@@ -25,10 +26,9 @@ use crate::{
 
 /// What a call takes besides its headers, a large message and its response.
 pub(super) const CALL_BYTES: usize = 16 << 10;
-/// What a header takes besides its text. With HPACK, one byte on the wire can add one.
-const HEADER_BYTES: usize = 128;
-/// What a call that has ended takes until the last of its frames has been written.
-const ENDED_CALL_BYTES: usize = 2 << 10;
+/// What a call that has ended takes until the last of its frames has been written: its stream, its
+/// response's head and its trailers.
+pub(super) const ENDED_CALL_BYTES: usize = (1 << 10) + 2 * head::BYTES_MAX;
 /// What a connection reads between two yields: up to some hundreds of frames, or a hundred.
 const MEMBER_QUANTUM_BYTES: usize = 4 << 10;
 const STRANGER_QUANTUM_BYTES: usize = 1 << 10;
@@ -46,6 +46,8 @@ pub(super) struct Connection {
     pub(super) valve: Arc<Valve>,
     /// Rung once, when a member becomes the payer.
     pub(super) identified: Notify,
+    /// The key that made it so.
+    pub(super) proof: OnceLock<Proof>,
     /// The caller's, if the port requires one.
     certificate: OnceLock<CertificateDer<'static>>,
     /// Each good key that it has shown, with the task that awaits that key's revocation.
@@ -57,8 +59,8 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(service: Arc<Service>, cluster: ClusterId, meter: Arc<Meter>) -> Self {
         let valve = Arc::new(Valve::new(service.lag().clone()));
-        let (identified, certificate, keys, unwritten) = Default::default();
-        Self { service, cluster, meter, valve, identified, certificate, keys, unwritten }
+        let (identified, proof, certificate, keys, unwritten) = Default::default();
+        Self { service, cluster, meter, valve, identified, proof, certificate, keys, unwritten }
     }
 
     pub(super) fn keep_certificate(&self, tls: &ServerConnection) {
@@ -115,8 +117,7 @@ impl Connection {
         };
         self.service.usage().charge(self.meter.party(), Resource::Calls, 1);
         identified?;
-        let texts = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
-        let bytes = CALL_BYTES + texts.map(|text| HEADER_BYTES + text).sum::<usize>();
+        let bytes = CALL_BYTES + head::bytes(&head.headers);
         // Strangers must not be able to keep a member from the ping that it may begin with.
         let is_strangers_only_call =
             self.meter.member().is_none() && self.meter.held_bytes() < CALL_BYTES;
@@ -157,7 +158,9 @@ impl Connection {
             Ok(revocation) => {
                 self.meter.assign_to(member);
                 self.service.usage().charge(self.meter.party(), Resource::Connections, 1);
-                self.close_after(key.identity, revocation);
+                self.close_after(key.identity, revocation.clone());
+                let (party, revocation) = (self.meter.party(), Some(revocation));
+                self.proof.get_or_init(|| Proof { party, revocation });
                 self.identified.notify_one();
                 Ok(())
             }

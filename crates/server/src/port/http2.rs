@@ -11,7 +11,7 @@ use axum::{
 };
 use futures_util::future::poll_fn;
 use h2::{
-    Ping, PingPong, RecvStream, SendStream,
+    Ping, PingPong, Reason, RecvStream, SendStream,
     server::{self, SendResponse},
 };
 use http_body_util::BodyExt;
@@ -23,14 +23,16 @@ use tokio::{
 use super::{
     call::{Api, Call, Chunk},
     connection::Connection,
+    head,
     inbound::{self, Inbound},
     socket::Socket,
 };
 use crate::arrival;
 
 const STREAMS_MAX: u32 = 1024;
-/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so it is not read until one
-/// has ended. Closing its connection would turn every flood of calls into a flood of handshakes.
+/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so the rest are refused.
+/// Closing its connection would turn every flood of calls into a flood of handshakes, and to stop
+/// reading would keep the bodies from the calls that await them.
 const STRANGERS_STREAMS_MAX: usize = 16;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -94,7 +96,7 @@ async fn accept(
     let mut calls = JoinSet::new();
     let mut tables = None;
     while let Some(accepted) = connection.drive(session.accept()).await {
-        let (request, responder) = match accepted {
+        let (request, mut responder) = match accepted {
             Ok(call) => call,
             Err(error) if error.is_library() => return Err("protocol_error"),
             Err(error) if error.get_io().is_some_and(|it| it.kind() == ErrorKind::InvalidData) => {
@@ -116,7 +118,9 @@ async fn accept(
             tables.grow_to(calls.len() * TABLES_BYTES);
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
             connection.meter.refused("too_many_calls");
-            calls.join_next().await;
+            responder.send_reset(Reason::REFUSED_STREAM);
+            connection.call_ended();
+            continue;
         }
         let call = Call::new(api, connection, &head, admission);
         let runtime = call.runtime();
@@ -137,7 +141,6 @@ async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<
         work.as_mut().poll(context)
     })
     .await;
-    call.connection.call_ended();
 }
 
 /// `None` if the call was cut short. `h2` then resets the stream.
@@ -166,7 +169,9 @@ async fn answer(
         is_last = frame.is_none() || body.is_end_stream();
         let bytes = match frame.transpose().ok()?.map(|frame| frame.into_data()) {
             Some(Ok(bytes)) => bytes,
-            Some(Err(frame)) => return stream.send_trailers(frame.into_trailers().ok()?).ok(),
+            Some(Err(frame)) => {
+                return stream.send_trailers(head::bounded(frame.into_trailers().ok()?)).ok();
+            }
             None => Default::default(),
         };
         let (length, chunk) = (bytes.len(), call.chunk(bytes));

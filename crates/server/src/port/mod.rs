@@ -10,11 +10,12 @@
 //! ```
 //!
 //! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
-//! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet, and
-//! [`hpack`] keeps `h2` from holding on to old input.
+//! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
+//! [`hpack`] keeps `h2` from holding on to old input, and [`head`] bounds a response's headers.
 
 mod call;
 mod connection;
+mod head;
 mod hpack;
 mod http1;
 mod http2;
@@ -108,7 +109,8 @@ impl ClientPort {
             () = connection.identified.notified() => connection.valve.has_moved.store(true, Relaxed),
             () = sleep(STRANGER_LIFE_MAX) => return Err("no_key_in_time"),
         }
-        self.known.add(connection.meter.occupant.address);
+        let proof = connection.proof.get().expect("it is set before the bell rings");
+        self.known.add(connection.meter.occupant.address, proof.clone());
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
