@@ -92,6 +92,7 @@ Each new test was seen to fail with its defence taken out.
 ## Since then
 
 A second review found costs that these budgets do not see, and ways to turn eviction against members. [Hard bounds](hard-bounds.md) has what changed.
+Accepting [no longer pauses](hard-bounds-review.md#the-queue-for-handshakes) for any address.
 
 ## Client certificates
 

@@ -1,7 +1,7 @@
 # A review of the hard bounds
 
 An engineer who did not write the hard bounds attacked them on real processes, on a busy machine with 20,000 open files.
-Each finding has a failing test in `crates/lab/tests/hard_bounds.rs`.
+Each finding has a test in `crates/lab/tests/hard_bounds.rs`, which failed then. The fixes follow the findings.
 
 | Finding | Figures | Cause |
 |---|---|---|
@@ -15,3 +15,54 @@ These held:
 - grpcio, grpc-go, Go's `net/http`, Node and curl work, with a first call of 400 to 500 KB too.
 - The old and the new JSON reader gave the same status, and the same answers, for 50,257 mutated batches.
 - One-byte connections from strangers' addresses delayed members by under 5 s, and a restarted replica served within a second.
+
+## Headers and trailers
+
+Refusing an unknown encoding ourselves would mend one quotation of many: reflection quotes an unknown symbol in its trailers. Charging each head its
+true size would need a lease that travels with it through `h2`. So one function copies every head and every trailer, and leaves out the longest headers until
+2 KiB remain. A refusal then keeps its code and loses its explanation. A call that has ended is charged for both.
+
+Trailers can also wait behind data that flow control holds back, while the socket is not full, and their charge used to end then. A call's lease now lasts as long as its chunks.
+
+## The queue for handshakes
+
+A member with a valid key could do what the revoked one did. That is now the attack `known-addresses`. Nobody is safe from eviction any more, so accepting never
+waits for room. Known addresses keep their own queue, so that strangers with many addresses cannot evict them. In it a member counts once, whatever its addresses.
+That makes it necessary to forget an address when its key is revoked, or a thief's flood would count against its victim.
+
+That was not enough. An evicted connection dials again at once, and the replica then accepted and closed 40,000 a second, mostly in the kernel. The kernel's
+queue stayed full, and dropped 43 to 63% of all SYNs. The reviewer's test asks that ten members get in within 5 s each:
+
+| | Runs that failed | The longest wait |
+|---|---|---|
+| Pause accepting, as before | | over 60 s |
+| Always evict | 8 of 27 | 11.9 s |
+| **Always evict, and filter the heaviest addresses' SYNs while accepting is behind** | 0 of 12 | 0.7 s |
+
+The machine was overloaded throughout, and most of all in six of those eight failures. The filter is one more mechanism, and we took it because only the kernel can keep one address out
+of the kernel's queue. We did not build the other ways. Refusing the newest connection is cheaper than evicting, but lets silent ones hold an address's share for ever, and a
+faster flood undoes the gain. Many listeners under `SO_REUSEPORT` multiply what strangers can make the kernel hold.
+
+The slowest newcomer, in ms. These are single runs of 10 s with three replicas on the same overloaded machine, so differences of a second mean little:
+
+| Attack | Before | Always evict | With the filter |
+|---|--:|--:|--:|
+| `known-addresses` | 75,693 | 270 | 473 |
+| The same from 256 addresses, which the filter does not see | 28,997 | 613 | 1,044 |
+| `handshakes`, from the members' own address | 377 | 70 | 1,098 |
+| `slow-headers`, likewise | 299 | 253 | 205 |
+| `fake-key+stalled-calls+unread-documents`, likewise | 2,216 | 794 | 4,323 |
+
+The price is in the last three rows: a member that shares a flood's address has its SYNs dropped too, and each costs it a second.
+
+## The backstop
+
+It remembered how many members it had shed, and took any growth as a reason to shed twice as many. Now it first closes the strangers' connections, and judges members by what
+is left. It doubles their number within one round, until the memory is back, and remembers no number.
+
+**A wrong guess.** We took a margin of an eighth of the limit to cover what strangers leave behind. It did not: 100 ms after their connections were closed, the
+process was as large as before. So the most that strangers have weighed is taken off as well. The price is that they can put off the shedding of a member by that much, about 600 MiB.
+
+## The seventeenth call
+
+It is refused with `REFUSED_STREAM` again, which tells the caller that it may be sent again, and the connection is read on.

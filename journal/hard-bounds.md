@@ -54,12 +54,14 @@ only its payer's key would let a thief hold the victim's quotas through an accom
 An address had a share of 32 of the strangers' 2,048 connections, so 900 members behind one address were the flood. Evicting only the oldest would let a fast flood turn
 the whole set over within a far member's round trips. So on the client port the share is half, and nobody within its share is evicted in its first second: the next handshake
 waits instead. That can lengthen the queue, so addresses that have shown a key got a queue of their own. The peer port keeps the small share, since a peer opens few connections.
+[A review](hard-bounds-review.md#the-queue-for-handshakes) turned that queue against members, and it has changed since.
 
 ## The backstop
 
 It compares the resident size with three quarters of the machine's memory. A fixed 1.5 GiB would be wrong for a ledger of 100 million accounts, or a replica that is far
 behind. It cannot know whose memory it is, so it doubles the number of members that it sheds while the process goes on growing. With the fix of the header table taken out and
 `tuning.memory_mib=1024`, 90 s of `pinned-by-member` took a replica to 1,074 MiB. Every honest transfer was answered, and no newcomer had to try twice.
+Strangers could set off that doubling, so [members are now judged without them](hard-bounds-review.md#the-backstop).
 
 ## The smaller ones
 
@@ -84,6 +86,6 @@ A proof's hashes cover every other account, so two proofs show where the ledger 
 ## Wrong guesses
 
 - Our first chain gave all 270 certificates one name, and did little harm: webpki soon reached its limit on steps. The dear chain has nine of one name, and the rest as ballast.
-- We first closed a stranger's connection at its seventeenth call. Every flood of calls then became a flood of handshakes, and newcomers waited up to 1.8 s. It is now not read further.
+- We first closed a stranger's connection at its seventeenth call. Every flood of calls then became a flood of handshakes, and newcomers waited up to 1.8 s. We then stopped reading it, which wedged a caller that sends all headers first. The call is refused again, as it was at the start.
 - We took the dear `GetClient` for the one with a thousand gaps. Its long answer is charged, and so slows it. The dear one has an empty answer, at peak load.
 - The strangers' account of memory looked needless beside the bound on their input. It is not: a small question can have a large answer.
