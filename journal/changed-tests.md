@@ -216,4 +216,4 @@ bounded, a refusal of any other member fails the test too.
 | The overload check measures half a second later if the lead is handed back to its first place just then | That handover is planned, and holds up what is in flight. It failed about one seed in a hundred, with no overload left | The same limit, once. Any other change of leader still fails it | Not yet reviewed |
 | The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | Not yet reviewed |
 | The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | Not yet reviewed |
-| The unit test `a_known_address_keeps_its_place_in_the_queue…` is now `a_member_keeps_its_place_in_floods…` | It demanded that none of 256 connections from one known address be evicted from a queue of 96. Only pausing for all can do that, and [that was the defect](hard-bounds-review.md#the-queue-for-handshakes) | The queue has the same size. Members must keep their places, now beside floods from a member and from strangers, and one that hangs up still gets no handshake. New: accepting must go on meanwhile. It has 16 members' connections where it had 256 | Not yet reviewed |
+| The unit test `a_known_address_keeps_its_place_in_the_queue…` is now `a_member_keeps_its_place_in_floods…` | It demanded that none of 256 connections from one known address be evicted from a queue of 96. Only pausing for all can do that, and [that was the defect](hard-bounds-review.md#the-queue-for-handshakes) | The queue has the same size. Members must keep their places, now beside floods from a member and from strangers, and one that hangs up still gets no handshake. New: accepting must go on meanwhile. It has 16 members' connections where it had 256 | Accepted by a second engineer. The old test was wrong: it could pass only if accepting paused. The new one passed 200 runs of 200, and fails on each of four planted bugs: one queue for all, counting by address, no check for a hang-up, and pausing. It no longer has many connections from one known address, so `a_crowd_behind_one_address_gets_in_at_its_first_try` now does |

@@ -66,3 +66,31 @@ process was as large as before. So the most that strangers have weighed is taken
 ## The seventeenth call
 
 It is refused with `REFUSED_STREAM` again, which tells the caller that it may be sent again, and the connection is read on.
+
+## A second review
+
+Another engineer attacked these fixes, on a machine that was as overloaded. Nothing stopped a replica. Each finding has a test that fails, the last in
+`backlog.rs` and the others in `hard_bounds.rs`. **None is fixed yet.**
+
+| | Finding | Figures | Cause |
+|---|---|---|---|
+| Closes open connections | One member within its budgets makes the backstop close all the others, again and again | 20 members were closed 236 times in 200 rounds of pings | The memory does not fall in the half second of each step, so the number doubles. The member is back by then, and the allocator may keep some |
+| Closes open connections | Strangers at the peer port do so once | 2,048 unfinished handshakes took the replica from 268 to 473 MiB. All 20 were closed, 51 times together | The backstop neither closes nor weighs them, though the documents say "all strangers" |
+| A false claim | An address loses its queue when the first key that it showed is revoked, though others are in force | Strangers then evict a connection that waits, and could not before. In two floods, 4 and 0 tries of 20 were evicted | Only the first proof is kept. An ordinary change of keys does it too |
+| Minor | Silent strangers at 64 addresses evict a crowd whose address is new | 409 and 849 tries failed among 900 members, who were all in within a second | An address's share of the queue is a 64th, and silent connections never expire |
+| Minor | A stranger at an address that a member once used evicts that member's waiting connections at its other addresses | One flood of 4,096 silent connections did it | They count as one party |
+| Minor | In a flood from many addresses, the filter pauses the members' shared address and no other | 900 members took 6.2 to 8.6 s, and 3.6 to 5.3 s without the filter, in three runs each | Anyone with over a 32nd of a run is paused |
+
+The first two need a ledger that is near `tuning.memory_mib`: it took 268 of 297 MiB. The attacker must add what is missing to nine eighths of the limit, and added 155 and
+205 MiB. So a replica that is [sized as advised](../docs/operating.md#sizing) is out of reach, unless that setting is low. SECURITY.md's promise of service names no such condition.
+
+These held:
+
+- 900 members behind one address got in at their first try, whether the address was known or not.
+- Beside one member's flood they all got in, but up to 381 tries failed. That is with 20,000 open files, where a queue has room for 1,457.
+- Members that shared an address with a flood waited a second at most, kept their open connections, and got in at once after it.
+- The filter drops exactly one IPv6 /64, and the kernel takes it at its largest. Its own test tries only `::1`, whose prefix is all zeros.
+- By reading: `grpc-status` is too short ever to be the header that is left out, and the filter is lifted whether or not anyone dials.
+
+**A wrong guess.** At first one member in eighty hung for ten seconds with no attack. That was the test: `call` does not flush, so hundreds of
+callers must not share one task.

@@ -1,6 +1,7 @@
 //! Attacks on the bounds of the client port, in bare HTTP/2 against real processes.
 
 use std::{
+    collections::VecDeque,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
@@ -9,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures_util::future::join_all;
 use kestrel_client::Profile;
-use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_lab::cluster::{Cluster, PATIENCE, Spec};
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Request, Seq};
 use rustls::{
     ClientConfig, RootCertStore,
@@ -237,4 +238,180 @@ async fn seventeen_pings_with_no_key_do_not_wedge_a_members_connection() -> Resu
     let bodies = streams().flat_map(|stream| frame(DATA, END_STREAM, stream, &[0; 5]));
     line.write_all(&Vec::from_iter(bodies)).await?;
     call(&mut line, 35, &ping(&cluster, Some(1))).await
+}
+
+const CROWD: u64 = 900;
+
+/// Tries until the member is in. Also returns how many tries failed.
+async fn insist(cluster: &Cluster, member: u64) -> (Line, usize) {
+    let mut failed = 0;
+    loop {
+        match connect_as(cluster, HOME, member).await {
+            Ok(line) => return (line, failed),
+            Err(_) => failed += 1,
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// All members connect at once from one address, each in a task of its own.
+async fn failed_tries_of_a_crowd(cluster: &Arc<Cluster>) -> Result<usize> {
+    let began = Instant::now();
+    let one =
+        |(member, cluster): (u64, Arc<Cluster>)| async move { insist(&cluster, member).await };
+    let crowd = JoinSet::from_iter((1..=CROWD).zip(std::iter::repeat(cluster.clone())).map(one));
+    let failed = timeout(PATIENCE, crowd.join_all()).await?.iter().map(|(_, failed)| failed).sum();
+    eprintln!("the crowd took {:.1?}, and {failed} tries failed", began.elapsed());
+    Ok(failed)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_behind_one_address_gets_in_at_its_first_try() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Arc::new(Cluster::launch(Spec { members: CROWD, ..spec() }).await?);
+    assert_eq!(failed_tries_of_a_crowd(&cluster).await?, 0, "from an address that is new");
+    assert_eq!(failed_tries_of_a_crowd(&cluster).await?, 0, "from one that is known");
+    Ok(())
+}
+
+/// More than a queue holds, and all within their addresses' shares if those are 64.
+async fn silent_connections(cluster: &Cluster, addresses: u32) -> Result<Vec<TcpStream>> {
+    let mut silent = Vec::new();
+    for nth in 0..4096 {
+        silent.push(dial(hostile_address(nth % addresses), cluster.addresses(ID).clients).await?);
+    }
+    sleep(Duration::from_secs(1)).await;
+    Ok(silent)
+}
+
+/// The crowd comes from a replica that has failed, so this one has not seen its address.
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_strangers_evict_none_of_a_crowd_of_members() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Arc::new(Cluster::launch(Spec { members: CROWD, ..spec() }).await?);
+    let _silent = silent_connections(&cluster, 64).await?;
+    assert_eq!(failed_tries_of_a_crowd(&cluster).await?, 0);
+    Ok(())
+}
+
+/// Whether strangers' connections evict one from [`HOME`] that was waiting before them.
+async fn strangers_evict_a_waiting_member(cluster: &Cluster, addresses: u32) -> Result<bool> {
+    let mut waiting = dial(HOME, cluster.addresses(ID).clients).await?;
+    let _silent = silent_connections(cluster, addresses).await?;
+    Ok(timeout(Duration::from_secs(1), waiting.read_u8()).await.is_ok())
+}
+
+/// The same befalls a member that shows its new key and then has its old one revoked.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_stays_known_while_any_key_that_it_has_shown_is_in_force() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Cluster::launch(spec()).await?;
+    let _open = [connect_as(&cluster, HOME, 1).await?, connect_as(&cluster, HOME, 2).await?];
+    assert!(!strangers_evict_a_waiting_member(&cluster, 4096).await?, "before the revocation");
+    let key = cluster.key(MemberId(1))?.identity.key;
+    let operation = Operation::Admin(Admin::RevokeKey { member: MemberId(1), key }.into());
+    let operator = cluster.direct(ID, &cluster.key(MemberId::OPERATOR)?)?;
+    operator.submit(1, &[Request { seq: Seq(1), operation }]).await?;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!strangers_evict_a_waiting_member(&cluster, 4096).await?, "after the revocation");
+    Ok(())
+}
+
+/// A cloud hands an address on when a member's server is replaced.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_at_a_members_former_address_does_not_evict_it_elsewhere() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Cluster::launch(spec()).await?;
+    connect_as(&cluster, HOME, 2).await?;
+    assert!(!strangers_evict_a_waiting_member(&cluster, 1).await?, "from an unknown address");
+    connect_as(&cluster, hostile_address(0), 2).await?;
+    assert!(!strangers_evict_a_waiting_member(&cluster, 1).await?, "from the former address");
+    Ok(())
+}
+
+/// A replica of 21 members, whose ledger takes nine tenths of `tuning.memory_mib`.
+async fn launch_under_the_limit() -> Result<Cluster> {
+    let accounts = Vec::from_iter((1..2_000_000).map(|account| (account, 1 + account % 21, 1)));
+    let cluster = Cluster::launch(Spec::with_accounts(1, &accounts)).await?;
+    let restart = async || {
+        cluster.kill(ID);
+        cluster.start(ID)?;
+        cluster.ready().await?;
+        sleep(Duration::from_secs(2)).await;
+        anyhow::Ok(resident_mib(&cluster))
+    };
+    let limit_mib = restart().await? * 10 / 9;
+    cluster.set(ID, &format!("tuning.memory_mib={limit_mib}"));
+    eprintln!("the replica takes {} MiB, with a limit of {limit_mib}", restart().await?);
+    Ok(cluster)
+}
+
+/// How often members 2 to 21 lose their connections in 200 rounds of pings, while `attack` runs.
+async fn closed_beside(cluster: &Cluster, attack: impl Future) -> Result<usize> {
+    let (mut lines, mut closed, mut most_mib) = (Vec::new(), 0, 0);
+    for member in 2..=21 {
+        lines.push((member, connect_as(cluster, HOME, member).await?));
+    }
+    let pings = async {
+        for round in 1..=200 {
+            sleep(Duration::from_millis(100)).await;
+            most_mib = most_mib.max(resident_mib(cluster));
+            for (member, line) in &mut lines {
+                if call(line, 2 * round + 1, &ping(cluster, Some(*member))).await.is_err() {
+                    closed += 1;
+                    *line = insist(cluster, *member).await.0;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = pings => eprintln!("the replica took up to {most_mib} MiB"),
+        _ = attack => panic!("the attack ended early"),
+    }
+    Ok(closed)
+}
+
+/// The backstop neither closes nor weighs the strangers at the peer port.
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_at_the_peer_port_cannot_make_the_backstop_close_members() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = launch_under_the_limit().await?;
+    // Three TLS records of a ClientHello that is longer still.
+    let hello = [&[1, 0, 0xff, 0][..], &[0; 47_996]].concat();
+    let records = hello.chunks(16_000).flat_map(|it| [&[22, 3, 1, 0x3e, 0x80], it].concat());
+    let (opening, port) = (Arc::<[u8]>::from_iter(records), cluster.addresses(ID).peers);
+    let one = move |nth: u32, opening: Arc<[u8]>| async move {
+        loop {
+            if let Ok(mut stream) = dial(hostile_address(nth % 64), port).await {
+                _ = (stream.write_all(&opening).await, stream.read_u8().await);
+            }
+        }
+    };
+    let flood = async {
+        JoinSet::from_iter((0..2048).map(|nth| one(nth, opening.clone()))).join_all().await
+    };
+    assert_eq!(closed_beside(&cluster, flood).await?, 0);
+    Ok(())
+}
+
+/// The member opens one connection after another, and leaves nine calls open on each. Its budgets
+/// see all of that, and it is always the heaviest by far.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_within_its_budgets_cannot_make_the_backstop_close_others() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = launch_under_the_limit().await?;
+    let block = [ping(&cluster, Some(1)), header("x", &[b'x'; 7000])].concat();
+    let calls = (1..10).flat_map(|nth| frame(HEADERS, END_HEADERS, 2 * nth + 1, &block));
+    let (calls, mut lines) = (Vec::from_iter(calls), VecDeque::new());
+    let hog = async {
+        loop {
+            if let Ok(mut line) = connect_as(&cluster, hostile_address(0), 1).await {
+                _ = line.write_all(&calls).await;
+                lines.push_front(line);
+                lines.truncate(1000);
+            }
+        }
+    };
+    assert_eq!(closed_beside(&cluster, hog).await?, 0);
+    Ok(())
 }

@@ -215,4 +215,19 @@ mod tests {
             assert!(accepted.is_ok() && backlog.paused.is_empty());
         }
     }
+
+    /// The other address has a sixteenth of the queue, as members behind a load balancer might.
+    #[tokio::test]
+    async fn a_flood_from_many_addresses_does_not_pause_a_bystander_alone() {
+        let mut backlog = listen(Ipv4Addr::LOCALHOST.into()).unwrap();
+        let port = backlog.socket.local_addr().unwrap().port();
+        for nth in 0..RUN_MAX {
+            let flooder = Ipv4Addr::new(127, 67, (nth % 64) as u8, 1).into();
+            dial(if nth % 16 == 0 { OTHER } else { flooder }, port, PATIENCE).await.unwrap();
+        }
+        for _ in 0..RUN_MAX {
+            backlog.accept().await.unwrap();
+        }
+        assert_ne!(backlog.paused, BTreeSet::from([host(OTHER)]));
+    }
 }
