@@ -106,17 +106,15 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_CORES);
 
     chores.spawn(bootstrap::retire(board.clone()));
+    let at_peer_port = for_peers.strangers.clone();
     let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
     threads::spawn("peers", &board, move |_| links.block_on(keep_links));
     settling.block_on(async {
         let capacity = port::capacity(files_max, config.client_threads());
         let budgets =
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
-        watching.spawn(keep_memory_under(
-            config.memory_bytes_max(),
-            budgets.clone(),
-            release_memory,
-        ));
+        let limit = config.memory_bytes_max();
+        watching.spawn(keep_memory_under(limit, budgets.clone(), at_peer_port, release_memory));
         let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);

@@ -195,7 +195,7 @@ async fn past_its_memory_limit_a_replica_sheds_the_heaviest_member_and_keeps_a_l
 
     let (sender, mut responses) = Caller::new(&cluster, 0, 2).submit().await.unwrap();
     let mut unread = Vec::new();
-    while !cluster.log(id).contains("of the 1 heaviest members") {
+    while !cluster.log(id).contains("closing the connections of member 1") {
         assert!(unread.len() < 1000, "nobody was shed");
         let line = Caller::with_window(&cluster, 0, 1, Some(1024));
         let ask = |_| line.start("GET", "/v1/feed?cursor.height=1", Body::empty());

@@ -1,207 +1,130 @@
 //! The last defence of a replica's memory, against a cost that no budget sees.
 //!
-//! It acts on what the kernel measures. Each time that the process has grown further past its limit,
-//! the strangers lose their connections. The allocator keeps much of what they had, and they come back
-//! at once. So the most that they have weighed is taken off the size by which members are judged.
+//! It acts on what the kernel measures. Each further step of growth past the limit closes the strangers'
+//! connections, and if the growth stays, those of the heaviest member.
 //!
-//! Members lose their connections only if that size is a margin above the limit: the heaviest, then the
-//! heaviest two, four and so on, until half of the margin is free. So even a culprit that looks light is
-//! reached within seconds. If the last member's going does not free that, the ledger itself has outgrown
-//! the limit, and the margin begins at the size that is left.
+//! Growth that stays may also be the ledger's own, or what the allocator keeps of the strangers'. So one
+//! step costs one member at most, and never a light one. `SECURITY.md` says what that leaves uncaught.
 
-use std::{
-    cmp::Reverse,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
+use kestrel_types::MemberId;
 use tokio::time::sleep;
 
-use super::{Budgets, Slots};
+use super::{Budgets, MEMBER_BYTES, Slots};
 use crate::host;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// For a member's connections to close, on threads that may be busy.
-const CLOSING_TIME: Duration = Duration::from_millis(400);
-/// Growth by the limit divided by this closes the strangers' connections again.
+/// A step is the limit divided by this.
 const STEPS: usize = 64;
-/// The margin is the limit divided by this.
-const MARGINS: usize = 8;
 /// What a connection is taken to weigh besides its leases.
 const CONNECTION_BYTES: usize = 256 << 10;
+/// A member that weighs less is left alone.
+const HEAVY_BYTES: usize = MEMBER_BYTES.refuse_above / 8;
 const REASON: &str = "replica_out_of_memory";
 
 /// Has the allocator return its free memory to the kernel, so that only what is in use is measured.
 pub type ReleaseMemory = fn();
 
-/// What the backstop measures and acts on.
-trait Process {
-    fn resident_bytes(&self) -> usize;
-    /// The same without what the allocator holds free, which takes longer to find.
-    fn used_bytes(&self) -> usize;
-    /// Says what they weighed.
-    fn shed_strangers(&self) -> usize;
-    /// Evicts this many of the heaviest. Says how many there were.
-    fn shed_members(&self, most: usize) -> usize;
+/// Runs for ever. `at_peer_port` are the strangers that the budgets do not cover.
+pub(crate) async fn keep_memory_under(
+    limit: usize,
+    budgets: Arc<Budgets>,
+    at_peer_port: Slots,
+    release: ReleaseMemory,
+) {
+    let measure = |ceiling| {
+        if host::resident_bytes() > ceiling {
+            release();
+        }
+        host::resident_bytes()
+    };
+    watch(limit, &budgets, &at_peer_port, measure).await
 }
 
-/// Runs for ever.
-pub(crate) async fn keep_memory_under(limit: usize, budgets: Arc<Budgets>, release: ReleaseMemory) {
-    watch(limit, &Replica { budgets, release }).await
-}
-
-async fn watch(limit: usize, process: &impl Process) {
-    let (step, margin) = (limit / STEPS, limit / MARGINS);
-    let (mut strangers_ceiling, mut members_ceiling) = (limit, limit + margin);
-    let strangers_most = AtomicUsize::new(0);
-    let without_strangers = async || {
-        strangers_most.fetch_max(process.shed_strangers(), Relaxed);
-        sleep(INTERVAL).await;
-        process.used_bytes().saturating_sub(strangers_most.load(Relaxed))
-    };
-    let warn = |bytes: usize, whom: &str| {
-        let (mib, limit_mib) = (bytes >> 20, limit >> 20);
-        tracing::warn!(
-            event = "out_of_memory",
-            mib,
-            limit_mib,
-            "closing the connections of {whom}"
-        );
-    };
+/// `measure` gives the process's size, which need only be exact if it is above the argument.
+async fn watch(
+    limit: usize,
+    budgets: &Budgets,
+    at_peer_port: &Slots,
+    measure: impl Fn(usize) -> usize,
+) {
+    let mut ceiling = limit;
     loop {
         sleep(INTERVAL).await;
-        let resident = process.resident_bytes();
-        if resident <= limit {
-            (strangers_ceiling, members_ceiling) = (limit, limit + margin);
-            strangers_most.store(0, Relaxed);
+        let bytes = measure(ceiling);
+        if bytes <= limit {
+            ceiling = limit;
         }
-        if resident <= strangers_ceiling || process.used_bytes() <= strangers_ceiling {
+        if bytes <= ceiling {
             continue;
         }
-        warn(resident, "all strangers");
-        let (mut used, mut members) = (without_strangers().await, 1);
-        let is_over = used > members_ceiling;
-        while is_over && used > members_ceiling - margin / 2 {
-            let shed = process.shed_members(members);
-            if shed > 0 {
-                warn(resident, &format!("the {shed} heaviest members"));
-                sleep(CLOSING_TIME).await;
-                used = without_strangers().await;
+        let (event, mib, limit_mib) = ("out_of_memory", bytes >> 20, limit >> 20);
+        tracing::warn!(event, mib, limit_mib, "closing the connections of all strangers");
+        budgets.strangers.connections.evict_all(REASON);
+        at_peer_port.evict_all(REASON);
+        sleep(INTERVAL).await;
+        if measure(ceiling) > ceiling
+            && let Some((member, connections)) = heaviest(budgets)
+        {
+            tracing::warn!(event, mib, limit_mib, "closing the connections of member {member}");
+            // For a second, or what it took again at once would count towards the next ceiling.
+            for _ in 0..100 {
+                connections.evict_all(REASON);
+                sleep(INTERVAL / 10).await;
             }
-            if shed < members && used > members_ceiling - margin / 2 {
-                members_ceiling = used + margin;
-            }
-            members *= 2;
         }
-        strangers_ceiling = limit.max(process.resident_bytes() + step);
+        ceiling = limit.max(measure(limit) + limit / STEPS);
     }
 }
 
-struct Replica {
-    budgets: Arc<Budgets>,
-    release: ReleaseMemory,
-}
-
-impl Process for Replica {
-    fn resident_bytes(&self) -> usize {
-        host::resident_bytes()
-    }
-
-    fn used_bytes(&self) -> usize {
-        (self.release)();
-        host::resident_bytes()
-    }
-
-    fn shed_strangers(&self) -> usize {
-        let strangers = &self.budgets.strangers.connections;
-        let bytes = weight(strangers);
-        strangers.evict_all(REASON);
-        bytes
-    }
-
-    fn shed_members(&self, most: usize) -> usize {
-        let members = self.budgets.members.lock();
-        let connections = members.values().map(|member| &member.memory.connections);
-        let mut heaviest = Vec::from_iter(connections.filter(|slots| slots.len() > 0));
-        heaviest.sort_by_cached_key(|slots| Reverse(weight(slots)));
-        heaviest.truncate(most);
-        heaviest.iter().for_each(|slots| slots.evict_all(REASON));
-        heaviest.len()
-    }
-}
-
-fn weight(slots: &Slots) -> usize {
-    slots.len() * CONNECTION_BYTES + slots.held_bytes()
+fn heaviest(budgets: &Budgets) -> Option<(MemberId, Slots)> {
+    let weight = |slots: &Slots| slots.len() * CONNECTION_BYTES + slots.held_bytes();
+    let members = budgets.members.lock();
+    let member = members.values().max_by_key(|member| weight(&member.memory.connections))?;
+    let connections = &member.memory.connections;
+    (weight(connections) >= HEAVY_BYTES).then(|| (member.id, connections.clone()))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::{Cell, RefCell};
+    use std::{cell::Cell, net::Ipv4Addr};
 
     use tokio::time::timeout;
 
     use super::*;
-
-    const LIMIT: usize = 6400;
-
-    /// Its members connect again at once, with nothing.
-    #[derive(Default)]
-    struct Model {
-        ledger: Cell<usize>,
-        strangers: Cell<usize>,
-        /// In the order in which they are shed.
-        members: RefCell<[usize; 20]>,
-        most_shed: Cell<usize>,
-    }
-
-    impl Process for Model {
-        fn resident_bytes(&self) -> usize {
-            self.ledger.get() + self.strangers.get() + self.members.borrow().iter().sum::<usize>()
-        }
-
-        fn used_bytes(&self) -> usize {
-            self.resident_bytes()
-        }
-
-        /// The allocator keeps half.
-        fn shed_strangers(&self) -> usize {
-            self.strangers.replace(self.strangers.get() / 2)
-        }
-
-        fn shed_members(&self, most: usize) -> usize {
-            let shed = most.min(20);
-            self.members.borrow_mut()[..shed].fill(0);
-            self.most_shed.update(|before| before.max(shed));
-            shed
-        }
-    }
-
-    /// Makes one change after another, and gives the most members that were shed after each.
-    async fn shed_after(changes: &[&dyn Fn(&Model)]) -> Vec<usize> {
-        let (model, mut shed) = (Model::default(), Vec::new());
-        let mut backstop = Box::pin(watch(LIMIT, &model));
-        for change in changes {
-            change(&model);
-            _ = timeout(Duration::from_secs(10), &mut backstop).await;
-            shed.push(model.most_shed.take());
-        }
-        shed
-    }
+    use crate::budget::{Capacity, CpuBudget, Occupant};
 
     #[tokio::test(start_paused = true)]
-    async fn a_ledger_over_the_limit_sheds_members_once_and_strangers_then_shed_none() {
-        let flood = |it: &Model| it.strangers.set(LIMIT);
-        let shed = shed_after(&[&|it| it.ledger.set(2 * LIMIT), &flood, &flood, &flood]).await;
-        assert_eq!(shed, [20, 0, 0, 0]);
-    }
+    async fn each_step_closes_all_strangers_and_if_it_stays_one_heavy_member() {
+        const LIMIT: usize = 6400;
+        let [at_client_port, at_peer_port] = [(); 2].map(|()| Slots::new(9, 9));
+        let capacity = Capacity { members_connections: 9, settling_threads: 1 };
+        let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
+        let budgets = Budgets::new(capacity, at_client_port.clone(), cpu);
+        let [light, heavy, heavier] =
+            [1, 2, 3].map(|id| budgets.of(MemberId(id)).memory.connections.clone());
+        let open = |slots: &Slots| slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let all = [&at_client_port, &at_peer_port, &light, &heavy, &heavier];
+        let counts = [1, 1, 63, 64, 65];
+        let _open = Vec::from_iter((0..5).flat_map(|nth| [all[nth]].repeat(counts[nth])).map(open));
 
-    #[tokio::test(start_paused = true)]
-    async fn a_culprit_that_looks_light_is_reached_each_time_and_raises_no_ceiling() {
-        let leak = |it: &Model| it.members.borrow_mut()[5] = LIMIT / 4;
-        let shed = shed_after(&[&|it| it.ledger.set(LIMIT), &leak, &leak, &leak]).await;
-        assert_eq!(shed, [0, 8, 8, 8]);
+        let lasting = Cell::new(0);
+        let measure = |_| lasting.get() + at_peer_port.len();
+        let mut backstop = Box::pin(watch(LIMIT, &budgets, &at_peer_port, measure));
+        let mut left_after = async |bytes, ms| {
+            lasting.set(bytes);
+            _ = timeout(Duration::from_millis(ms), &mut backstop).await;
+            all.map(Slots::len)
+        };
+        assert_eq!(left_after(LIMIT - 1, 9000).await, counts);
+        assert_eq!(left_after(LIMIT, 9000).await, [0, 0, 63, 64, 65], "the strangers' growth");
+        assert_eq!(left_after(LIMIT + 100, 9000).await, [0, 0, 63, 64, 65], "within a step");
+        assert_eq!(left_after(2 * LIMIT, 500).await, [0, 0, 63, 64, 0]);
+        let _back_at_once = open(&heavier);
+        assert_eq!(left_after(2 * LIMIT, 9000).await, [0, 0, 63, 64, 0], "no further growth");
+        assert_eq!(left_after(LIMIT, 9000).await, [0, 0, 63, 64, 0]);
+        assert_eq!(left_after(LIMIT + 1, 9000).await, [0, 0, 63, 0, 0], "the limit holds again");
+        assert_eq!(left_after(9 * LIMIT, 9000).await, [0, 0, 63, 0, 0], "a light member stays");
     }
 }
