@@ -110,6 +110,7 @@ async fn response(line: &mut Line, stream: u32) -> Result<()> {
 async fn call(line: &mut Line, stream: u32, block: &[u8]) -> Result<()> {
     let body = frame(DATA, END_STREAM, stream, &[0; 5]);
     line.write_all(&[frame(HEADERS, END_HEADERS, stream, block), body].concat()).await?;
+    line.flush().await?;
     response(line, stream).await
 }
 
