@@ -78,7 +78,8 @@ impl Backlog {
         let mut counts = HashMap::<Host, usize>::new();
         self.run.drain(..).for_each(|host| *counts.entry(host).or_default() += 1);
         counts.retain(|host, count| *count > RUN_MAX / SHARES && !self.paused.contains(host));
-        if !counts.is_empty() {
+        // Otherwise the flood is spread thinly, and a pause would only hit an address that members share.
+        if counts.values().sum::<usize>() > RUN_MAX / 2 {
             self.paused.extend(counts.into_keys().take(PAUSED_MAX - self.paused.len()));
             self.resume.get_or_insert_with(|| Box::pin(sleep(PAUSE)));
             drop_syns(&self.socket, &self.paused);
