@@ -1,20 +1,26 @@
 //! Accepts connections on any of the three ports, on a budget.
 //!
 //! A connection that has sent nothing costs only its file descriptor, so anyone can open tens of
-//! thousands a second. Those wait apart, where they can evict only each other. One that has spoken
+//! thousands a second. Those wait in a queue, apart from handshakes. One that has spoken
 //! waits there too until the CPU budget can afford its handshake. Handshakes begin a few at a time,
 //! between the steps of those that have begun, so a flood of either kind leaves a genuine caller the
 //! few round trips that it needs to show who it is.
 //!
 //! Accepting never waits for room, since the queue would then stand in the kernel, which cannot tell one
 //! caller from another. A full queue evicts from whoever has the most in it. [`KnownAddresses`] have a
-//! queue of their own, in which all the addresses of one member count as one. The [`Backlog`] deals
-//! with an address that dials faster than its connections can be evicted.
+//! queue of their own, in which all the addresses of one member count as one. What a member has
+//! no room for there waits with the others. The [`Backlog`] deals with an address that dials faster than
+//! its connections can be evicted.
 //!
 //! A connection whose handshake has begun has a second to show who it is. Until the oldest has had
 //! that, a full port lets no other begin, so no number of addresses can turn it over any faster.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv4Addr},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use socket2::SockRef;
@@ -39,6 +45,8 @@ const KNOWN_ADDRESSES_MAX: usize = 1 << 16;
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
 /// A party's share of a queue is one in this many.
 const SILENT_SHARES: usize = 64;
+/// All addresses whose keys were revoked count as this one, so that a thief cannot take its victim's share.
+const REVOKED: Party = Party::Address(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
@@ -90,7 +98,8 @@ impl KnownAddresses {
 
     fn party_at(&self, address: IpAddr) -> Option<Party> {
         let known = self.0.lock();
-        known.get(&Party::Address(address).canonical()).filter(|it| it.stands()).map(|it| it.party)
+        let proof = known.get(&Party::Address(address).canonical())?;
+        Some(if proof.stands() { proof.party } else { REVOKED })
     }
 }
 
@@ -168,7 +177,8 @@ impl Listener {
                     continue;
                 }
             };
-            let (queue, party) = match known.party_at(address) {
+            let party = known.party_at(address).filter(|it| for_known.waiting.has_room_for(*it));
+            let (queue, party) = match party {
                 Some(party) => (for_known.clone(), party),
                 None => (for_others.clone(), Party::Address(address)),
             };
@@ -224,7 +234,9 @@ impl Gate {
         slot: Slot,
     ) -> Result<(), &'static str> {
         let reach_head = async {
+            occupant.is_silent.store(true, Relaxed);
             stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
+            occupant.is_silent.store(false, Relaxed);
             queue.places.acquire().await.ok()
         };
         let _place = occupant.unless_evicted(reach_head).await?.ok_or(HUNG_UP)?;
@@ -239,7 +251,7 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{Ipv4Addr, SocketAddr};
+    use std::net::SocketAddr;
 
     use kestrel_types::MemberId;
     use tokio::{
@@ -319,7 +331,7 @@ mod tests {
         known.add(host(0), member(2));
         assert_eq!(known.party_at(host(0)), Some(member(1).party));
         revoke.send_replace(true);
-        assert_eq!(known.party_at(host(0)), None);
+        assert_eq!(known.party_at(host(0)), Some(REVOKED));
         known.add(host(0), member(2));
         assert_eq!(known.party_at(host(0)), Some(member(2).party));
     }

@@ -5,7 +5,8 @@
 //!
 //! While an address has more than its share, the one that has most loses its oldest instead. So a
 //! flood from a few addresses evicts nobody else. The share must hold all that honest callers behind
-//! one address open at once, or they would evict each other and leave the flood alone.
+//! one address open at once, or they would evict each other and leave the flood alone. Only one that has
+//! long been silent goes before those, since such connections would hold the set at no cost.
 
 use std::{
     cmp::Reverse,
@@ -13,7 +14,7 @@ use std::{
     net::IpAddr,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -23,12 +24,17 @@ use tokio::{sync::Notify, time::sleep};
 
 use crate::usage::Party;
 
+/// A caller's first bytes follow its TCP handshake at once, with no round trip.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+
 /// What the budgets know of one connection.
 pub(crate) struct Occupant {
     pub(crate) address: IpAddr,
     /// Whose share of a set it takes.
     origin: Party,
     since: Instant,
+    /// Set while the listener awaits its first byte.
+    pub(crate) is_silent: AtomicBool,
     /// The memory that is leased to it.
     pub(super) held_bytes: AtomicUsize,
     eviction: OnceLock<&'static str>,
@@ -43,8 +49,8 @@ impl Occupant {
     /// One that shares with all others of this party, whatever their addresses.
     pub(crate) fn counted_as(party: Party, address: IpAddr) -> Arc<Self> {
         let (origin, since) = (party.canonical(), Instant::now());
-        let (held_bytes, eviction, evicted) = Default::default();
-        Arc::new(Self { address, origin, since, held_bytes, eviction, evicted })
+        let (is_silent, held_bytes, eviction, evicted) = Default::default();
+        Arc::new(Self { address, origin, since, is_silent, held_bytes, eviction, evicted })
     }
 
     /// Runs `work` to its end, or else says why the connection must close.
@@ -116,8 +122,10 @@ impl Taken {
     }
 
     fn evict_oldest(&mut self, share: usize) {
-        let oldest = self.over_share(share).or_else(|| self.by_arrival.keys().next().copied());
-        self.evict(oldest, "too_many_connections");
+        let Some((&oldest, it)) = self.by_arrival.first_key_value() else { return };
+        let is_idle = it.is_silent.load(Relaxed) && it.since.elapsed() > SILENCE_MAX;
+        let victim = self.over_share(share).filter(|_| !is_idle).or(Some(oldest));
+        self.evict(victim, "too_many_connections");
     }
 
     fn evict(&mut self, arrival: Option<u64>, reason: &'static str) {
@@ -149,6 +157,13 @@ impl Slots {
         let is_at_risk =
             taken.by_arrival.len() >= self.max && taken.over_share(self.share).is_none();
         taken.by_arrival.values().next().filter(|_| is_at_risk).map(|oldest| oldest.since)
+    }
+
+    /// Half of the set is for whoever comes first, and the rest for parties within their shares.
+    pub(crate) fn has_room_for(&self, party: Party) -> bool {
+        let taken = self.taken.lock();
+        let own = taken.by_address.get(&party.canonical()).map_or(0, BTreeSet::len);
+        taken.by_arrival.len() < self.max / 2 || own < self.share
     }
 
     pub(crate) fn take(&self, occupant: &Arc<Occupant>) -> Slot {
