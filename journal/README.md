@@ -120,4 +120,4 @@ prototypes that came before the first commit.
 | [A third review of recovery](third-recovery-review.md) | What members are told after a lost majority, and retention that differs between replicas. |
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. Balance proofs still show who deals with whom on a quiet ledger. |
-| [A review of the hard bounds](hard-bounds-review.md) | Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and strangers do not count against members in the backstop. A second review has six open findings. |
+| [A review of the hard bounds](hard-bounds-review.md) | Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too. |

@@ -217,3 +217,7 @@ bounded, a refusal of any other member fails the test too.
 | The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | Not yet reviewed |
 | The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | Not yet reviewed |
 | The unit test `a_known_address_keeps_its_place_in_the_queue…` is now `a_member_keeps_its_place_in_floods…` | It demanded that none of 256 connections from one known address be evicted from a queue of 96. Only pausing for all can do that, and [that was the defect](hard-bounds-review.md#the-queue-for-handshakes) | The queue has the same size. Members must keep their places, now beside floods from a member and from strangers, and one that hangs up still gets no handshake. New: accepting must go on meanwhile. It has 16 members' connections where it had 256 | Accepted by a second engineer. The old test was wrong: it could pass only if accepting paused. The new one passed 200 runs of 200, and fails on each of four planted bugs: one queue for all, counting by address, no check for a hang-up, and pausing. It no longer has many connections from one known address, so `a_crowd_behind_one_address_gets_in_at_its_first_try` now does |
+| `call` in `hard_bounds.rs` flushes | It could leave its request in the TLS buffer, and wait for an answer | No limit, load or assertion moved | Not yet reviewed |
+| `past_its_memory_limit_a_replica_sheds_the_heaviest_member…` waits for "closing the connections of member 1" in the log, and not "of the 1 heaviest members" | The log now names the member | The same load and demands, and the member must be the right one | Not yet reviewed |
+| The backstop's two unit tests on a model are replaced by `each_step_closes_all_strangers_and_if_it_stays_one_heavy_member` | They demanded that 20 and 8 members be closed at once, and [that was the defect](hard-bounds-review.md#a-simpler-backstop) | It uses the real budgets, and counts every party's connections exactly. **Nothing demands any more that a culprit that looks light is reached:** SECURITY.md gives that up. The new test's first form failed, as it looked for a step's slack just after the size had returned to the limit. That case now lies above the limit | Not yet reviewed |
+| `an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked` expects the party of revoked addresses, and not none | Forgetting the address was [a finding](hard-bounds-review.md#the-other-four-findings) | Still exact, and the address must still stop counting as its member | Not yet reviewed |

@@ -62,6 +62,7 @@ is left. It doubles their number within one round, until the memory is back, and
 
 **A wrong guess.** We took a margin of an eighth of the limit to cover what strangers leave behind. It did not: 100 ms after their connections were closed, the
 process was as large as before. So the most that strangers have weighed is taken off as well. The price is that they can put off the shedding of a member by that much, about 600 MiB.
+The second review broke this rule too, and [a simpler one](#a-simpler-backstop) has taken its place.
 
 ## The seventeenth call
 
@@ -70,7 +71,7 @@ It is refused with `REFUSED_STREAM` again, which tells the caller that it may be
 ## A second review
 
 Another engineer attacked these fixes, on a machine that was as overloaded. Nothing stopped a replica. Each finding has a test that fails, the last in
-`backlog.rs` and the others in `hard_bounds.rs`. **None is fixed yet.**
+`backlog.rs` and the others in `hard_bounds.rs`. The fixes are in the last two sections.
 
 | | Finding | Figures | Cause |
 |---|---|---|---|
@@ -92,5 +93,39 @@ These held:
 - The filter drops exactly one IPv6 /64, and the kernel takes it at its largest. Its own test tries only `::1`, whose prefix is all zeros.
 - By reading: `grpc-status` is too short ever to be the header that is left out, and the filter is lifted whether or not anyone dials.
 
-**A wrong guess.** At first one member in eighty hung for ten seconds with no attack. That was the test: `call` does not flush, so hundreds of
-callers must not share one task.
+**A wrong guess.** At first one member in eighty hung for ten seconds with no attack. That was the test: `call` did not flush. It does now.
+
+## A simpler backstop
+
+Both findings had one cause. The backstop cannot tell whose memory it measures, and it took growth that stayed as proof that a member was at fault. Now each step of growth
+closes the strangers of both public ports, and then one member at most. Its only state is the size at which it acts next.
+
+| Rule | Why not |
+|---|---|
+| Double the number of members until the memory is back | It closed 20 honest members 236 times |
+| Close the heaviest member, whatever it weighs | Strangers come back at once and the allocator keeps their memory, so each step of theirs would cost an honest member its connections |
+| The same, but only if it outweighs the strangers | A culprit could hide behind a flood of its own |
+| Close every member over some weight | One culprit would close all large banks |
+| **Close the heaviest, if it weighs 16 MiB** | It gives up on a culprit that looks light, and can still hit a heavy, honest member |
+
+Only the first and the last were built. The 16 MiB are an eighth of a member's budget, or 64 connections. Both unseen costs that reviews found took a hundred connections or more to reach
+gigabytes. The member is kept out by closing its connections again every 10 ms for a second, which needs no list of barred members.
+
+| On a ledger of 268 MiB, with a limit of 297 | Honest connections closed, before | Now | Largest size in MiB, before | Now |
+|---|--:|--:|--:|--:|
+| One member within its budgets | 193 | 0 | 432 | 340 |
+| Strangers at the peer port | 51 | 0 | 473 | 467 |
+
+The second row shows that closing strangers frees little while they keep coming. It is their hard bounds that hold them.
+
+## The other four findings
+
+- **A revoked first key.** The address now stays in the queue for known addresses, where all such addresses count as one party. Keeping every proof would need a bound of its own.
+  Keeping the latest would let a flood at a shared address take the share of each member that connects there.
+- **A stranger at a former address.** A party that is over its share of that queue used to evict its own oldest connection. Once the queue is half full, its new ones now wait among the strangers,
+  where they count by address. This is also why a thief cannot evict its victim while both count as revoked. The price is that a member's flood, or a thief's, can send most of a known crowd there.
+- **Silent strangers.** A full queue first evicts its oldest connection if that has been silent for half a second. The crowd's failed tries went from 592 to 0. A deadline for the first byte would
+  have closed slow callers when there is no attack. A flood that keeps dialing still evicts the crowd.
+- **The filter and a bystander.** Nobody is paused unless the heavy addresses together have over half of the run.
+
+We kept the filter. Without it, the first review's test failed 8 runs of 27 and members waited up to 11.9 s, and with it 0 of 12 and 0.7 s. It costs only those who share a flood's address: up to 4.3 s in place of 0.8.

@@ -61,7 +61,7 @@ waits instead. That can lengthen the queue, so addresses that have shown a key g
 It compares the resident size with three quarters of the machine's memory. A fixed 1.5 GiB would be wrong for a ledger of 100 million accounts, or a replica that is far
 behind. It cannot know whose memory it is, so it doubles the number of members that it sheds while the process goes on growing. With the fix of the header table taken out and
 `tuning.memory_mib=1024`, 90 s of `pinned-by-member` took a replica to 1,074 MiB. Every honest transfer was answered, and no newcomer had to try twice.
-Strangers could set off that doubling, so [members are now judged without them](hard-bounds-review.md#the-backstop).
+Strangers could set off that doubling, and so could one member. [It is gone](hard-bounds-review.md#a-simpler-backstop).
 
 ## The smaller ones
 
