@@ -108,15 +108,15 @@ closes the strangers of both public ports, and then one member at most. Its only
 | Close every member over some weight | One culprit would close all large banks |
 | **Close the heaviest, if it weighs 16 MiB** | It gives up on a culprit that looks light, and can still hit a heavy, honest member |
 
-Only the first and the last were built. The 16 MiB are an eighth of a member's budget, or 64 connections. Both unseen costs that reviews found took a hundred connections or more to reach
-gigabytes. The member is kept out by closing its connections again every 10 ms for a second, which needs no list of barred members.
+Only the first and the last were built. The 16 MiB are an eighth of a member's budget, or 64 connections.
+The member is kept out by closing its connections again every 10 ms for a second, which needs no list of barred members.
 
 | On a ledger of 268 MiB, with a limit of 297 | Honest connections closed, before | Now | Largest size in MiB, before | Now |
 |---|--:|--:|--:|--:|
-| One member within its budgets | 193 | 0 | 432 | 340 |
-| Strangers at the peer port | 51 | 0 | 473 | 467 |
+| One member within its budgets | 193 | 0 | 432 | 340 at most |
+| Strangers at the peer port | 51 | 0 | 473 | 481 at most |
 
-The second row shows that closing strangers frees little while they keep coming. It is their hard bounds that hold them.
+"Before" is one run, and "now" three. The second row shows that closing strangers frees little while they keep coming. It is their hard bounds that hold them.
 
 ## The other four findings
 
