@@ -15,7 +15,7 @@ async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Heigh
     lose_disks(cluster, lost).await?;
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
-    let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
+    let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
     let (is_done, said) = recover(cluster, options)?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
