@@ -203,9 +203,9 @@ bounded, a refusal of any other member fails the test too.
 | Two unit tests of the clients' outboxes no longer give a reply from a gateway that was left. Three of the Rust route ask whether a batch was abandoned or a replica is usable, and not `is_relied_on`. Python's test of a false alarm ends the silence with a pong, and not a reply | That stream is now cancelled, so no such reply can come | The times and the other demands are the same. The test of pongs on real processes now demands their numbers | A second engineer: both clients stop listening to a stream when they leave it, so the dropped replies cannot reach an outbox. `owed == 0` demands the action where `is_relied_on` showed only the intent, and the pongs are stricter. One thing is lost: the Python test also showed that a second reply to a batch does no harm, and no unit test there now shows that the driver ignores a cancelled stream. The Rust test still gives an answer twice. |
 | `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is now two tests. With an uncertified block of the timeline the disk is refused. With none it starts, but without its boot marker | [The refusal was a guess](lost-majority.md#what-a-fourth-review-found), and locked out honest disks | The files are the same. Either way the snapshot is not served, and the test on real processes is unchanged | A second engineer: **not as strict, and the old test was right about this disk.** The rule was wrong for honest disks, but these files are not honest. The new test shows only that the replica's marker is dropped. The snapshot *is* served, to peers, which install it over their own logs: [two tests of `left_out::`](fifth-recovery-review.md) pass with the old `boot.rs` and fail with the new. If the disk may start, a test must demand that no peer takes its state. |
 | `what_a_majority_certified_on_a_bad_release_stands…` makes one more payment if the last block is at a snapshot's height | It failed once there. A replica with a snapshot of its last block replays nothing, so it has no dispute to log | The same demands, on every replica | A second engineer: the old test was wrong, since such a replica has nothing to dispute, and no demand was dropped. **But the new loop does not avoid the case.** The status that it reads is a payment behind: in four runs of four the last block was one higher than it saw. When it saw 19 modulo 20, the test failed as before, both times. It should take the height from the last payment's answer. No test says what a rollback does with a snapshot of the last block. |
-| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is one test again, as before it was split. Timelines that tests make by hand say how far they inherit | The review above was right, and [a timeline now says where it branched](lost-majority.md#what-a-fifth-review-found) | The old files and the old demand. One case is new: an order that a log has outgrown is ignored | Not yet reviewed |
-| `what_a_majority_certified_on_a_bad_release_stands…` takes the last height from a payment's answer | The review above found the status a block behind | The same demands | Not yet reviewed |
-| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` slows syncs by 200 ms and not 1 s, and kills once the history has 1 MiB | Its author changed it before there was a fix, to make it fail more often: it is a race | It failed 3 runs of 5 on the code that it was written against | Not yet reviewed |
+| `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is one test again, as before it was split. Timelines that tests make by hand say how far they inherit | The review above was right, and [a timeline now says where it branched](lost-majority.md#what-a-fifth-review-found) | The old files and the old demand. One case is new: an order that a log has outgrown is ignored | A second engineer: as strict. It has the files and the demand of the test before the split, and differs only in giving the timeline the height of its own disk, as `recover` would. The two that it replaces allowed a start that was wrong. The case with an uncertified block is no longer run, but the new rule does not read the log's blocks. The new case only adds a demand. The helper `begin_to_recover` counts only logs and not stranded blocks, so it is no test of how `recover` computes the height. |
+| `what_a_majority_certified_on_a_bad_release_stands…` takes the last height from a payment's answer | The review above found the status a block behind | The same demands | A second engineer: the old loop was wrong and this one is right, since an answer's height cannot be behind. No demand changed, and it passed 5 runs of 5. It still assumes that no empty block follows the last payment, and still no test says what a rollback does with a snapshot of the last block. |
+| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` slows syncs by 200 ms and not 1 s, and kills once the history has 1 MiB | Its author changed it before there was a fix, to make it fail more often: it is a race | It failed 3 runs of 5 on the code that it was written against | A second engineer: the old trigger did not show that the history was ahead of the log, and the demands are the same. With the old refusal planted again, the new test caught it in 5 runs of 10. On the present code it passed 29 of 29. So one run is weak evidence, and it also passes if the recovery ends before the kill. One further planted run failed on what `recover` said, and not on a start; the cause was not established. |
 | On the timed simulation's large machines a request costs a gateway 350 ns each way, and not 750. The file of 200,000 must settle in 400 ms, and not 450 | It failed on 12 seeds of 20, at up to 482 ms, where real processes take 267 to 291. The cost was a small VM's, and alone made 430 ms the least possible. A real gateway's thread is 40% busy with 215,000 a second on top of the peak, and about 25% with the peak alone | The simulation now gives 323 to 363 ms, and so is still harder than the real machine. The limit fell with it | Not yet reviewed |
 | Both simulations send every batch through `kestrel-admission`, so schedules move. The oracle reads the gateway's bytes there, and waits for `holds_batches` where it waited for no bytes, as does the fuzzer's recording. Members with a client have no limit on their rates in timed runs, whose headers now carry their blocks' time | [Credits left the replica](admission.md) | No limit, load, time or seed moved. New: a real client is never refused for load by a gateway that serves | A second engineer: **one check was lost.** Waiting for no bytes also showed that the accounts do not leak, and `holds_batches` does not look at them. It is restored below. The fuzzer's recording only waits for a start, and loses nothing. The rest is as strict: the bound on bytes is the same, and a refused direct batch is still sent again by the same timer. The port no longer panics on a real client's invalid batch, but the fault simulation's oracle fails on the error that the client then gets. Flooders without a client now have the default rates, which could have lightened their load. A probe showed that no older scenario reaches them on the default seed. |
 | The unit tests of credits, rates, quotas and the send interval moved to `admission/tests/rules.rs`, and use its public calls. The test of memory uses a limit of 32 batches, and not batches of 1 MiB. `guards/repeat-released-early` and `clients/cancelling-abandons-nothing` were made anew | Their code moved | The same figures are demanded. The test of memory now releases everything and floods again, where it looked for a removed row | A second engineer: the three tests of credits, the three of rates, and those of the quota and the send interval demand the same figures, and the log's test only builds its bucket differently. **The test of memory no longer let in a fourth member's small batch**, which is restored below. Its new flood is as strict about leaks as the look for a row. The quota's test no longer drops a permit, but with that `Drop` emptied, three tests in `api` fail. Both patches plant the bugs that they did. No other test lost a line. |

@@ -7,6 +7,7 @@ mod bad_release;
 mod blackout;
 mod bootstrap;
 mod certificates;
+mod changed_mind;
 mod churn;
 mod deploy;
 mod dev;
@@ -22,6 +23,7 @@ mod recover;
 #[cfg(target_os = "linux")]
 mod restart_in_recovery;
 mod restore;
+mod restore_mishaps;
 mod rotate;
 mod runbooks;
 mod uneven_retention;
