@@ -206,7 +206,7 @@ bounded, a refusal of any other member fails the test too.
 | `a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block` is one test again, as before it was split. Timelines that tests make by hand say how far they inherit | The review above was right, and [a timeline now says where it branched](lost-majority.md#what-a-fifth-review-found) | The old files and the old demand. One case is new: an order that a log has outgrown is ignored | A second engineer: as strict. It has the files and the demand of the test before the split, and differs only in giving the timeline the height of its own disk, as `recover` would. The two that it replaces allowed a start that was wrong. The case with an uncertified block is no longer run, but the new rule does not read the log's blocks. The new case only adds a demand. The helper `begin_to_recover` counts only logs and not stranded blocks, so it is no test of how `recover` computes the height. |
 | `what_a_majority_certified_on_a_bad_release_stands…` takes the last height from a payment's answer | The review above found the status a block behind | The same demands | A second engineer: the old loop was wrong and this one is right, since an answer's height cannot be behind. No demand changed, and it passed 5 runs of 5. It still assumes that no empty block follows the last payment, and still no test says what a rollback does with a snapshot of the last block. |
 | `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` slows syncs by 200 ms and not 1 s, and kills once the history has 1 MiB | Its author changed it before there was a fix, to make it fail more often: it is a race | It failed 3 runs of 5 on the code that it was written against | A second engineer: the old trigger did not show that the history was ahead of the log, and the demands are the same. With the old refusal planted again, the new test caught it in 5 runs of 10. On the present code it passed 29 of 29. So one run is weak evidence, and it also passes if the recovery ends before the kill. One further planted run failed on what `recover` said, and not on a start; the cause was not established. |
-| On the timed simulation's large machines a request costs a gateway 350 ns each way, and not 750. The file of 200,000 must settle in 400 ms, and not 450 | It failed on 12 seeds of 20, at up to 482 ms, where real processes take 267 to 291. The cost was a small VM's, and alone made 430 ms the least possible. A real gateway's thread is 40% busy with 215,000 a second on top of the peak, and about 25% with the peak alone | The simulation now gives 323 to 363 ms, and so is still harder than the real machine. The limit fell with it | Not yet reviewed |
+| On the timed simulation's large machines a request costs a gateway 350 ns each way, and not 750. The file of 200,000 must settle in 400 ms, and not 450 | It failed on 12 seeds of 20, at up to 482 ms, where real processes take 267 to 291. The cost was a small VM's, and alone made 430 ms the least possible. A real gateway's thread is 40% busy with 215,000 a second on top of the peak, and about 25% with the peak alone | The simulation now gives 323 to 363 ms, and so is still harder than the real machine. The limit fell with it | A second engineer: the old cost was wrong if the figures are right, and they agree: 15% of a thread for 215,000 a second is 700 ns for both ways. No page records that measurement, and I did not repeat it. It passes on seeds 1 to 20. **But it is not as strict.** The cost fell by 160 ms for this file and the limit by 50, so the room above the least possible time grew from 20 ms to 130. The simulation's worst of 363 ms leaves 37 for a regression. Every other scenario on `large()` got the cheaper gateway with its limits unchanged, which this row does not say. |
 | Both simulations send every batch through `kestrel-admission`, so schedules move. The oracle reads the gateway's bytes there, and waits for `holds_batches` where it waited for no bytes, as does the fuzzer's recording. Members with a client have no limit on their rates in timed runs, whose headers now carry their blocks' time | [Credits left the replica](admission.md) | No limit, load, time or seed moved. New: a real client is never refused for load by a gateway that serves | A second engineer: **one check was lost.** Waiting for no bytes also showed that the accounts do not leak, and `holds_batches` does not look at them. It is restored below. The fuzzer's recording only waits for a start, and loses nothing. The rest is as strict: the bound on bytes is the same, and a refused direct batch is still sent again by the same timer. The port no longer panics on a real client's invalid batch, but the fault simulation's oracle fails on the error that the client then gets. Flooders without a client now have the default rates, which could have lightened their load. A probe showed that no older scenario reaches them on the default seed. |
 | The unit tests of credits, rates, quotas and the send interval moved to `admission/tests/rules.rs`, and use its public calls. The test of memory uses a limit of 32 batches, and not batches of 1 MiB. `guards/repeat-released-early` and `clients/cancelling-abandons-nothing` were made anew | Their code moved | The same figures are demanded. The test of memory now releases everything and floods again, where it looked for a removed row | A second engineer: the three tests of credits, the three of rates, and those of the quota and the send interval demand the same figures, and the log's test only builds its bucket differently. **The test of memory no longer let in a fourth member's small batch**, which is restored below. Its new flood is as strict about leaks as the look for a row. The quota's test no longer drops a permit, but with that `Drop` emptied, three tests in `api` fail. Both patches plant the bugs that they did. No other test lost a line. |
 | The fault simulation again waits until a gateway counts no bytes, and the test of memory again lets in a small batch | The two reviews above | Both only add a demand | Not yet reviewed |
