@@ -91,5 +91,4 @@ Our answer to that lockout was to let a doubtful disk start, without its boot ma
 Both attempts guessed, because a disk did not know where its timeline had branched. Now the timeline says how high an inherited block can be: the highest on any disk that `recover` was shown.
 A block of an earlier term above that is from a disk that was left out, wherever it is found, and an honest disk never holds one. A replica whose log has grown past that height ignores the order.
 
-**Left as it is.** Left-out blocks at or below that height are found only while the log still reaches them. They exist only if the kept log had an uncertified tail which the lost majority had replaced, or
-after a second recovery. Such history, if it is copied back by hand, would be served by that one replica. It cannot spread, since every replica is final above it.
+That was a guess too, and [a sixth review](sixth-recovery-review.md) broke it with a timeline that was later than the present one. [Timelines](timelines.md) says what replaced it.

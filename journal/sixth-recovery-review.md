@@ -13,6 +13,17 @@ It attacked `Timeline::inherited_max`, and then `backup`, `restore` and `audit`.
 | An honest disk exits with 78, and `recover` then lacks a replica. Renaming the directory is the way out, but the error advises that only if the others settle | An interrupted recovery, the lost disks found, and a crash within one sync of the second order | The history takes blocks above the first order's `inherited_max` before the log has the second timeline | `a_survivor_that_is_killed_during_a_second_run_…` |
 | A backup that is killed while it is verified keeps its manifest, and the next increment follows it | One interruption. It does harm only if the copy was unsound too | The manifest is written before the verification | `a_backup_that_is_interrupted_…` |
 
+All seven are fixed.
+
+| Finding | Now |
+|---|---|
+| The left-out snapshot, and the honest disk | [Each timeline has its own terms](timelines.md), and is on disk before any block is taken in it |
+| No operator | `restore` executes one block that gives the operator a new key and revokes the others. Advice to keep revoked keys would have made a leaked one work again |
+| The suspended member | `restore` cannot know what came after the backup. It now says what to do again, as the guide does, and no member can connect before it is given the new profile |
+| Dropped history | Backups are sorted by their first blocks, and may overlap. Each must pass through the ends of the others, and `restore` prints the first height |
+| The missing history | The restored history lists its files. If the genesis is a restored one, a replica's first start refuses to go without any of them. Adopting it later would have had to merge two sets of files |
+| The unverified backup | The manifest is written after the verification |
+
 What held:
 
 - `recover` ended a dispute under load at the first attempt, in five trials of five. No way was found to block it for good.

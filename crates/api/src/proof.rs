@@ -1,7 +1,7 @@
 //! Headers and the proofs that they are final, to and from the wire. Converting does not verify.
 
 use kestrel_types::{
-    Certificate, Claim, ClusterId, Digest, Epoch, Finality, Header, Height, ReplicaId,
+    BlockId, Certificate, Claim, ClusterId, Digest, Epoch, Finality, Header, Height, ReplicaId,
     RulesVersion, Signature, Term, Timeline, Timestamp,
 };
 
@@ -84,13 +84,22 @@ impl TryFrom<pb::Finality> for Finality {
 }
 
 impl From<Timeline> for pb::Timeline {
-    fn from(Timeline { first_term, id, parent, inherited_max }: Timeline) -> Self {
-        Self { first_term: first_term.0, id, parent, inherited_max: inherited_max.0 }
+    fn from(Timeline { first_term, branch_points }: Timeline) -> Self {
+        let point = |BlockId { term, height }| pb::BranchPoint { term: term.0, height: height.0 };
+        Self {
+            first_term: first_term.0,
+            branch_points: branch_points.into_iter().map(point).collect(),
+        }
     }
 }
 
 impl From<pb::Timeline> for Timeline {
-    fn from(pb::Timeline { first_term, id, parent, inherited_max }: pb::Timeline) -> Self {
-        Self { first_term: Term(first_term), id, parent, inherited_max: Height(inherited_max) }
+    fn from(pb::Timeline { first_term, branch_points }: pb::Timeline) -> Self {
+        let point =
+            |pb::BranchPoint { term, height }| BlockId { term: Term(term), height: Height(height) };
+        Self {
+            first_term: Term(first_term),
+            branch_points: branch_points.into_iter().map(point).collect(),
+        }
     }
 }

@@ -115,9 +115,15 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
 }
 
 fn table(reports: &[Option<Report>]) -> String {
-    let heading = "replica  role          term     ordered    executed       final  state digest  release   runs rules";
+    // After a recovery, terms are long.
+    let terms = reports.iter().flatten().map(|report| report.term.to_string().len());
+    let width = terms.fold(6, Ord::max) + 1;
+    let heading = format!(
+        "replica  role       {:>width$}     ordered    executed       final  state digest  release   runs rules",
+        "term"
+    );
     let rows = reports.iter().enumerate().map(|(id, report)| match report {
-        Some(report) => format!("{id:>7}  {}", row(report)),
+        Some(report) => format!("{id:>7}  {}", row(report, width)),
         None => format!("{id:>7}  unreachable"),
     });
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
@@ -141,7 +147,7 @@ fn ranking(title: &str, reports: &[Option<Report>], of: fn(&Summary) -> &[Rate])
     (!lines.is_empty()).then(|| format!("{title}, per second:{lines}"))
 }
 
-fn row(report: &Report) -> String {
+fn row(report: &Report, term_width: usize) -> String {
     let role = match report.standing {
         Standing::Active if report.leader == Some(report.id) => "leader",
         Standing::Active => "follower",
@@ -152,7 +158,7 @@ fn row(report: &Report) -> String {
     let Report { term, ordered, executed, final_height, final_digest, .. } = report;
     let Versions { release, supported_rules, .. } = &report.versions;
     format!(
-        "{role:<11}{term:>7}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}  \
+        "{role:<11}{term:>term_width$}{ordered:>12}{executed:>12}{final_height:>12}  {final_digest:.12}  \
          {release:<7}{supported_rules:>13}"
     )
 }

@@ -6,7 +6,7 @@
 //! replicas kept the ledger's rules, and proves the opening balances that statements start from.
 //!
 //! An increment is a backup like any other, whose blocks reach back to the end of the one before.
-//! Several are checked as one, with each chain of headers passing through that end.
+//! Several are checked as one, with each chain of headers passing through every end that it reaches.
 
 use std::{collections::BTreeMap, io, path::Path};
 
@@ -26,7 +26,7 @@ const BATCH_BYTES: usize = 4 << 20;
 /// A finished backup and its increments, whose last headers are certified. Nothing else in them has
 /// been checked.
 pub struct Backup<D = RealDisk> {
-    /// The oldest first.
+    /// By their first blocks.
     parts: Vec<Part<D>>,
     verifier: Box<dyn Verifier>,
     /// What they say that they hold together.
@@ -37,8 +37,8 @@ pub struct Backup<D = RealDisk> {
 struct Part<D> {
     disk: D,
     manifest: Manifest,
-    /// The last header of the backup that it is an increment to.
-    follows: Option<Header>,
+    /// The last headers of the backups that it overlaps or adjoins.
+    passes: Vec<Header>,
 }
 
 /// What a sound backup comes to.
@@ -60,14 +60,23 @@ impl Backup {
             let part = Part::open(RealDisk::new(dir)?, keys.cluster, &keys);
             parts.push(part.with_context(|| format!("in {}", dir.display()))?);
         }
-        parts.sort_by_key(|part| (part.manifest.end.header.height, part.manifest.first));
+        parts.sort_by_key(|part| (part.manifest.first, part.manifest.end.header.height));
+        let ends = Vec::from_iter(parts.iter().map(|part| part.manifest.end.header));
         let mut parts = parts.into_iter();
         let mut backup = Self::of(parts.next().context("no backup was named")?, keys);
-        for mut part in parts {
-            part.follow(backup.manifest.end.header)?;
-            backup.manifest.snapshots.extend(&part.manifest.snapshots);
-            backup.manifest.end = part.manifest.end.clone();
+        for part in parts {
+            let Manifest { snapshots, end, .. } = &mut backup.manifest;
+            part.require_no_gap(&end.header)?;
+            snapshots.extend(&part.manifest.snapshots);
+            if part.manifest.end.header.height > end.header.height {
+                *end = part.manifest.end.clone();
+            }
             backup.parts.push(part);
+        }
+        backup.manifest.snapshots.sort_unstable();
+        for Part { manifest: Manifest { first, end, .. }, passes, .. } in &mut backup.parts {
+            let reach = first.previous()..=end.header.height;
+            passes.extend(ends.iter().filter(|it| reach.contains(&it.height)));
         }
         Ok(backup)
     }
@@ -76,6 +85,15 @@ impl Backup {
 impl<D: Disk> Part<D> {
     fn open(disk: D, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
         let manifest = Manifest::read(&disk).context("the backup is not sound")?;
+        Self::with(disk, manifest, cluster, verifier)
+    }
+
+    fn with(
+        disk: D,
+        manifest: Manifest,
+        cluster: ClusterId,
+        verifier: &dyn Verifier,
+    ) -> Result<Self> {
         let (found, expected) = (manifest.end.header.cluster.0, cluster.0);
         ensure!(
             found == expected,
@@ -84,17 +102,12 @@ impl<D: Disk> Part<D> {
         manifest.end.verify(verifier).context("the backup's last header is not certified")?;
         manifest.end.header.require_rules(RulesSet::KNOWN)?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        Ok(Self { disk, manifest, follows: None })
+        Ok(Self { disk, manifest, passes: Vec::new() })
     }
 
-    fn follow(&mut self, earlier: Header) -> Result<()> {
+    fn require_no_gap(&self, earlier: &Header) -> Result<()> {
         let (missing, first) = (earlier.height.next(), self.manifest.first);
         ensure!(first <= missing, "no backup holds blocks {missing} to {}", first.previous());
-        ensure!(
-            earlier.height <= self.manifest.end.header.height,
-            "it ends before the last backup"
-        );
-        self.follows = Some(earlier);
         Ok(())
     }
 }
@@ -105,13 +118,25 @@ impl<D: Disk> Backup<D> {
         Ok(Self::of(Part::open(disk, cluster, &verifier)?, verifier))
     }
 
+    /// A backup whose manifest is yet to be written.
+    pub fn unfinished(disk: D, manifest: Manifest, keys: ClusterKeys) -> Result<Self> {
+        Ok(Self::of(Part::with(disk, manifest, keys.cluster, &keys)?, keys))
+    }
+
     fn of(part: Part<D>, verifier: impl Verifier + 'static) -> Self {
         Self { manifest: part.manifest.clone(), parts: vec![part], verifier: Box::new(verifier) }
     }
 
     /// Makes verifying also show that this is an increment to a backup that ended at `earlier`.
     pub fn follow(&mut self, earlier: Header) -> Result<()> {
-        self.parts[0].follow(earlier)
+        let part = &mut self.parts[0];
+        part.require_no_gap(&earlier)?;
+        ensure!(
+            earlier.height <= part.manifest.end.header.height,
+            "it ends before the last backup"
+        );
+        part.passes.push(earlier);
+        Ok(())
     }
 
     /// Verifying from here executes the most.
@@ -152,7 +177,7 @@ impl<D: Disk> Backup<D> {
                 batch.iter().try_for_each(|block| chain.follow(&block.header))?;
                 let mut batch: Vec<_> =
                     batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
-                // An increment may begin with blocks that the backup before it ends with.
+                // Backups may overlap.
                 batch.retain(|block| block.executed.header.height >= next);
                 replay(&mut verified.ledger, &batch)?;
                 for block in &batch {
@@ -162,7 +187,7 @@ impl<D: Disk> Backup<D> {
                 bar.inc(batch.len() as u64);
                 keep(batch)?;
             }
-            next = part.manifest.end.header.height.next();
+            next = next.max(part.manifest.end.header.height.next());
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
         Ok(verified)
@@ -187,7 +212,7 @@ impl<D: Disk> Backup<D> {
                 *chosen = Some(ledger);
             }
         }
-        for header in part.follows.iter().chain([&end.header]) {
+        for header in part.passes.iter().chain([&end.header]) {
             chain.pin(header.height, header.hash())?;
         }
         Ok(chain)

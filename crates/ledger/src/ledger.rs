@@ -6,7 +6,8 @@ use std::{
 };
 
 use kestrel_types::{
-    Block, ClusterId, Currencies, Digest, Effect, Executed, Header, Height, RulesSet, UpgradeNeeded,
+    Block, ClusterId, Currencies, Digest, Effect, Executed, Header, Height, RulesSet, Term,
+    UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
@@ -287,7 +288,9 @@ impl Ledger {
         self.rollback(last.height);
         let (height, requests_root) = (last.height.next(), Digest::default());
         let (rules, parent) = (last.next_rules, last.hash());
-        let first = Header { cluster, rules, height, parent, requests_root, ..last };
+        // The new cluster is in its first timeline, whichever the old one had reached.
+        let term = Term(0);
+        let first = Header { cluster, rules, term, height, parent, requests_root, ..last };
         self.hasher.restart(first);
         (self.final_header, self.applied) = (first, first);
         self

@@ -7,19 +7,21 @@
 //!   wins over a log that does not pass through it;
 //! - the log gives up no block until a snapshot above it is durable, so a log that begins above
 //!   every sound snapshot shows that the disk has lost something;
-//! - the history may lack anything that the log still holds.
+//! - the history may lack anything that the log still holds;
+//! - the log's timeline is durable before any block is taken in it, so it admits all that this replica
+//!   has written anywhere.
 //!
 //! The build that boots may itself be faulty. So whatever passes its checksums is left as it is until
 //! this build has reproduced what the disk certifies, and a start that fails can simply be repeated
 //! with another build.
 
-use std::cell::Cell;
+use std::{cell::Cell, io};
 
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Nonce, Owner,
-    snapshot::SnapshotFile,
+    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Nonce, Owner, left_out,
+    snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
 
@@ -59,15 +61,16 @@ pub fn boot<D: Disk>(
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(&config, &options, newest);
     let scanned = Log::scan(&disk, &life)?;
+    require_one_timeline(scanned.contents(), &store)?;
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
     let newest = newest.or(founding.as_ref().filter(|it| it.cluster == options.cluster));
-    let mut history = History::open_at(disk.clone(), options.history, newest)?;
+    let lineage = Some((options.cluster, &scanned.contents().timeline));
+    let mut history = History::open_at(disk.clone(), options.history, newest, lineage)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     let archived = reader.header(reader.newest()).ok();
-    require_one_timeline(&contents, &store, &reader)?;
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -125,8 +128,10 @@ pub fn boot<D: Disk>(
     // The replica may have taken these from its peers without ever having been in their terms.
     let terms = blocks.iter().map(|block| block.id.term);
     let certified = certificate.as_ref().map_or(start.term, |it| it.claim.block.term);
-    let (term, mut promise) = (terms.fold(certified, Ord::max), contents.promise);
-    if term > promise.term {
+    let first_term = contents.timeline.first_term;
+    let (term, mut promise) = (terms.fold(certified.max(first_term), Ord::max), contents.promise);
+    // A damaged log may end with a promise of another timeline.
+    if term > promise.term || promise.term.timeline() != first_term {
         promise = Promise { term, voted_for: Some(config.id) };
         log.append(Record::Promise(promise));
     }
@@ -173,25 +178,16 @@ fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fat
 }
 
 /// Files that were put back after `kestrel recover` may hold other final blocks than this timeline's.
-/// In the history those would show right above the inherited blocks, or after a gap.
-fn require_one_timeline<D: Disk>(
-    log: &LogContents,
-    store: &SnapshotStore<D>,
-    history: &HistoryReader<D>,
-) -> Result<(), Fatal> {
-    let after_gaps = history.gaps().into_iter().map(|gap| gap.end().next());
-    let heights = after_gaps.chain([log.timeline.inherited_max.next(), history.newest()]);
-    let archived = heights.filter_map(|height| history.header(height).ok());
-    let saved = store.kept().map(|file| *file.summary().anchor.header());
-    let mut blocks = saved.chain(archived).map(|header| header.id());
-    blocks.find(|it| log.timeline.excludes(*it) || log.contradicts(*it)).map_or(Ok(()), |block| {
-        Err(Fatal::Unusable(format!(
-            "a snapshot or the history holds another block at height {} than its log leads to, as \
-             files do that were left out of a `kestrel recover`. Take out the files that were put \
-             back. Or, if the other replicas settle transfers, rename the whole directory",
-            block.height
-        )))
-    })
+fn require_one_timeline<D: Disk>(log: &LogContents, store: &SnapshotStore<D>) -> io::Result<()> {
+    let ends = [("the log", log.end()), ("`cut-log-*`", log.cut_off.last().map(|it| it.block.id))];
+    for (name, end) in ends {
+        if end.is_some_and(|end| !log.timeline.admits(end)) {
+            return Err(left_out(name));
+        }
+    }
+    let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
+    let foreign = saved.find(|it| !log.timeline.admits_final(it));
+    foreign.map_or(Ok(()), |it| Err(left_out(&snapshot::name(it.header.height))))
 }
 
 /// Whether the log needs a later state than the one at this height.

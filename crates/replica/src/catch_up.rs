@@ -111,7 +111,8 @@ impl CatchUp {
                 let Some(tail) = log.chain().results() else { return false };
                 self.waiting = Some(Waiting::Snapshot);
                 cx.command(Command::Archive(ArchiveJob::KeepTail(tail)));
-                cx.command(Command::Snapshot(SnapshotJob::Fetch(self.pulled)));
+                let timeline = cx.peers.timeline().clone();
+                cx.command(Command::Snapshot(SnapshotJob::Fetch(self.pulled, timeline)));
             }
             Some(from) => {
                 self.waiting = Some(Waiting::Blocks { from, until: now + PULL_TIMEOUT });

@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kestrel_types::{
-    BlockId, Certificate, Claim, Executed, FinalBlock, Height, ReplicaId, Term, Verifier, Vote,
+    BlockId, Certificate, Claim, Executed, FinalBlock, Height, ReplicaId, Timeline, Verifier, Vote,
     quorum,
 };
 
@@ -71,7 +71,7 @@ impl Certifier {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> Option<Result<Arc<[FinalBlock]>, Box<Divergence>>> {
-        let certificate = self.take_lowest(log.chain(), cx.peers.timeline().first_term)?;
+        let certificate = self.take_lowest(log.chain(), cx.peers.timeline())?;
         let BlockId { term, height } = certificate.claim.block;
         let ours = *log.chain().header(height).expect("it was taken because it is executed");
         if Claim::of(&ours) != certificate.claim {
@@ -108,6 +108,11 @@ impl Certifier {
     /// This replica's newest vote, while it may still be needed.
     pub(crate) fn open_vote(&self) -> Option<Vote> {
         self.own_vote.filter(|vote| vote.claim.block > self.certified())
+    }
+
+    /// Forgets every vote and certificate.
+    pub(crate) fn clear(&mut self) {
+        (self.votes, self.own_vote, self.newest, self.waiting) = Default::default();
     }
 
     /// Counts a peer's vote. Those that come too late to matter are not even verified.
@@ -182,13 +187,11 @@ impl Certifier {
 
     /// The lowest certificate above the final header, once its block is executed here. If another
     /// block stands at its height, that one is stale, and the certificate waits for its own,
-    /// unless the timeline that begins with `first_term` has gone on without that.
-    fn take_lowest(&mut self, chain: &Chain, first_term: Term) -> Option<Certificate> {
+    /// unless the timeline has gone on without that.
+    fn take_lowest(&mut self, chain: &Chain, timeline: &Timeline) -> Option<Certificate> {
         while let Some(lowest) = self.waiting.first_entry() {
             let block = lowest.get().claim.block;
-            let is_lost =
-                block.term < first_term && first_term <= chain.end().term && !chain.contains(block);
-            if block.height > chain.final_height() && !is_lost {
+            if block.height > chain.final_height() && timeline.admits(block) {
                 let ready = block.height <= chain.executed() && chain.contains(block);
                 return ready.then(|| lowest.remove());
             }

@@ -327,8 +327,8 @@ pub struct Unresolved {
 /// Work on snapshots.
 #[derive(Debug)]
 pub enum SnapshotJob {
-    /// Fetch a snapshot above this height from peers, then report [`Event::SnapshotFetched`].
-    Fetch(Height),
+    /// Fetch a snapshot of this timeline above this height, then report [`Event::SnapshotFetched`].
+    Fetch(Height, Timeline),
     /// A message from a peer's snapshot worker. Replies go along the route.
     Message(Route, Bytes),
     /// Sent about ten times a second.
@@ -374,7 +374,7 @@ pub enum Notice {
     /// A majority of the disks are empty or have gone back, so no recovery round may begin.
     MajorityLost,
     /// The replica is now in this timeline.
-    EnteredTimeline(Timeline),
+    EnteredTimeline(Term),
     /// The replica is no longer suspect.
     Trusted(TrustedBy),
     /// The operator vouched for a disk that is known to have gone back.

@@ -33,8 +33,8 @@ pub struct Route {
     pub from: Endpoint,
     /// The receiver.
     pub to: Endpoint,
-    /// The timeline that the message belongs to.
-    pub timeline: Timeline,
+    /// The name of the timeline that the message belongs to.
+    pub timeline: Term,
 }
 
 impl Route {
@@ -130,6 +130,8 @@ pub enum Standing {
 /// A replica's sign of life. It repeats whatever must not be lost for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
+    /// The sender's timeline, for an empty disk to enter.
+    pub timeline: Timeline,
     /// The sender's monotonic clock.
     pub sent: Duration,
     /// Its wall clock, and what it knows of the true time.

@@ -31,6 +31,9 @@ pub(crate) enum Mode {
 impl Mode {
     /// Takes the next steps towards voting.
     pub(crate) fn advance(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
+        if !log.writer.is_timeline_synced() {
+            return;
+        }
         if let Self::Recovering(recovery, catch_up) = self {
             if recovery.advance(disks, log, cx) {
                 *self = Self::CatchingUp(mem::take(catch_up));
@@ -54,11 +57,11 @@ impl Mode {
 
     /// Whether the replica is trusted, and no snapshot is about to take the place of its log.
     pub(crate) fn may_sign(&self) -> bool {
-        match self {
-            Self::Recovering(..) => false,
-            Self::CatchingUp(catch_up) => !catch_up.is_fetching(),
-            Self::Syncing | Self::Voting(_) => true,
-        }
+        !self.is_recovering() && !self.is_fetching()
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        matches!(self, Self::Recovering(_, it) | Self::CatchingUp(it) if it.is_fetching())
     }
 
     pub(crate) fn recovery_mut(&mut self) -> Option<&mut Recovery> {

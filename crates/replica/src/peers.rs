@@ -109,7 +109,7 @@ impl Peers {
             return Screened::Dropped;
         };
         let is_known = peer.incarnation == Some(from.incarnation);
-        let back = Route { from: me, to: from, timeline: self.timeline };
+        let back = Route { from: me, to: from, timeline: self.timeline.first_term };
         match envelope.message {
             Message::Welcome(challenge) if !is_known && to == me && challenge == peer.challenge => {
                 (peer.incarnation, peer.heard) = (Some(from.incarnation), None);
@@ -125,7 +125,7 @@ impl Peers {
             commands.push(Command::Send(back.carry(Message::Hello(peer.challenge))));
         }
         match is_known && to == me {
-            true if timeline == self.timeline => Screened::Current(envelope),
+            true if timeline == self.timeline.first_term => Screened::Current(envelope),
             true => Screened::Foreign(envelope),
             false => Screened::Dropped,
         }
@@ -148,7 +148,7 @@ impl Peers {
                 Some(_) => Message::Pulse(Box::new(Pulse { echo, ..heartbeat(to) })),
                 None => Message::Hello(peer.challenge),
             };
-            let route = Route { from: self.me, to, timeline: self.timeline };
+            let route = Route { from: self.me, to, timeline: self.timeline.first_term };
             commands.push(Command::Send(route.carry(message)));
         }
     }
@@ -211,8 +211,8 @@ impl Peers {
         self.all().map(known).eq(incarnations.iter().copied().map(Some))
     }
 
-    pub(crate) fn timeline(&self) -> Timeline {
-        self.timeline
+    pub(crate) fn timeline(&self) -> &Timeline {
+        &self.timeline
     }
 
     pub(crate) fn supported_rules(&self) -> RulesSet {
@@ -235,7 +235,7 @@ impl Peers {
     pub(crate) fn route(&self, to: ReplicaId) -> Option<Route> {
         let incarnation = self.peers[to.index()].incarnation?;
         let to = Endpoint { replica: to, incarnation };
-        Some(Route { from: self.me, to, timeline: self.timeline })
+        Some(Route { from: self.me, to, timeline: self.timeline.first_term })
     }
 
     /// The peer's last heartbeat, however old.

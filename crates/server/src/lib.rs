@@ -52,5 +52,5 @@ pub use host::{DirectoryLock, write_secret};
 pub use peers::Transcript;
 pub use process::{embed, run, salvage};
 pub use report::{Counters, Happening, LinkDown, Report, Versions};
-pub use restored::restored_history_dir;
+pub use restored::{list_restored_history, restored_history_dir};
 pub use tls::{Authority, Credentials, is_certified_by};

@@ -232,10 +232,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
              nothing, and see `kestrel status`"
                 .into(),
         ),
-        Notice::EnteredTimeline(timeline) => (
-            "timeline",
-            format!("entered the timeline that begins at term {}", timeline.first_term),
-        ),
+        Notice::EnteredTimeline(timeline) => {
+            ("timeline", format!("entered the timeline that begins at term {}", timeline))
+        }
         Notice::Trusted(by) => {
             let why = match by {
                 TrustedBy::Witness => {

@@ -13,7 +13,7 @@ use axum::Router;
 use kestrel_admission::AdmissionControl;
 use kestrel_node::{Node, Options, Schedule};
 use kestrel_replica::Event;
-use kestrel_store::{HistoryOptions, RealDisk, Retention};
+use kestrel_store::{HistoryOptions, RealDisk, Retention, snapshot::SnapshotFile};
 use kestrel_types::{Incarnation, SigningKey};
 use tokio::{
     runtime,
@@ -221,7 +221,10 @@ fn boot(
 ) -> Result<(Node<RealDisk>, SnapshotFiles), Failure> {
     let (home, name) = config.genesis_file()?;
     let cluster = config.cluster;
-    restored::adopt(&restored::restored_history_dir(&config.home, cluster), data)?;
+    // Booting says what is wrong with a genesis that cannot be read.
+    let is_restored =
+        || matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if genesis.height().0 > 0);
+    restored::adopt(&restored::restored_history_dir(&config.home, cluster), data, is_restored)?;
     let replica = kestrel_replica::Config {
         id: config.id,
         incarnation: Incarnation(rand::random()),

@@ -8,9 +8,7 @@ use std::collections::VecDeque;
 
 use kestrel_replica::{Standing, Status};
 use kestrel_store::history::CopyProgress;
-use kestrel_types::{
-    Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timeline, Timestamp,
-};
+use kestrel_types::{Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::usage::{Late, Summary};
@@ -28,9 +26,9 @@ pub struct Report {
     pub standing: Standing,
     /// What it made of its disk when it started.
     pub provenance: Provenance,
-    /// The branch of the cluster's history that it is on.
+    /// The name of the branch of the cluster's history that it is on.
     #[serde(default)]
-    pub timeline: Timeline,
+    pub timeline: Term,
     /// Whether the cluster is new, as far as it can tell.
     #[serde(default)]
     pub awaits_bootstrap: bool,

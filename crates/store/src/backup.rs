@@ -6,8 +6,8 @@
 //! manifest      frame("KSTL-BAK", version, Manifest)
 //! ```
 //!
-//! The manifest is written last, so a backup that has one was finished. The checksums here catch
-//! accidents; an audit holds the contents against the cluster's signatures.
+//! The manifest is written last, so a backup that has one was finished and verified. The checksums here
+//! catch accidents; an audit holds the contents against the cluster's signatures.
 
 use std::io;
 
@@ -44,12 +44,6 @@ impl Manifest {
     /// Finishes a backup whose other files are durable.
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
         disk.replace(MANIFEST, &FORMAT.encode(self))
-    }
-
-    /// Makes a backup unfinished again.
-    pub fn remove(disk: &impl Disk) -> io::Result<()> {
-        disk.remove(MANIFEST)?;
-        disk.sync()
     }
 
     /// The backup's blocks. After an error they mean nothing.

@@ -11,4 +11,4 @@ mod version;
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
 pub use history::{History, HistoryOptions, HistoryReader, Retention};
 pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner, ScannedLog};
-pub use version::FOREIGN_DATA;
+pub use version::{FOREIGN_DATA, left_out};

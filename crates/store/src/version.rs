@@ -20,6 +20,15 @@ pub const FOREIGN_DATA: &str = "Delete nothing. Check `data_dir` in the settings
     disk is mounted. If this replica has no data of its own, as after `kestrel restore`, rename \
     that whole directory and start the replica again";
 
+/// The error for a file that passes its checksums, and holds a block that the timeline does not admit.
+pub fn left_out(name: &str) -> io::Error {
+    unsupported(format!(
+        "{name} holds blocks of another timeline than this replica's, as do the files of a disk that \
+         was left out of a `kestrel recover`. Take out the files that were put back. Or, if the \
+         other replicas settle transfers, rename the whole directory"
+    ))
+}
+
 /// One version of one kind of file.
 pub(crate) struct Format {
     pub(crate) kind: [u8; 8],

@@ -21,6 +21,7 @@ mod operation;
 mod outcome;
 mod receipt;
 mod record;
+mod timeline;
 mod version;
 
 pub use account::*;
@@ -38,4 +39,5 @@ pub use operation::*;
 pub use outcome::*;
 pub use receipt::*;
 pub use record::*;
+pub use timeline::*;
 pub use version::*;

@@ -5,10 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Block, BlockId, Certificate, ClusterId, Header, Height, Incarnation, REPLICAS_MAX, ReplicaId,
-    Term,
-};
+use crate::{Block, BlockId, Certificate, Header, REPLICAS_MAX, ReplicaId, Term, Timeline};
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,44 +45,6 @@ impl Index<ReplicaId> for Generations {
 impl IndexMut<ReplicaId> for Generations {
     fn index_mut(&mut self, replica: ReplicaId) -> &mut BlockId {
         &mut self.0[replica.index()]
-    }
-}
-
-/// One branch of a cluster's history, as in PostgreSQL. A cluster leaves its first, the default,
-/// only when the operator makes it go on without a majority of its disks. Those may hold other
-/// final blocks at the same heights, so replicas of different timelines ignore each other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timeline {
-    /// Blocks of earlier terms are inherited. No disk that began the timeline knew of this term.
-    pub first_term: Term,
-    /// Random, because two sets of disks may each branch off at the same term.
-    pub id: u64,
-    /// The id of the timeline in which the last inherited block was made.
-    pub parent: u64,
-    /// No inherited block is higher: no disk that began the timeline went further.
-    pub inherited_max: Height,
-}
-
-impl Timeline {
-    /// Whether this block can only be from a disk that was left out.
-    pub fn excludes(&self, block: BlockId) -> bool {
-        block.term < self.first_term && block.height > self.inherited_max
-    }
-}
-
-/// The operator's order to go on in a timeline, without whatever these disks lack.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct RecoveryOrder {
-    /// The timeline.
-    pub timeline: Timeline,
-    /// By replica, the lives whose disks the operator was shown. A later one may have another disk.
-    pub incarnations: Vec<Incarnation>,
-}
-
-impl RecoveryOrder {
-    /// What the holder of a replica's key signs in order to give it this order.
-    pub fn message(&self, cluster: ClusterId) -> Vec<u8> {
-        [&b"kestrel recover v1"[..], &crate::codec::encode(&(cluster, self))].concat()
     }
 }
 

@@ -2,29 +2,34 @@
 //!
 //! The new cluster has its own id, authority and signing keys, so no replica of the old one can
 //! join it or vote in it. Members' keys and used numbers are part of the state and carry over, and
-//! so does the history: a retry of an old request still gets its first outcome.
+//! so does the history: a retry of an old request still gets its first outcome. The operator gets a
+//! new key.
 //!
 //! The new keys sign that history again, so the new profile alone proves whatever was kept. Trusting
 //! the old keys instead would prove what was lost too, and anything at all if they have leaked.
 
 use std::{
-    fs,
+    fs, iter,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
-use kestrel_server::restored_history_dir;
+use kestrel_server::{list_restored_history, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
-use kestrel_types::{Certificate, ClusterId, Digest, FinalBlock, ReplicaId, SigningKey, quorum};
+use kestrel_types::{
+    Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Digest, Effect, FinalBlock,
+    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
+    Request, RulesSet, Seq, SigningKey, Ticket, codec, quorum,
+};
 use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
-    init::{Sites, ensure_empty, found, signing_keys},
-    layout::Layout,
+    init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
+    layout::{Layout, create_private_dir},
     member::session::Cluster,
     output::show,
 };
@@ -51,29 +56,37 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (cluster, keys) = (ClusterId(Digest(rand::random())), signing_keys(&sites));
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
-    let mut ledger = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
+    let (mut ledger, operator) = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
         // Nothing unproven is left where it could be mistaken for a replica's disk.
         let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
     })?;
+    list_restored_history(&first)?;
+    create_private_dir(&layout.keys())?;
+    write_secret(&layout.key(MemberId::OPERATOR), &(operator.reveal() + "\n"))?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
     let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
-    let (height, dir) = (backup.manifest.end.header.height, layout.0.display());
+    let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
+    let dir = layout.0.display();
     let summary = json!({
         "cluster": cluster.to_string(),
         "profile": layout.profile(),
         "replicas": Vec::from_iter(layout.configs()),
+        "first_height": first,
         "restored_height": height,
     });
     let text = format!(
-        "Founded cluster {cluster:.12} on the ledger as it stood at height {height}. Whatever was \
-         settled after that is not in it.\n\n  \
+        "Founded cluster {cluster:.12} on the ledger as it stood at height {height}, with its \
+         history from height {first}. Whatever was settled after that is not in it.\n\n  \
          {dir}/replica-N/     copy each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
-         {dir}/cluster.toml   give it to every member; their keys and the operator's still hold\n  \
+         {dir}/cluster.toml   give it to every member, last of all; their keys still hold\n  \
+         {dir}/keys/operator* keep it safe: the operator's earlier keys are revoked\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Make sure that the old cluster is stopped. Then, once every new replica has started, run \
-         `kestrel bootstrap --dir {dir}`."
+         `kestrel bootstrap --dir {dir}`. Before any member gets the new profile, do again all that \
+         the operator did after the backup. Until then a key that was revoked since works again, a \
+         suspended member can pay, and so can a frozen account or a retired client."
     );
     show(json, &summary, text)
 }
@@ -84,7 +97,7 @@ fn refound(
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
-) -> Result<Ledger> {
+) -> Result<(Ledger, MemberKey)> {
     let mut history = History::open(disk.clone(), HistoryOptions::default())?;
     history.give_up_through(backup.manifest.first.previous())?;
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
@@ -92,10 +105,46 @@ fn refound(
         certificates.for_each(|certificate| endorse(certificate, cluster, keys));
         blocks.iter().try_for_each(|block| history.append(block))
     })?;
-    let ledger = verified.ledger.refound(cluster);
+    let mut ledger = verified.ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
+    let (block, operator) = replace_operator_keys(&mut ledger)?;
+    history.append(&block)?;
     history.sync()?;
-    Ok(ledger)
+    Ok((ledger, operator))
+}
+
+/// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
+/// those may have been thrown away, or revoked because it had leaked.
+fn replace_operator_keys(ledger: &mut Ledger) -> Result<(FinalBlock, MemberKey)> {
+    let member = MemberId::OPERATOR;
+    let keys = ledger.final_state().member(member).context("the ledger has no operator")?.keys;
+    let old = Vec::from_iter(keys.iter().filter(|it| !it.revoked).map(|it| it.id));
+    let mut ids = (FIRST_KEY.0..).map(KeyId);
+    let id = ids.find(|id| keys.iter().all(|it| it.id != *id)).expect("not every id is taken");
+    let new = MemberKey { identity: Identity { member, key: id }, secret: rand::random() };
+
+    let clients = iter::repeat_with(|| ClientId { member, number: rand::random() });
+    let client = clients.take(1 << 20).find(|it| !ledger.final_state().is_retired(*it));
+    let client = client.context("all of the operator's clients are retired")?;
+    let add = (old[0], Admin::AddKey { member, key: id, hash: new.hash() });
+    let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
+    let batches = iter::once(add).chain(revoke).zip(1..).map(|((key, admin), seq)| {
+        let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
+        Batch { client, key, requests: vec![request] }
+    });
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+    let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
+
+    let parent = *ledger.final_header();
+    let block = Block {
+        id: BlockId { height: parent.height.next(), ..parent.id() },
+        bytes: Block::pack(parent.time, &rand::random(), &[parcel]),
+    };
+    let executed = ledger.try_execute(&[block], RulesSet::KNOWN)?.remove(0);
+    let refusal = executed.effects.iter().find(|it| **it != Effect::Recorded(Outcome::Settled));
+    ensure!(refusal.is_none(), "the ledger refuses to replace the operator's keys: {refusal:?}");
+    ledger.finalize(executed.header.height);
+    Ok((FinalBlock { executed, certificate: None }, new))
 }
 
 /// Replaces the old cluster's signatures with those of a majority of the new one.

@@ -71,18 +71,18 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         copy_snapshot(client, &disk, &genesis).await?;
         snapshots.insert(0, founded);
     }
-    Manifest { snapshots, first, end }.write(&disk)?;
-
-    let verified = Backup::open(&[&args.out], keys()?).and_then(|mut backup| {
-        earlier.map(|end| backup.follow(end)).transpose()?;
-        Ok(backup.verify(backup.newest_snapshot(), |_| Ok(()))?.ledger.final_header().height)
-    });
-    // Without its manifest it counts as unfinished, and nothing is built upon it.
-    let height =
-        verified.or_else(|error| Manifest::remove(&disk).map_err(Into::into).and(Err(error)))?;
+    let (height, manifest) = (end.header.height, Manifest { snapshots, first, end });
+    let mut backup = Backup::unfinished(disk.clone(), manifest.clone(), keys()?)?;
+    earlier.map(|end| backup.follow(end)).transpose()?;
+    backup.verify(backup.newest_snapshot(), |_| Ok(()))?;
+    if !json {
+        println!("The copy is verified.");
+    }
+    // Until it has its manifest it counts as unfinished, and nothing is built upon it.
+    manifest.write(&disk)?;
     let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest });
     let text = format!(
-        "Backed up and verified the ledger at height {height}, with its history from height \
+        "Backed up the ledger at height {height}, with its history from height \
          {first}, in {}.\nIt shows every member's accounts: guard it as you do a replica's disk.",
         args.out.display()
     );

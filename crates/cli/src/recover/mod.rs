@@ -52,13 +52,13 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let disks = replicas.inspect().await?;
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
-    let plan = Plan::of(&disks).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
+    let plan = Plan::of(&disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let text = match plan {
         Plan::Nothing => "A majority of the disks are sound, so there is nothing to recover. If \
                           transfers do not settle, `kestrel status` says why."
             .into(),
-        Plan::Branch { best, first_term, parent } => {
+        Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
             summary["continue_from"] = height.0.into();
             let Some(confirmed) = args.continue_from else {
@@ -70,8 +70,6 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 "these disks are final up to height {height}, and not {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
-            let inherited_max = disks.iter().map(Disk::height).max().unwrap_or_default();
-            let timeline = Timeline { first_term, id: rand::random(), parent, inherited_max };
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
             aftermath(height)
@@ -132,16 +130,16 @@ fn aftermath(height: Height) -> String {
 }
 
 fn table(disks: &[Disk]) -> String {
-    let heading = "replica  disk       timeline      term    log ends   disk ends       final  history lacks  final at";
+    let heading = "replica  disk                 timeline                term    log ends   disk ends       final  history lacks  final at";
     let row = |disk: &Disk| {
         let Disk { replica, log_end, final_height, history_missing_blocks, .. } = disk;
         format!(
-            "\n{replica:>7}  {:<9}{:>10}{:>10}{:>12}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
+            "\n{replica:>7}  {:<9}{:>20}{:>20}{:>12}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
             condition(disk),
             disk.timeline.first_term,
             log_end.term,
             log_end.height,
-            disk.stranded.unwrap_or(*log_end).height,
+            disk.last_block().height,
             time(disk.final_time)
         )
     };
@@ -209,7 +207,7 @@ impl Replicas {
     /// Repeats the order to go on in a timeline, until the cluster serves there.
     async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<()> {
         let incarnations = disks.iter().map(|disk| disk.incarnation).collect();
-        let order = RecoveryOrder { timeline, incarnations };
+        let order = RecoveryOrder { timeline: timeline.clone(), incarnations };
         loop {
             let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, &order))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
@@ -218,11 +216,14 @@ impl Replicas {
                 return Ok(());
             }
             // A replica that has started again may be on another disk than the one that was shown. One
-            // whose log has grown since then refuses the order.
+            // whose log has grown since then, or that another run has moved further, refuses the order.
             let mut lives = answers.iter().zip(&order.incarnations);
             let is_void = lives.any(|(now, then)| {
-                now.as_ref()
-                    .is_ok_and(|it| it.incarnation != *then || timeline.excludes(it.log_end))
+                now.as_ref().is_ok_and(|it| {
+                    it.incarnation != *then
+                        || !timeline.admits(it.last_block())
+                        || it.timeline.first_term > timeline.first_term
+                })
             });
             if is_void || Instant::now() >= deadline {
                 bail!(
@@ -240,7 +241,7 @@ impl Replicas {
         let signature = self.keys[id.index()].sign(&order.message(self.profile.cluster));
         let request = pb::RecoverRequest {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
-            timeline: Some(order.timeline.into()),
+            timeline: Some(order.timeline.clone().into()),
             signature: signature.to_bytes().into(),
         };
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);

@@ -1,12 +1,8 @@
 //! What `kestrel recover` should do about the disks that it finds.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_server::name_replicas;
 use kestrel_types::{BlockId, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum};
-
-/// A timeline's first term is a multiple of this. The lost disks may have gone on for some terms, and
-/// no block of theirs must have the id of one that is made from now on.
-const TERMS_APART: u64 = 1_000_000;
 
 /// One replica's account of its disk.
 #[derive(Clone, Debug, Default)]
@@ -32,21 +28,9 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// The highest block anywhere on it.
-    pub(super) fn height(&self) -> Height {
-        self.log_end.height.max(self.stranded.unwrap_or_default().height)
-    }
-
-    /// The id of the timeline in which its last block was made.
-    fn written_in(&self) -> u64 {
-        let Timeline { first_term, id, parent, .. } = self.timeline;
-        if self.log_end.term >= first_term { id } else { parent }
-    }
-
-    /// Whether the two are sure to hold the same final blocks, as far as both reach.
-    fn agrees_with(&self, other: &Self) -> bool {
-        let [own, theirs] = [self, other].map(|disk| [disk.timeline.id, disk.written_in()]);
-        self.is_blank || other.is_blank || own.iter().any(|id| theirs.contains(id))
+    /// The last block anywhere on it.
+    pub(super) fn last_block(&self) -> BlockId {
+        self.stranded.unwrap_or(self.log_end)
     }
 }
 
@@ -55,11 +39,11 @@ pub(super) enum Plan {
     /// A majority can go on by itself.
     Nothing,
     /// All enter a new timeline, which goes on from the log of `best`.
-    Branch { best: ReplicaId, first_term: Term, parent: u64 },
+    Branch { best: ReplicaId, timeline: Timeline },
 }
 
 impl Plan {
-    pub(super) fn of(disks: &[Disk]) -> Result<Self> {
+    pub(super) fn of(disks: &[Disk], random: u64) -> Result<Self> {
         ensure!(
             !disks.iter().all(|disk| disk.is_blank),
             "every disk is empty, so there is nothing to go on from. If the cluster is new, run \
@@ -71,32 +55,45 @@ impl Plan {
         };
         let is_majority = |test: &dyn Fn(&Disk) -> bool| those(test).len() >= quorum(disks.len());
         let is_sound = |disk: &Disk| !disk.is_lost && disk.disputed.is_none();
-        let serves = |timeline| is_majority(&|it| it.timeline == timeline && it.is_serving);
-        let strays = match disks.iter().map(|disk| disk.timeline).find(|it| serves(*it)) {
-            Some(serving) => those(&|it| it.timeline != serving && !it.is_blank),
-            None => those(&|it| {
-                let is_later = |other: &Disk| other.timeline.first_term >= it.timeline.first_term;
-                disks.iter().any(|other| is_later(other) && !other.agrees_with(it))
-            }),
+        let best = disks.iter().max_by_key(|disk| (disk.log_end, !disk.is_lost));
+        let best = best.expect("a cluster has a replica");
+        let term_max = disks.iter().map(|disk| disk.term_max).max().unwrap_or_default();
+        let branch = |disk: &Disk| {
+            let timeline = disk.timeline.branch(disk.last_block(), term_max, random);
+            timeline.context("this cluster has used up its timelines: restore a backup of it")
+        };
+
+        let serves =
+            |timeline: &Timeline| is_majority(&|it| it.timeline == *timeline && it.is_serving);
+        let strays = match disks.iter().map(|disk| &disk.timeline).find(|it| serves(it)) {
+            Some(serving) => those(&|it| it.timeline != *serving && !it.is_blank),
+            None => {
+                let furthest = disks.iter().max_by_key(|disk| disk.last_block()).unwrap_or(best);
+                let (onward, made_in) = (branch(furthest)?, furthest.last_block().term.timeline());
+                // A disk that missed a whole timeline would count as kept, and hide what is lost.
+                let fits = |it: &Disk| {
+                    it.timeline.descends_from(made_in) && onward.admits(it.last_block())
+                };
+                those(&|it| !it.is_blank && !fits(it))
+            }
         };
         if !strays.is_empty() {
             bail!(
                 "an earlier `kestrel recover` has parted the disks that are now at {} from the \
                  others. The two may hold different transfers at the same heights, and cannot be \
-                 merged. Stop those replicas, rename their data directories, and start them again: \
-                 they are then rebuilt from the others. Keep those directories",
+                 merged. Check by the times below that the others hold the ledger that you want. \
+                 Then stop those replicas, rename their data directories, and start them again: \
+                 they are rebuilt from the others. Keep those directories",
                 name_replicas(&strays)
             );
         }
-        let timeline = disks.iter().find(|disk| !disk.is_blank).map(|disk| disk.timeline);
-        if disks.iter().all(|it| it.is_blank || Some(it.timeline) == timeline)
+        let timeline = disks.iter().find(|disk| !disk.is_blank).map(|disk| &disk.timeline);
+        if disks.iter().all(|it| it.is_blank || Some(&it.timeline) == timeline)
             && is_majority(&is_sound)
         {
             return Ok(Self::Nothing);
         }
 
-        let best = disks.iter().max_by_key(|disk| (disk.log_end, !disk.is_lost));
-        let best = best.expect("a cluster has a replica");
         let stranded = those(&|it| it.stranded > Some(best.log_end));
         ensure!(
             stranded.is_empty(),
@@ -107,36 +104,47 @@ impl Plan {
              does not reach either are in the files `cut-log-*`: moving those away gives up no others",
             name_replicas(&stranded)
         );
-        let term_max = disks.iter().map(|disk| disk.term_max).max().unwrap_or_default();
-        let first_term = Term((term_max.0 + TERMS_APART / 2).next_multiple_of(TERMS_APART));
-        Ok(Self::Branch { best: best.replica, first_term, parent: best.written_in() })
+        Ok(Self::Branch { best: best.replica, timeline: branch(best)? })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_types::TIMELINE_TERMS;
+
     use super::*;
 
-    const SECOND: Timeline =
-        Timeline { first_term: Term(7), id: 1, parent: 0, inherited_max: Height(0) };
-    const THIRD: Timeline =
-        Timeline { first_term: Term(9), id: 2, parent: 1, inherited_max: Height(0) };
+    /// Terms 7 and 8 stand for those of the second timeline.
+    fn block(term: u64) -> BlockId {
+        let height = Height(100 - term);
+        BlockId { term: Term(if term < 7 { term } else { TIMELINE_TERMS + term }), height }
+    }
+
+    fn timeline(word: &str) -> Timeline {
+        let second = Timeline::default().branch(block(5), Term(5), 0).unwrap();
+        match word {
+            _ if word.contains('t') => second,
+            _ if word.contains('u') => second.branch(block(8), Term(0), 0).unwrap(),
+            _ if word.contains('v') => Timeline::default().branch(block(5), Term(5), 9).unwrap(),
+            _ => Timeline::default(),
+        }
+    }
 
     /// A word for each disk: the term in which its log ends, and then `w` if it is known to have gone
     /// back, `s` if it also holds a block of term 6 that it cannot reach, `d` if it is in a dispute,
-    /// `!` if it serves, and `t` or `u` if it is in the second or third timeline. A dash is empty.
+    /// `!` if it serves, and `t` or `u` if it is in the second or third timeline, or `v` if in another
+    /// child of the first. A dash is empty.
     fn plan(sketch: &str) -> Result<Plan> {
         let disk = |(id, word): (u8, &str)| {
-            let term = Term(word[..1].parse().unwrap_or(0));
-            let later = [('t', SECOND), ('u', THIRD)].into_iter().find(|it| word.contains(it.0));
+            let (log_end, timeline) = (block(word[..1].parse().unwrap_or(0)), timeline(word));
             Disk {
                 replica: ReplicaId(id),
                 is_serving: word.contains('!'),
                 is_lost: word.contains(['w', 's', '-']),
                 is_blank: word == "-",
-                timeline: later.unwrap_or_default().1,
-                term_max: term,
-                log_end: BlockId { term, height: Height(100 - term.0) },
+                term_max: log_end.term.max(timeline.first_term),
+                timeline,
+                log_end,
                 stranded: word
                     .contains('s')
                     .then_some(BlockId { term: Term(6), height: Height(1) }),
@@ -144,30 +152,35 @@ mod tests {
                 ..Disk::default()
             }
         };
-        Plan::of(&Vec::from_iter((0..).zip(sketch.split(' ')).map(disk)))
+        Plan::of(&Vec::from_iter((0..).zip(sketch.split(' ')).map(disk)), 0)
     }
 
     #[test]
     fn each_set_of_disks_has_its_plan() {
-        let first_term = Term(TERMS_APART);
-        let branch = |best, parent| Plan::Branch { best: ReplicaId(best), first_term, parent };
+        let branch = |best, parent| Some((ReplicaId(best), parent));
         for (sketch, expected) in [
-            ("5 5 5 - -", Plan::Nothing),
-            ("5 5 5 0s 0s", Plan::Nothing),
-            ("5 5 5 5d 5d", Plan::Nothing),
+            ("5 5 5 - -", None),
+            ("5 5 5 0s 0s", None),
+            ("5 5 5 5d 5d", None),
             ("5 4 4d 4d 4d", branch(0, 0)),
             ("4 5 - - -", branch(1, 0)),
             ("4 4 5w 3w -", branch(2, 0)),
             ("6 0s - - -", branch(0, 0)),
             ("5t 4t 4w - -", branch(0, 0)),
             ("5t 5t 5t 5t 4w", branch(3, 0)),
-            ("5t 5t 5t 5t 4t", Plan::Nothing),
+            ("5t 5t 5t 5t 4t", None),
             ("4t 5 4 4 -", branch(1, 0)),
-            ("8t 8t 8t - -", Plan::Nothing),
+            ("8t 8t 8t - -", None),
             ("5t 8t - - -", branch(1, 1)),
             ("8u 7t - - -", branch(0, 1)),
         ] {
-            assert_eq!(plan(sketch).unwrap(), expected, "{sketch}");
+            let found = match plan(sketch).unwrap() {
+                Plan::Nothing => None,
+                Plan::Branch { best, timeline } => {
+                    Some((best, timeline.branch_points.last().unwrap().term.0 / TIMELINE_TERMS))
+                }
+            };
+            assert_eq!(found, expected, "{sketch}");
         }
     }
 
@@ -179,6 +192,7 @@ mod tests {
             ("8t 5 5 5 5", "now at replicas 1, 2, 3 and 4 from"),
             ("8u 5 5 - -", "now at replicas 1 and 2 from"),
             ("5t 5! 5! 5! -", "now at replica 0 from"),
+            ("8t 5v - - -", "now at replica 1 from"),
             ("5 0s - - -", "the disks of replica 1 hold blocks"),
         ] {
             assert!(plan(sketch).unwrap_err().to_string().contains(words), "{sketch}");

@@ -1,15 +1,11 @@
 //! Files of a disk that was left out of `kestrel recover` are put back on one replica. The guide says
 //! that a replica which finds them exits with 78.
 
-use ed25519_dalek::Signer;
 use futures_util::future::join_all;
-use kestrel_api::pb::{RecoverRequest, RecoverResponse};
-use kestrel_client::recover_replica;
-use kestrel_server::Config;
 use kestrel_types::{Incarnation, RecoveryOrder, Seq};
 
 use super::{
-    lost_majority::{lose_disks, recover_as_advised},
+    lost_majority::{give_order, lose_disks, recover_as_advised},
     lost_majority_mishaps::{outgrow_the_log, pay_singly, received_if_served},
     *,
 };
@@ -41,28 +37,17 @@ async fn recovered(replicas: usize) -> Result<(Cluster, i64)> {
     Ok((cluster, paid))
 }
 
-async fn order(cluster: &Cluster, order: RecoveryOrder) -> Result<RecoverResponse> {
-    let settings = cluster.replica_dir(FIRST).join("replica.toml");
-    let key = Config::load(&settings, &[])?.read_signing_key()?;
-    let request = RecoverRequest {
-        incarnations: order.incarnations.iter().map(|it| it.0).collect(),
-        timeline: Some(order.timeline.into()),
-        signature: key.sign(&order.message(cluster.profile().cluster)).to_bytes().into(),
-    };
-    Ok(recover_replica(cluster.profile(), None, FIRST, request).await?)
-}
-
 /// Leaves the first replica as one that was stopped while it was being rebuilt: it has entered the
 /// cluster's timeline, and has no block of it yet. An order stands in for a peer's heartbeat.
 async fn stop_during_a_rebuild(cluster: &Cluster) -> Result<()> {
-    let inspect = || order(cluster, RecoveryOrder::default());
+    let inspect = || give_order(cluster, (FIRST, FIRST), RecoveryOrder::default());
     let timeline = inspect().await?.timeline.unwrap_or_default().into();
     cluster.wipe(FIRST)?;
     cluster.network().partition(&[FIRST]);
     cluster.start(FIRST)?;
     cluster.status_until(FIRST, |_| true).await?;
     let incarnations = vec![Incarnation(inspect().await?.incarnation); cluster.ids().count()];
-    order(cluster, RecoveryOrder { timeline, incarnations }).await?;
+    give_order(cluster, (FIRST, FIRST), RecoveryOrder { timeline, incarnations }).await?;
     sleep(Duration::from_secs(1)).await;
     cluster.terminate(FIRST).await?;
     cluster.network().heal();

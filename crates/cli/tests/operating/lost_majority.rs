@@ -1,10 +1,10 @@
 //! `kestrel recover`, run as advised and then in every wrong way.
 
 use ed25519_dalek::Signer;
-use kestrel_api::pb::RecoverRequest;
+use kestrel_api::pb::{RecoverRequest, RecoverResponse};
 use kestrel_client::recover_replica;
 use kestrel_server::Config;
-use kestrel_types::{Incarnation, RecoveryOrder, Seq, Term, Timeline};
+use kestrel_types::{BlockId, Height, Incarnation, RecoveryOrder, Seq, Term, Timeline};
 
 use super::*;
 
@@ -61,31 +61,45 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Gives one replica an order, with a signature by `signer`.
+pub(super) async fn give_order(
+    cluster: &Cluster,
+    (id, signer): (ReplicaId, ReplicaId),
+    order: RecoveryOrder,
+) -> Result<RecoverResponse> {
+    let settings = cluster.replica_dir(signer).join("replica.toml");
+    let key = Config::load(&settings, &[])?.read_signing_key()?;
+    let request = RecoverRequest {
+        signature: key.sign(&order.message(cluster.profile().cluster)).to_bytes().into(),
+        incarnations: order.incarnations.iter().map(|it| it.0).collect(),
+        timeline: Some(order.timeline.into()),
+    };
+    Ok(recover_replica(cluster.profile(), None, id, request).await?)
+}
+
 /// What a run does before it is interrupted: it moves one replica, with a signature by `signer`.
 pub(super) async fn begin_to_recover(
     cluster: &Cluster,
     id: ReplicaId,
     signer: ReplicaId,
 ) -> Result<()> {
-    let settings = cluster.replica_dir(signer).join("replica.toml");
-    let key = Config::load(&settings, &[])?.read_signing_key()?;
-    let mut inherited_max = kestrel_types::Height(0);
+    let mut end = BlockId::default();
     for id in cluster.running() {
-        let status = cluster.status_until(id, |_| true).await?.replica;
-        inherited_max = inherited_max.max(status.ordered);
+        cluster.status_until(id, |_| true).await?;
+        let disk = give_order(cluster, (id, id), RecoveryOrder::default()).await?;
+        let height = Height(disk.status.unwrap_or_default().ordered);
+        end = end.max(BlockId { term: Term(disk.ordered_term), height });
     }
-    let timeline = Timeline { first_term: Term(1000), id: 7, parent: 0, inherited_max };
-    let (profile, mut incarnation) = (cluster.profile(), 0);
+    let timeline = Timeline::default().branch(end, end.term, 7).expect("terms are left");
+    let mut incarnation = Incarnation(0);
     loop {
-        let order = RecoveryOrder { timeline, incarnations: vec![Incarnation(incarnation); 3] };
-        let signature = key.sign(&order.message(profile.cluster)).to_bytes().into();
-        let (incarnations, timeline) = (vec![incarnation; 3], Some(timeline.into()));
-        let request = RecoverRequest { incarnations, timeline, signature };
-        let response = recover_replica(profile, None, id, request).await?;
-        if response.timeline == timeline {
+        let order =
+            RecoveryOrder { timeline: timeline.clone(), incarnations: vec![incarnation; 3] };
+        let response = give_order(cluster, (id, signer), order).await?;
+        if response.timeline == Some(timeline.clone().into()) {
             return Ok(());
         }
-        incarnation = response.incarnation;
+        incarnation = Incarnation(response.incarnation);
     }
 }
 

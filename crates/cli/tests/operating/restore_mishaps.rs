@@ -45,7 +45,7 @@ async fn a_member_that_was_suspended_after_the_backup_cannot_pay_after_the_resto
     Ok(())
 }
 
-/// The guide says to keep the operator's key, and nowhere to keep one that has been revoked.
+/// The operator no longer has the only key that the backup knows, and somebody else may.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out() -> Result<()> {
     let old = Cluster::launch(small()).await?;
@@ -53,16 +53,15 @@ async fn an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out()
     run(&old, "member keys add 0 --out new.key")?;
     run(&old, "member keys revoke 0 1 --key new.key")?;
     sh(&old.dir(), "mv keys/operator.key revoked.key; mv new.key keys/operator.key")?;
-    let guides = document("docs/backup.md")? + &document("docs/operating.md")?;
-    let says_to_keep_it = |line: &str| {
-        let line = line.to_lowercase();
-        ["operator", "revoked", "keep", "backup"].iter().all(|word| line.contains(word))
-    };
-    let key = if guides.lines().any(says_to_keep_it) { "revoked.key" } else { "keys/operator.key" };
 
     let new = restore(&old, &["backup"]).await?;
-    let key = old.dir().join(key);
-    run(&new, &format!("member keys add 0 --out next.key --key {}", key.display())).map(drop)
+    let add_key = |key: &Path| {
+        run(&new, &format!("member keys add 0 --out next.key --key {}", key.display()))
+    };
+    let refusal = add_key(&old.dir().join("revoked.key")).expect_err("a revoked key works again");
+    assert!(refusal.to_string().contains("key"), "{refusal}");
+    sh(&new.dir(), "rm -f next.key")?;
+    add_key(&new.dir().join("keys/operator.key")).map(drop)
 }
 
 /// The backups are named by a pattern, and the whole one is not the oldest.

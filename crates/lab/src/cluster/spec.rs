@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, ensure};
 use kestrel_wan::{Conditions, Delays, Packets};
 
-use super::{Addresses, copy_dir, kestrel_binary};
+use super::{Addresses, kestrel_binary};
 use crate::model::Opening;
 
 /// The options of `kestrel init` that put members' limits beyond any load.
@@ -111,7 +111,14 @@ pub(super) fn run_init(
     command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);
     let output = command.arg("--dir").arg(dir).output()?;
     ensure!(output.status.success(), "kestrel: {}", String::from_utf8_lossy(&output.stderr));
-    old_keys.map_or(Ok(()), |keys| copy_dir(&keys, &dir.join("keys")))?;
+    // The members keep their keys, and the operator has a new one.
+    for entry in old_keys.map(fs::read_dir).transpose()?.into_iter().flatten() {
+        let old = entry?;
+        let new = dir.join("keys").join(old.file_name());
+        if !new.exists() {
+            fs::copy(old.path(), new)?;
+        }
+    }
     // Left in place, gigabytes of it could be written back in the middle of a measurement.
     let _ = fs::remove_file(written);
     Ok(())

@@ -1,8 +1,8 @@
 //! Fetching a snapshot from several peers at once.
 //!
-//! No peer is believed: the certificate proves the header, the header the manifest, and the
-//! manifest each chunk. Nor is the disk: a crash leaves a draft, and if the next life is offered
-//! the same snapshot, it checks the draft's chunks again and asks only for the rest.
+//! No peer is believed: the timeline admits the certificate, that proves the header, the header the
+//! manifest, and the manifest each chunk. Nor is the disk: a crash leaves a draft, and if the next life
+//! is offered the same snapshot, it checks the draft's chunks again and asks only for the rest.
 
 use std::{collections::BTreeSet, io, mem, sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Draft, Summary},
 };
-use kestrel_types::{Finality, Height, ReplicaId, RulesSet, Verifier};
+use kestrel_types::{Finality, Height, ReplicaId, RulesSet, Timeline, Verifier};
 
 use super::{
     SnapshotOptions,
@@ -33,6 +33,7 @@ const RECOVERED_AT_ONCE: usize = 16;
 /// One attempt, from the replica's request to its answer.
 pub(super) struct Fetch<D: Disk> {
     above: Height,
+    timeline: Timeline,
     options: SnapshotOptions,
     verifier: Arc<dyn Verifier>,
     supported_rules: RulesSet,
@@ -68,7 +69,7 @@ pub(super) struct Fetched<D: Disk> {
 impl<D: Disk> Fetch<D> {
     pub(super) fn new(
         now: Duration,
-        above: Height,
+        (above, timeline): (Height, Timeline),
         options: SnapshotOptions,
         verifier: Arc<dyn Verifier>,
         supported_rules: RulesSet,
@@ -76,6 +77,7 @@ impl<D: Disk> Fetch<D> {
     ) -> Self {
         Self {
             above,
+            timeline,
             options,
             verifier,
             supported_rules,
@@ -216,7 +218,10 @@ impl<D: Disk> Fetch<D> {
                 return Ok(());
             }
         }
-        let proven = summary.anchor.finality().filter(|it| it.verify(&*self.verifier).is_ok());
+        let proven = summary
+            .anchor
+            .finality()
+            .filter(|it| self.timeline.admits_final(it) && it.verify(&*self.verifier).is_ok());
         proven.map_or(Ok(()), |proven| proven.header.require_rules(self.supported_rules))?;
         let Some((finality, manifest)) = proven.cloned().zip(manifest_of(summary)) else {
             self.shun(peer);

@@ -218,11 +218,11 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         for job in jobs {
             match job {
                 SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
-                SnapshotWork::Job(SnapshotJob::Fetch(above)) => {
+                SnapshotWork::Job(SnapshotJob::Fetch(above, timeline)) => {
                     let (verifier, ledger) = (self.verifier.clone(), self.ledger);
                     let fetch = Fetch::new(
                         now,
-                        above,
+                        (above, timeline),
                         self.options,
                         verifier,
                         self.supported_rules,

@@ -1,5 +1,10 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
 use kestrel_node::Fatal;
-use kestrel_replica::{Command, Divergence, Event, Halt};
+use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
 use kestrel_store::{Disk, File, History, snapshot};
 use kestrel_types::{Provenance::*, *};
 
@@ -221,14 +226,86 @@ fn a_snapshot_that_was_missing_can_be_put_back_until_a_block_is_written() {
 #[test]
 fn a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block() {
     let (host, left_out) = (Host::settled(0, 7), Host::settled(0, 27));
-    let (first_term, inherited_max) = (Term(1000), Height(7));
-    let timeline = kestrel_types::Timeline { first_term, id: 1, parent: 0, inherited_max };
-    host.boot().write([Record::Timeline(timeline)]).unwrap();
+    let timeline = host.branch_at(7);
     assert_eq!(host.boot().status().timeline, timeline);
     for name in left_out.files("snapshot-") {
         host.disk.replace(&name, &left_out.disk.read(&name).unwrap().unwrap()).unwrap();
     }
     assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
+}
+
+/// Blocks reach the history, and a snapshot the disk, before the log has written any of them.
+#[test]
+fn a_disk_whose_log_lags_behind_all_that_it_has_copied_in_a_recovery_starts_again() {
+    let best = Host::settled(0, 27);
+    for copied in [&["history-"][..], &["snapshot-"], &["history-", "snapshot-"]] {
+        for own_blocks in [0, 7] {
+            let host = Host::settled(0, own_blocks);
+            let timeline = host.branch_at(27);
+            copied.iter().for_each(|prefix| put_back(&host, &best, prefix));
+            for _ in 0..2 {
+                assert_eq!(host.boot().status().timeline, timeline, "{copied:?} {own_blocks}");
+            }
+        }
+    }
+}
+
+fn put_back(host: &Host, from: &Host, prefix: &str) {
+    host.files(prefix).iter().for_each(|name| host.disk.remove(name).unwrap());
+    for name in from.files(prefix) {
+        host.disk.replace(&name, &from.disk.read(&name).unwrap().unwrap()).unwrap();
+    }
+}
+
+/// A host that has gone on from the chain at height 6, in a timeline of its own, up to this height.
+fn gone_on(random: u64, height: u64) -> Host {
+    let mut host = Host::new(0);
+    (host.options.history.segment_blocks_max, host.options.history.skip_fanout) = (4, 2);
+    let timeline = Timeline::default().branch(header(6).id(), Term(2), random).unwrap();
+    let inherited = (1..=6).map(|height| block(2, height));
+    let own = (7..=height).map(|height| block(timeline.first_term.0, height));
+    let executed = genesis().execute(&Vec::from_iter(inherited.chain(own)));
+    let certified = |executed: Arc<Executed>| FinalBlock {
+        certificate: Some(certify(&executed.header)),
+        executed,
+    };
+    let mut rig = host.trusted();
+    rig.write([Record::Timeline(timeline)]).unwrap();
+    rig.settle_blocks(&Vec::from_iter(executed.into_iter().map(certified))).unwrap();
+    let tick = Tick { now: rig.now, peers: Vec::new() };
+    (0..100).for_each(|_| rig.command(Command::Archive(ArchiveJob::Tick(tick.clone()))).unwrap());
+    host
+}
+
+/// The other timeline's terms are lower or higher, and its blocks go less far or further.
+#[test]
+fn no_file_of_another_timeline_is_used_or_changed() {
+    for (random, height) in [(1, 22), (1, 42), (9, 22), (9, 42)] {
+        let (own, other) = (gone_on(5, 32), gone_on(random, height));
+        let inherited = ["history-0000000000.", "history-floor", "history-manifest"];
+        let mut names = [other.files("history-"), other.files("snapshot-")].concat();
+        names.retain(|name| !inherited.iter().any(|it| name.starts_with(it)));
+        let stems = BTreeSet::from_iter(names.iter().map(|it| it.split('.').next().unwrap()));
+        for stem in stems {
+            let (host, mut put) = (own.fork(), BTreeMap::new());
+            for name in other.files(stem) {
+                let bytes = other.disk.read(&name).unwrap();
+                host.disk.replace(&name, bytes.as_ref().unwrap()).unwrap();
+                put.insert(name, bytes);
+            }
+            match host.try_boot() {
+                Err(Fatal::Unusable(why)) => assert!(why.contains("another timeline"), "{why}"),
+                Err(other) => panic!("{other}"),
+                // A snapshot that is older than the two that it keeps is never opened.
+                Ok(rig) => {
+                    assert!(stem.starts_with("snapshot-"), "{stem} is taken");
+                    assert_eq!(rig.status().final_header, own.fork().boot().status().final_header);
+                    continue;
+                }
+            }
+            assert!(put.iter().all(|(name, bytes)| host.disk.read(name).unwrap() == *bytes));
+        }
+    }
 }
 
 #[test]

@@ -41,7 +41,8 @@ impl Network {
         let peers: Vec<_> = (1..self.rigs.len())
             .map(|id| Route { from: end(0), to: end(id), timeline: Default::default() })
             .collect();
-        self.rigs[0].command(Command::Snapshot(SnapshotJob::Fetch(Height(above))))?;
+        let timeline = self.rigs[0].status().timeline;
+        self.rigs[0].command(Command::Snapshot(SnapshotJob::Fetch(Height(above), timeline)))?;
         loop {
             let mut flying = Vec::new();
             for rig in &mut self.rigs {
@@ -95,6 +96,15 @@ fn the_newest_snapshot_comes_from_all_followers_that_hold_it_and_not_from_the_le
     assert_eq!(found.unwrap(), Some(header(30)));
     assert!(sources.is_superset(&[2, 3].into()) && !sources.contains(&4), "{sources:?}");
     network.install(30);
+}
+
+#[test]
+fn a_snapshot_that_the_timeline_left_out_is_not_fetched() {
+    for (inherited, expected) in [(19, Some(header(10))), (20, Some(header(20)))] {
+        let hosts = vec![Host::settled(0, 0), Host::settled(1, 24), Host::settled(2, 15)];
+        hosts[0].branch_at(inherited);
+        assert_eq!(Network::of(hosts).fetch(0, |_, _| {}).unwrap(), expected);
+    }
 }
 
 #[test]

@@ -133,6 +133,13 @@ impl Host {
         host
     }
 
+    /// Moves it to a timeline that inherits the chain up to this height.
+    pub(crate) fn branch_at(&self, height: u64) -> Timeline {
+        let timeline = Timeline::default().branch(header(height).id(), Term(2), 5).unwrap();
+        self.boot().write([Record::Timeline(timeline.clone())]).unwrap();
+        timeline
+    }
+
     pub(crate) fn fork(&self) -> Self {
         Self { disk: self.disk.copy(), witness: self.witness.copy(), ..self.clone() }
     }
@@ -225,8 +232,15 @@ impl Rig {
 
     /// Takes the chain's blocks through the stages as a replica would, up to the last certificate.
     pub(crate) fn settle(&mut self, heights: RangeInclusive<u64>) -> Result<(), Fatal> {
+        self.settle_blocks(heights.map(chain))
+    }
+
+    pub(crate) fn settle_blocks<'a>(
+        &mut self,
+        blocks: impl IntoIterator<Item = &'a FinalBlock>,
+    ) -> Result<(), Fatal> {
         let mut run = Vec::new();
-        for block in heights.map(chain) {
+        for block in blocks {
             let Executed { block: ordered, header, .. } = &*block.executed;
             self.command(Command::Execute(ExecutionJob::Execute(ordered.clone())))?;
             self.write([Record::Block(ordered.clone()), Record::Header(*header)])?;

@@ -28,7 +28,7 @@ const HEADER_WAIT_MAX: Duration = Duration::from_millis(2);
 const WITHHELD: WriteId = WriteId(u64::MAX);
 
 pub(crate) struct Log {
-    /// Its term is at least that of every block, and never falls.
+    /// Its term is at least that of every block, and never falls within a timeline.
     hard_state: Promise,
     chain: Chain,
     earlier: EarlierHeaders,
@@ -110,10 +110,13 @@ impl Log {
         cx.command(Command::Archive(ArchiveJob::SkipTo(Box::new(snapshot))));
     }
 
-    /// Records that the log goes on in this timeline.
+    /// Records that the log goes on in this timeline, and so in its terms. Only a disk that holds no
+    /// block may go to lower ones.
     pub(crate) fn enter(&mut self, timeline: Timeline, me: ReplicaId) {
+        assert!(timeline.first_term > self.term() || self.is_at_genesis(), "terms never fall");
+        self.hard_state = Promise { term: timeline.first_term, voted_for: Some(me) };
         self.writer.write(Record::Timeline(timeline));
-        self.enter_decided_term(timeline.first_term, me);
+        self.writer.write(Record::Promise(self.hard_state));
     }
 
     /// The first block for which an earlier life logged another header.

@@ -28,6 +28,8 @@ pub(crate) struct Writer {
     unsynced_bytes: usize,
     /// The write that holds the last hard state.
     hard_state: WriteId,
+    /// The write that holds the last timeline.
+    timeline: WriteId,
     /// The last write that holds anything which Raft knows of.
     order: WriteId,
     /// Messages that speak for a write that is not synced yet.
@@ -39,9 +41,8 @@ impl Writer {
     pub(crate) fn write(&mut self, record: Record) -> WriteId {
         let write = self.next();
         match &record {
-            Record::Promise(_) | Record::Timeline(_) => {
-                (self.hard_state, self.order) = (write, write)
-            }
+            Record::Promise(_) => (self.hard_state, self.order) = (write, write),
+            Record::Timeline(_) => self.timeline = write,
             Record::Block(block) => {
                 self.order = write;
                 self.pending_bytes += block.bytes.len();
@@ -122,6 +123,10 @@ impl Writer {
 
     pub(crate) fn is_hard_state_synced(&self) -> bool {
         self.hard_state <= self.synced
+    }
+
+    pub(crate) fn is_timeline_synced(&self) -> bool {
+        self.timeline <= self.synced
     }
 
     /// Whether the hard state and every block are on disk.

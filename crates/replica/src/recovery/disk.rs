@@ -98,6 +98,12 @@ impl Disks {
         }
     }
 
+    /// Makes an empty disk as it was before it had heard from any peer.
+    pub(crate) fn clear_generations(&mut self, log: &mut Log) {
+        *self = Self::new(self.provenance, Generations::default(), self.last_block);
+        log.writer.write(Record::Generations(self.generations));
+    }
+
     pub(crate) fn on_synced(&mut self, synced: WriteId) {
         while let Some((_, written)) = self.unsynced.pop_front_if(|(write, _)| *write <= synced) {
             self.durable = written;

@@ -151,6 +151,7 @@ impl Replica {
         let (clock, chain) = (self.shell.clock, self.log.chain());
         let (now, header) = (clock.monotonic, chain.final_header());
         let heartbeat = Pulse {
+            timeline: self.shell.peers.timeline().clone(),
             sent: now,
             time: self.ledger_clock.report(clock.wall, now),
             echo: None,

@@ -269,8 +269,12 @@ impl Replica {
     fn on_message(&mut self, envelope: Envelope) {
         let Envelope { route, message } =
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
-                Screened::Current(envelope) => envelope,
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
+                Screened::Current(it) if matches!(it.message, Message::Pulse(_)) => it,
+                // The history and the snapshots do not wait for the log, and a start refuses any
+                // block in them that the log's timeline does not admit.
+                _ if !self.log.writer.is_timeline_synced() => return,
+                Screened::Current(envelope) => envelope,
                 Screened::Foreign(envelope) => return self.on_foreign_message(&envelope),
                 Screened::Dropped => return,
             };

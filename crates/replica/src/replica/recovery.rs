@@ -40,14 +40,18 @@ impl Replica {
         let me = peers.me();
         let trusted = peers.trusted(now) + usize::from(!self.mode.is_recovering());
         let is_stuck = trusted < quorum(peers.replicas()) || self.log.disputed().is_some();
-        let has_grown = order.timeline.excludes(self.log.chain().end());
-        if !is_stuck
-            || has_grown
-            || order.incarnations.get(me.replica.index()) != Some(&me.incarnation)
-        {
+        if !is_stuck || order.incarnations.get(me.replica.index()) != Some(&me.incarnation) {
             return;
         }
-        self.enter(order.timeline);
+        if order.timeline != *peers.timeline() {
+            // The disk may have gone further since the operator was shown it.
+            let last = self.disks.stranded(&self.log).unwrap_or(self.log.chain().end());
+            let fits = order.timeline.admits(last) && order.timeline.first_term > self.log.term();
+            if !fits || self.mode.is_fetching() {
+                return;
+            }
+            self.enter(order.timeline.clone());
+        }
         self.log.end_dispute();
         if let Some(recovery) = self.mode.recovery_mut()
             && self.shell.peers.are_current(&order.incarnations)
@@ -69,9 +73,13 @@ impl Replica {
         };
         let own = peers.live(now).map(|(_, it)| weight(it)).max().unwrap_or_default();
         if self.is_blank()
-            && (weight(heartbeat), route.timeline.first_term) > (own, peers.timeline().first_term)
+            && !self.mode.is_fetching()
+            && (weight(heartbeat), route.timeline) > (own, peers.timeline().first_term)
         {
-            self.enter(route.timeline);
+            // What it has heard so far would outrank all that a timeline with lower terms does.
+            self.certifier.clear();
+            self.disks.clear_generations(&mut self.log);
+            self.enter(heartbeat.timeline.clone());
         }
     }
 
@@ -84,17 +92,15 @@ impl Replica {
     }
 
     fn enter(&mut self, timeline: Timeline) {
-        if timeline == self.shell.peers.timeline() {
-            return;
-        }
+        assert!(!self.mode.is_fetching(), "a snapshot is of the timeline in which it is fetched");
         match &mut self.mode {
             Mode::Recovering(recovery, _) => recovery.start_afresh(),
             Mode::Voting(_) => self.mode = Mode::Syncing,
             Mode::CatchingUp(_) | Mode::Syncing => {}
         }
-        self.log.enter(timeline, self.shell.peers.me().replica);
+        self.shell.context().notice(Notice::EnteredTimeline(timeline.first_term));
+        self.log.enter(timeline.clone(), self.shell.peers.me().replica);
         self.shell.peers.enter(timeline);
-        self.shell.context().notice(Notice::EnteredTimeline(timeline));
         self.heartbeat_soon();
     }
 }

@@ -41,7 +41,7 @@ impl Replica {
             standing: self.standing(),
             incarnation: peers.me().incarnation,
             provenance: self.disks.provenance(),
-            timeline: peers.timeline(),
+            timeline: peers.timeline().clone(),
             serving,
             drained: self.health.is_draining()
                 && self.gateway.is_idle()

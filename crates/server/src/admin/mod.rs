@@ -150,7 +150,7 @@ impl Admin {
             versions: crate::Versions::of(&status),
             standing: status.standing,
             provenance: status.provenance,
-            timeline: status.timeline,
+            timeline: status.timeline.first_term,
             awaits_bootstrap: board.awaits_bootstrap(),
             lacks_boot_marker: !self.keeps_boot_marker,
             disputed: status.disputed,

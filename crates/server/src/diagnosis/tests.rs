@@ -1,4 +1,4 @@
-use kestrel_types::{Height, Timeline};
+use kestrel_types::{Height, Term};
 
 use super::*;
 
@@ -20,7 +20,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             at: Default::default(),
             standing,
             provenance,
-            timeline: Timeline { id: u64::from(letter == 'T'), ..Timeline::default() },
+            timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
             lacks_boot_marker: false,
             disputed: None,

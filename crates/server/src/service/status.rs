@@ -41,7 +41,7 @@ impl Service {
     ) -> Result<pb::RecoverResponse, Problem> {
         let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
         let order = RecoveryOrder {
-            timeline: request.timeline.unwrap_or_default().into(),
+            timeline: request.timeline.clone().unwrap_or_default().into(),
             incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
         };
         let message = order.message(keys.cluster);
@@ -54,7 +54,7 @@ impl Service {
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
             incarnation: status.incarnation.0,
-            timeline: Some(status.timeline.into()),
+            timeline: Some(status.timeline.clone().into()),
             status: Some(describe(&self.gateway.admission())),
             blank: status.is_blank,
             stranded_term: stranded.term.0,

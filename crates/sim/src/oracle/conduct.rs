@@ -126,7 +126,7 @@ impl World {
                 process.sealed_in = process.term;
                 self.check_seal(replica)?;
             }
-            Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(_))) => {
+            Work::Snapshot(SnapshotWork::Job(SnapshotJob::Fetch(..))) => {
                 self.process(replica).transfer = Some(Transfer::Fetching);
                 self.ambush(replica);
             }

@@ -139,7 +139,9 @@ impl Cluster {
                 self.members.port(ReplicaId(id as u8)).on_final(self.now, &blocks)
             }
             Command::Archive(job) => self.archive(id, job),
-            Command::Snapshot(SnapshotJob::Fetch(_)) => self.tell(id, Event::SnapshotFetched(None)),
+            Command::Snapshot(SnapshotJob::Fetch(..)) => {
+                self.tell(id, Event::SnapshotFetched(None))
+            }
             Command::Notice(notice) => self.notices.push((id, notice)),
             Command::Halt(_) => self.kill(id),
             _ => {}

@@ -14,6 +14,7 @@ use super::{
     index::Head,
     mentions::Posting,
     runs::Run,
+    segment::Origin,
     skip::SkipIndex,
     table::{Coarsen, Cursor, Root, TableWriter, Tables},
 };
@@ -27,6 +28,7 @@ pub(super) struct Child {
     serial: Serial,
     first: Height,
     last: Height,
+    last_origin: Origin,
     tables: Tables,
 }
 
@@ -37,6 +39,7 @@ fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<It
             serial: skip.serial,
             first: skip.first(),
             last: skip.last(),
+            last_origin: skip.last_origin,
             tables: skip.tables,
         }));
     }
@@ -48,6 +51,7 @@ fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<It
             serial: summary.serial,
             first: summary.first,
             last: summary.last,
+            last_origin: summary.last_origin,
             tables: *tables,
         })
     }))
@@ -85,6 +89,7 @@ pub(super) struct Merge<F> {
     pub(super) serial: Serial,
     level: u8,
     bounds: Vec<Height>,
+    last_origin: Origin,
     /// They stay open, and so can be read to the end even if the history drops them.
     children: Vec<IndexFile<F>>,
     draft: Draft<F>,
@@ -101,11 +106,12 @@ impl<F: File> Merge<F> {
     ) -> Result<Self, Failure> {
         let open =
             |it: &Child| IndexFile::open(disk, it.serial).map_err(|error| (it.serial, error));
-        let end = children.last().map(|last| last.last.next());
+        let last = children.last().expect("a skip index has children");
         Ok(Self {
             serial,
             level,
-            bounds: children.iter().map(|child| child.first).chain(end).collect(),
+            bounds: children.iter().map(|child| child.first).chain([last.last.next()]).collect(),
+            last_origin: last.last_origin,
             runs: TableMerge::new(children.iter().map(|child| child.tables.runs)),
             postings: TableMerge::new(children.iter().map(|child| child.tables.postings)),
             children: children.iter().map(open).collect::<Result<_, _>>()?,
@@ -123,10 +129,10 @@ impl<F: File> Merge<F> {
 
     /// Makes the file durable under its own name, after the last slice. Returns its size too.
     pub(super) fn publish(self, disk: &impl Disk) -> io::Result<(SkipIndex, u64)> {
-        let Self { serial, level, bounds, mut draft, runs, postings, .. } = self;
+        let Self { serial, level, bounds, last_origin, mut draft, runs, postings, .. } = self;
         let tables =
             Tables { runs: runs.finish(&mut draft), postings: postings.finish(&mut draft) };
-        let skip = SkipIndex { serial, level, bounds, tables };
+        let skip = SkipIndex { serial, level, bounds, last_origin, tables };
         let bytes = draft.publish(disk, &Head::Skip(skip.clone()))?;
         Ok((skip, bytes))
     }

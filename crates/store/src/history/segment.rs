@@ -6,7 +6,7 @@
 
 use std::io;
 
-use kestrel_types::{Header, Height, Timestamp, codec};
+use kestrel_types::{BlockId, ClusterId, Header, Height, Term, Timeline, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -17,6 +17,30 @@ use crate::{File, frame};
 
 const BLOCK_SALT: u64 = u64::from_le_bytes(*b"history1");
 
+/// Who made a block. That of a file's highest block shows which timeline the whole file is of.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// The start of the cluster's id. The head of an index has no room for all of it.
+    cluster: [u8; 8],
+    term: Term,
+}
+
+impl Origin {
+    pub(super) fn of(header: &Header) -> Self {
+        Self { cluster: header.cluster.0.0.as_chunks().0[0], term: header.term }
+    }
+
+    /// Whether the block at this height was made by this cluster, but outside this timeline. The
+    /// blocks from before a restore are of another cluster, which had timelines of its own.
+    pub(super) fn is_left_out(self, height: Height, (cluster, timeline): Lineage<'_>) -> bool {
+        cluster.0.0.starts_with(&self.cluster)
+            && !timeline.admits(BlockId { term: self.term, height })
+    }
+}
+
+/// Whose history it is.
+pub(super) type Lineage<'a> = (ClusterId, &'a Timeline);
+
 /// Which blocks a segment holds. It is never empty.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Summary {
@@ -25,14 +49,24 @@ pub(super) struct Summary {
     pub(super) last: Height,
     pub(super) first_time: Timestamp,
     pub(super) last_time: Timestamp,
+    pub(super) last_origin: Origin,
     /// The size of the file of blocks.
     pub(super) bytes: u32,
 }
 
 impl Summary {
     /// That of a segment whose file is still empty, and whose first block will have this header.
-    pub(super) fn starting_with(serial: Serial, &Header { height, time, .. }: &Header) -> Self {
-        Self { serial, first: height, last: height, first_time: time, last_time: time, bytes: 0 }
+    pub(super) fn starting_with(serial: Serial, header: &Header) -> Self {
+        let (Header { height, time, .. }, last_origin) = (*header, Origin::of(header));
+        Self {
+            serial,
+            first: height,
+            last: height,
+            first_time: time,
+            last_time: time,
+            last_origin,
+            bytes: 0,
+        }
     }
 
     pub(super) fn blocks(&self) -> u64 {
@@ -44,9 +78,10 @@ impl Summary {
     }
 
     /// Takes in a block at one end.
-    pub(super) fn extend(&mut self, &Header { height, time, .. }: &Header, at: Placement) {
+    pub(super) fn extend(&mut self, header: &Header, at: Placement) {
+        let Header { height, time, .. } = *header;
         if height > self.last {
-            (self.last, self.last_time) = (height, time);
+            (self.last, self.last_time, self.last_origin) = (height, time, Origin::of(header));
         } else {
             (self.first, self.first_time) = (height, time);
         }

@@ -19,7 +19,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use kestrel_types::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{files::Serial, table::Tables};
+use super::{files::Serial, segment::Origin, table::Tables};
 
 /// As many as fit in the head of a file.
 pub(super) const CHILDREN_MAX: usize = 16;
@@ -31,6 +31,7 @@ pub(super) struct SkipIndex {
     pub(super) level: u8,
     /// The first height of each child, and then the height after the last child.
     pub(super) bounds: Vec<Height>,
+    pub(super) last_origin: Origin,
     pub(super) tables: Tables,
 }
 

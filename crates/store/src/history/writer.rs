@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{Executed, FinalBlock, Header, RulesSet};
+use kestrel_types::{ClusterId, Executed, FinalBlock, Header, RulesSet, Timeline};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -17,11 +17,14 @@ use super::{
     mentions::BLOCKS_MAX,
     merge::{self, Failure, Merge},
     retention::open_floor,
-    segment::{self, Placement, Summary},
+    segment::{self, Lineage, Origin, Placement, Summary},
     shared::Shared,
     skip::{CHILDREN_MAX, SkipIndex},
 };
-use crate::{Disk, File, version::unreadable};
+use crate::{
+    Disk, File,
+    version::{left_out, unreadable},
+};
 
 /// One segment for new blocks and one for filling a gap.
 const GROWING_MAX: usize = 2;
@@ -69,15 +72,17 @@ pub struct History<D: Disk> {
 impl<D: Disk> History<D> {
     /// Opens the history on this disk, or starts one. Whatever is torn or damaged becomes a gap.
     pub fn open(disk: D, options: HistoryOptions) -> io::Result<Self> {
-        Self::open_at(disk, options, None)
+        Self::open_at(disk, options, None, None)
     }
 
     /// As [`History::open`], but first deletes what was past retention at this snapshot. That takes
-    /// no free space, so it is the way out of a full disk.
+    /// no free space, so it is the way out of a full disk. It refuses any file that holds blocks of
+    /// this cluster which this timeline does not admit, and leaves that file as it is.
     pub fn open_at(
         disk: D,
         options: HistoryOptions,
         snapshot: Option<&Header>,
+        lineage: Option<(ClusterId, &Timeline)>,
     ) -> io::Result<Self> {
         let (floor, floor_file) = open_floor(&disk)?;
         let serials: BTreeSet<_> =
@@ -97,7 +102,7 @@ impl<D: Disk> History<D> {
         history.shared.catalog.write().floor = floor;
         let mut unsealed = Vec::new();
         for serial in serials {
-            match history.open_index(serial) {
+            match history.open_index(serial, lineage) {
                 Ok(()) => {}
                 Err(error) if is_damage(&error) => unsealed.push(serial),
                 Err(error) => return Err(error),
@@ -105,7 +110,7 @@ impl<D: Disk> History<D> {
         }
         // Salvaging may need space, and only afterwards do the unsealed segments count in the size.
         snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
-        unsealed.into_iter().try_for_each(|serial| history.salvage(serial))?;
+        unsealed.into_iter().try_for_each(|serial| history.salvage(serial, lineage))?;
         snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
         Ok(history)
     }
@@ -253,7 +258,7 @@ impl<D: Disk> History<D> {
         self.is_planned = false;
         self.forget_unsealed(serial);
         if self.shared.catalog.write().remove(serial) {
-            self.salvage(serial)?;
+            self.salvage(serial, None)?;
         } else if !self.shared.catalog.write().skips.remove(|it| it.serial == serial).is_empty() {
             self.remove_files(serial)?;
         }
@@ -261,15 +266,25 @@ impl<D: Disk> History<D> {
     }
 
     /// Lists a sealed segment or a skip index in the catalog, or removes it if it is of no use.
-    fn open_index(&mut self, serial: Serial) -> io::Result<()> {
+    fn open_index(&mut self, serial: Serial, lineage: Option<Lineage<'_>>) -> io::Result<()> {
         let index = IndexFile::open(&self.shared.disk, serial)?;
         let index_bytes = index.file.size()?;
         let (summary, tables) = match index.head()? {
             Head::Segment(summary, tables) => (summary, tables),
+            Head::Skip(skip)
+                if lineage.is_some_and(|it| {
+                    skip.is_well_formed() && skip.last_origin.is_left_out(skip.last(), it)
+                }) =>
+            {
+                return Err(left_out(&serial.index_file()));
+            }
             Head::Skip(skip) => return self.adopt(SkipIndex { serial, ..skip }, index_bytes),
         };
         if self.shared.disk.open(&serial.blocks_file())?.size()? != summary.bytes.into() {
             return Err(damaged());
+        }
+        if lineage.is_some_and(|it| summary.last_origin.is_left_out(summary.last, it)) {
+            return Err(left_out(&serial.blocks_file()));
         }
         if !self.shared.catalog.read().lacks(summary.first, summary.last) {
             // Salvaging it keeps any block that no other segment holds.
@@ -282,16 +297,20 @@ impl<D: Disk> History<D> {
 
     /// Reads through a segment that the catalog does not list. The sound blocks at the start of its
     /// file stay there, and those that follow a bad one are appended anew.
-    fn salvage(&mut self, old: Serial) -> io::Result<()> {
+    fn salvage(&mut self, old: Serial, lineage: Option<Lineage<'_>>) -> io::Result<()> {
         let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
         if segment::fails_every_checksum(&bytes) {
             // Without its index it is examined again at each start.
             return disk.remove(&old.index_file());
         }
-        // Blocks under newer rules would not decode, and be dropped as if they were damaged.
-        let mut headers = segment::scan(&bytes).flatten().map(|(block, _)| block.header);
-        headers.try_for_each(|it| it.require_rules(RulesSet::KNOWN)).map_err(io::Error::other)?;
+        for header in segment::scan(&bytes).flatten().map(|(block, _)| block.header) {
+            // Blocks under newer rules would not decode, and be dropped as if they were damaged.
+            header.require_rules(RulesSet::KNOWN).map_err(io::Error::other)?;
+            if lineage.is_some_and(|it| Origin::of(&header).is_left_out(header.height, it)) {
+                return Err(left_out(&old.blocks_file()));
+            }
+        }
         let mut blocks = segment::scan(&bytes)
             .map(|frame| frame.and_then(|(block, at)| Some((block.decode()?, at))))
             .peekable();

@@ -85,19 +85,6 @@ impl LogContents {
         self.blocks.last().map(|last| last.block.id).or(self.base)
     }
 
-    /// Whether this block and the ones that the log certifies cannot all be final in one timeline.
-    pub fn contradicts(&self, id: BlockId) -> bool {
-        let Some(count) = self.blocks.iter().rposition(|it| it.certificate.is_some()) else {
-            return false;
-        };
-        let certified = &self.blocks[..=count];
-        match certified.binary_search_by_key(&id.height, |it| it.block.id.height) {
-            Ok(index) => certified[index].block.id != id,
-            Err(0) => id.term > certified[0].block.id.term,
-            Err(_) => id.term < certified[count].block.id.term,
-        }
-    }
-
     /// The index of the first block above `id`, if the log passes through `id`.
     pub fn after(&self, id: BlockId) -> Option<usize> {
         if self.base == Some(id) { Some(0) } else { Some(self.position(id)? + 1) }

@@ -70,6 +70,13 @@ pub struct Life {
 /// A log that has been read, and not yet changed.
 pub struct ScannedLog(recovery::Scan);
 
+impl ScannedLog {
+    /// What opening it will return.
+    pub fn contents(&self) -> &LogContents {
+        &self.0.contents
+    }
+}
+
 /// An open log. After any error it must be dropped.
 pub struct Log<D: Disk> {
     disk: D,
@@ -132,12 +139,12 @@ impl<D: Disk> Log<D> {
         let file = match scan.repair(&disk)? {
             Some(file) => file,
             None => {
-                let (segment, file) = Segment::create(&disk, &Head::new(&life, scan.carried))?;
+                let (segment, file) = Segment::create(&disk, &Head::new(&life, &scan.carried))?;
                 scan.segments.push_back(segment);
                 file
             }
         };
-        let recovery::Scan { segments, carried, mut contents, is_broken, .. } = scan;
+        let recovery::Scan { segments, carried, contents, .. } = scan;
         let (stamp, pending) = (Stamp { nonce: life.nonce, inherited }, Vec::new());
         let mut log = Self {
             disk,
@@ -152,9 +159,10 @@ impl<D: Disk> Log<D> {
             entered: None,
         };
         log.push(&Entry::Stamp(stamp));
-        if is_broken && let Some(timeline) = TIMELINE_FORMAT.read(&log.disk, TIMELINE)? {
-            contents.timeline = timeline;
-            log.append(Record::Timeline(timeline));
+        // Either copy may be the stale one: the log's after damage, and the other after a crash.
+        let copy: Timeline = TIMELINE_FORMAT.read(&log.disk, TIMELINE)?.unwrap_or_default();
+        if copy != contents.timeline || log.carried.timeline != contents.timeline {
+            log.append(Record::Timeline(contents.timeline.clone()));
         }
         Ok((log, contents))
     }
@@ -184,8 +192,8 @@ impl<D: Disk> Log<D> {
 
     /// Adds a record to the next write.
     pub fn append(&mut self, record: Record) {
-        if let Record::Timeline(timeline) = record {
-            self.entered = Some(timeline);
+        if let Record::Timeline(timeline) = &record {
+            self.entered = Some(timeline.clone());
         }
         self.push(&Entry::Record(record));
     }
@@ -211,7 +219,7 @@ impl<D: Disk> Log<D> {
         self.file.sync()?;
         if segment.bytes >= self.options.segment_bytes {
             let (segment, file) =
-                Segment::create(&self.disk, &Head::new(&self.life, self.carried))?;
+                Segment::create(&self.disk, &Head::new(&self.life, &self.carried))?;
             self.segments.push_back(segment);
             self.file = file;
         }

@@ -11,7 +11,7 @@ use std::{cell::Cell, collections::VecDeque, io};
 use kestrel_types::Record;
 
 use super::{
-    Life, LogContents, Logged, Owner,
+    Life, LogContents, Logged, Owner, TIMELINE, TIMELINE_FORMAT,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
 use crate::{
@@ -72,7 +72,8 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     }
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
-    scan.contents.timeline = scan.carried.timeline;
+    let copy = TIMELINE_FORMAT.read(disk, TIMELINE)?.filter(|_| scan.loss.is_some());
+    scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());
     let mut cut_off = replayed(CUT_END_FORMAT.read(disk, CUT_END)?.unwrap_or_default());
     if scan.is_broken {
         let mut names = Vec::from_iter(scan.segments.back().map(|last| &last.name));

@@ -32,7 +32,7 @@ pub(super) enum Entry {
 }
 
 /// What each segment hands on to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Carried {
     /// The number of the last write.
     pub(super) writes: u64,
@@ -77,7 +77,7 @@ impl Carried {
         match entry {
             Entry::Record(Record::Promise(promise)) => self.promise = *promise,
             Entry::Record(Record::Generations(generations)) => self.generations = *generations,
-            Entry::Record(Record::Timeline(timeline)) => self.timeline = *timeline,
+            Entry::Record(Record::Timeline(timeline)) => self.timeline = timeline.clone(),
             Entry::Stamp(stamp) => self.stamp = *stamp,
             Entry::Record(_) => {}
         }
@@ -85,8 +85,12 @@ impl Carried {
 }
 
 impl Head {
-    pub(super) fn new(life: &Life, carried: Carried) -> Self {
-        Self { owner: life.owner, salt: life.nonce.0 as u64 ^ carried.writes, carried }
+    pub(super) fn new(life: &Life, carried: &Carried) -> Self {
+        Self {
+            owner: life.owner,
+            salt: life.nonce.0 as u64 ^ carried.writes,
+            carried: carried.clone(),
+        }
     }
 }
 

@@ -42,7 +42,8 @@ impl Machine {
             tuning: Tuning::default(),
         };
         let (unsynced, headers) = (VecDeque::new(), vec![disk.final_header]);
-        let synced = vec![Record::Generations(disk.generations)];
+        let synced =
+            vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config, disk, Clock::default());
         Self { replica, sync_time: Duration::ZERO, unsynced, synced, headers }
     }
@@ -69,7 +70,7 @@ impl Machine {
                 _ => {}
             }
         }
-        sent.iter().for_each(|envelope| self.assert_synced(&envelope.message));
+        sent.iter().for_each(|envelope| self.assert_synced(envelope));
         sent
     }
 
@@ -84,13 +85,17 @@ impl Machine {
         Arc::new(Executed { block, body, header, effects, currencies, openings })
     }
 
-    /// A peer takes each of these for a promise.
-    fn assert_synced(&self, message: &Message) {
+    /// A peer takes each of these for a promise, or answers it with blocks that go into the history.
+    fn assert_synced(&self, Envelope { route, message }: &Envelope) {
         let is_synced = match message {
             Message::Pulse(it) => self.synced.contains(&Record::Generations(it.generations)),
             Message::RollCall(RollCall::Raised { term, .. }) => {
                 self.synced.iter().any(|it| matches!(it, Record::Promise(it) if it.term >= *term))
             }
+            Message::Pull(_) => self
+                .synced
+                .iter()
+                .any(|it| matches!(it, Record::Timeline(it) if it.first_term == route.timeline)),
             _ => true,
         };
         assert!(is_synced, "{message:?} is sent before it is on disk");
@@ -137,9 +142,18 @@ impl Cluster {
     }
 }
 
-fn order(timeline: Timeline) -> Event {
+/// A timeline that inherits this many blocks of the first term.
+fn branch(blocks: u64, random: u64) -> Timeline {
+    Timeline::default().branch(super::block(1, blocks), Term(1), random).unwrap()
+}
+
+fn order(timeline: &Timeline) -> Event {
     Event::Recover(
-        RecoveryOrder { timeline, incarnations: [1, 2, 3].map(Incarnation).into() }.into(),
+        RecoveryOrder {
+            timeline: timeline.clone(),
+            incarnations: [1, 2, 3].map(Incarnation).into(),
+        }
+        .into(),
     )
 }
 
@@ -199,36 +213,39 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
         Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
     let damaged = Recovered { provenance: WentBack, ..disk_with(1) };
     let mut cluster = Cluster::new([survivor, damaged.clone(), damaged]);
-    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0, inherited_max: Height(5) };
-    cluster.tell(0, order(Timeline { inherited_max: Height(4), ..timeline }));
+    let timeline = branch(5, 0);
+    cluster.tell(0, order(&branch(4, 0)));
     assert_eq!(cluster.statuses()[0].timeline, Timeline::default(), "its log has grown since");
     for id in 0..3 {
         cluster.run(5 * SECOND);
         assert_eq!(cluster.serving(), [false; 3]);
-        cluster.tell(id, order(timeline));
+        cluster.tell(id, order(&timeline));
     }
     cluster.run(5 * SECOND);
-    let of_other_lives =
-        RecoveryOrder { timeline, incarnations: [9, 2, 3].map(Incarnation).into() };
+    let of_other_lives = RecoveryOrder {
+        timeline: timeline.clone(),
+        incarnations: [9, 2, 3].map(Incarnation).into(),
+    };
     (0..3).for_each(|id| cluster.tell(id, Event::Recover(of_other_lives.clone().into())));
     cluster.run(5 * SECOND);
     assert_eq!(cluster.serving(), [false; 3]);
-    (0..3).for_each(|id| cluster.tell(id, order(timeline)));
+    (0..3).for_each(|id| cluster.tell(id, order(&timeline)));
     cluster.run(3 * SECOND);
     assert_eq!(cluster.serving(), [true; 3]);
     let inherited = cluster.machines.each_ref().map(|machine| machine.headers[5].term);
     assert_eq!(inherited, [Term(1); 3]);
 
-    cluster.tell(0, order(Timeline { id: 10, ..timeline }));
+    let [Status { ordered_term: term, ordered: height, .. }, ..] = cluster.statuses();
+    cluster.tell(0, order(&timeline.branch(BlockId { term, height }, term, 0).unwrap()));
     assert_eq!(cluster.statuses()[0].timeline, timeline, "a cluster that serves stays where it is");
 }
 
 #[test]
 fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
-    let timeline = Timeline { first_term: Term(2), id: 9, parent: 0, inherited_max: Height(5) };
+    let timeline = branch(5, 0);
     for (third, joins) in [(disk(WentBack), true), (disk_with(9), false)] {
         let promise = Promise { term: timeline.first_term, voted_for: None };
-        let went_on = Recovered { timeline, promise, ..disk(Witnessed) };
+        let went_on = Recovered { timeline: timeline.clone(), promise, ..disk(Witnessed) };
         let mut cluster = Cluster::new([went_on.clone(), went_on, third]);
         cluster.run(5 * SECOND);
         let [first, _, third] = cluster.statuses();
@@ -236,4 +253,33 @@ fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
         assert_eq!(third.timeline == timeline, joins);
         assert_eq!(first.peers[1].standing.is_some(), joins);
     }
+}
+
+#[test]
+fn an_empty_disk_brings_no_term_of_a_timeline_that_it_has_left() {
+    let timeline = branch(5, 0);
+    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let block = BlockId { term: timeline.first_term, height: Height(6) };
+    let mut generations = Generations::default();
+    generations[ReplicaId(0)] = block;
+    let empty = Recovered { timeline, promise, generations, ..disk(WentBack) };
+    let mut cluster = Cluster::new([disk_with(9), disk_with(9), empty]);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.serving()[..2], [true; 2]);
+    assert!(cluster.statuses().iter().all(|it| it.term_max.timeline() == Term(0)));
+}
+
+#[test]
+fn a_replica_asks_for_no_block_of_a_timeline_that_is_not_on_its_disk_yet() {
+    let timeline = branch(9, 0);
+    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let went_on =
+        Recovered { timeline: timeline.clone(), promise, provenance: Witnessed, ..disk_with(9) };
+    let mut cluster = Cluster::new([disk_with(2), went_on.clone(), went_on]);
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.serving(), [false, true, true]);
+    cluster.machines[0].sync_time = SECOND;
+    cluster.tell(0, order(&timeline));
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.statuses()[0].timeline, timeline);
 }
