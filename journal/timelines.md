@@ -22,7 +22,7 @@ A snapshot is judged by its certificate's term, because a deposed leader's block
 |---|---|
 | The log, and what was cut off it | by its last block, at each start |
 | A snapshot | at each start, and when a peer offers it |
-| A segment of history, or a skip index | by its last block, whose term is in the index, so a start reads nothing more. An unsealed segment is read through anyway |
+| A segment of history, or a skip index | by its last block, whose term is in the index. So is that block's checksum, which ties the two files together for one more small read. An unsealed segment is read through anyway |
 | A certificate | before it makes anything final |
 | Blocks that fill a gap, and a backup's increments | by the chain of headers, as before |
 

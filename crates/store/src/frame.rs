@@ -52,6 +52,11 @@ pub fn split(bytes: &[u8], salt: u64) -> Option<(&[u8], &[u8])> {
     (u32::from_le_bytes(*sum) == checksum(salt, payload)).then_some((payload, rest))
 }
 
+/// The checksum in the header at the front of `bytes`.
+pub(crate) fn stated_checksum(bytes: &[u8]) -> u32 {
+    u32::from_le_bytes(bytes.as_chunks().0[1])
+}
+
 /// The value in the frame at the front of `bytes` and what follows, if the frame is sound.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], salt: u64) -> Option<(T, &'a [u8])> {
     let (payload, rest) = split(bytes, salt)?;

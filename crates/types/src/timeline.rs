@@ -60,8 +60,9 @@ impl Timeline {
     /// Whether the header is final in this timeline. That depends on who made it final, since a block
     /// that one timeline inherits may be replaced in another. The certified block itself may be lost.
     pub fn admits_final(&self, Finality { header, certificate, .. }: &Finality) -> bool {
-        self.admits(BlockId { term: certificate.claim.block.term, height: header.height })
-            || self.branch_points.contains(&header.id())
+        let term = certificate.claim.block.term;
+        self.admits(BlockId { term, height: header.height })
+            || self.branch_points.contains(&header.id()) && self.descends_from(term.timeline())
     }
 }
 
@@ -135,6 +136,7 @@ mod tests {
             (block(&first, 2, 58), block(&own, 1, 61), true),
             (block(&first, 1, 15), block(&first, 3, 20), false),
             (block(&first, 1, 15), block(&other, 1, 20), false),
+            (block(&first, 2, 60), block(&other, 1, 61), false),
         ] {
             let claim = Claim { block, header: Digest::default() };
             let finality = Finality {

@@ -20,7 +20,7 @@ async fn copying_a_restored_cluster_over_the_old_one_loses_neither_history() -> 
         &dir,
         &format!("restore backup --profile cluster.toml --dir new --ports {ports}"),
     )?;
-    sh(&dir, "cp -a new/replica-* new/cluster.toml .")?;
+    sh(&dir, "cp -a new/replica-* new/cluster.toml new/keys .")?;
     let mut last_words = Vec::new();
     for (id, old) in cluster.ids().zip(old) {
         refuses(&cluster, id, &[78]).await?;

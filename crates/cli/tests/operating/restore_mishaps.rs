@@ -5,7 +5,11 @@ use std::process::Stdio;
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::Seq;
 
-use super::{lost_majority_mishaps::pay_singly, *};
+use super::{
+    lost_majority::{recover_as_advised, restart},
+    lost_majority_mishaps::pay_singly,
+    *,
+};
 
 fn small() -> Spec {
     spec(3).set("storage.snapshot_interval_blocks=20")
@@ -62,6 +66,29 @@ async fn an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out()
     assert!(refusal.to_string().contains("key"), "{refusal}");
     sh(&new.dir(), "rm -f next.key")?;
     add_key(&new.dir().join("keys/operator.key")).map(drop)
+}
+
+/// Its history then holds terms of a timeline that the new cluster knows nothing of.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_was_recovered_can_be_restored_and_recovered_again() -> Result<()> {
+    let recover = async |cluster: &Cluster| {
+        let (lost, survivor) = ([0, 1].map(ReplicaId), ReplicaId(2));
+        pay_singly(cluster, 30, 1).await?;
+        cluster.whole().await?;
+        received(cluster, survivor).await?;
+        cluster.ids().for_each(|id| cluster.kill(id));
+        lost.into_iter().try_for_each(|id| cluster.wipe(id))?;
+        restart(cluster).await?;
+        recover_as_advised(cluster).await?;
+        pay_singly(cluster, 30, 1).await
+    };
+    let old = Cluster::launch(small()).await?;
+    recover(&old).await?;
+    run(&old, "backup --out backup")?;
+    let new = restore(&old, &["backup"]).await?;
+    recover(&new).await?;
+    restart_in_turn(&new, new.ids()).await?;
+    assert_nothing_lost(&new, 120).await
 }
 
 /// The backups are named by a pattern, and the whole one is not the oldest.

@@ -1,7 +1,4 @@
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use kestrel_node::Fatal;
 use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
@@ -277,33 +274,37 @@ fn gone_on(random: u64, height: u64) -> Host {
     host
 }
 
-/// The other timeline's terms are lower or higher, and its blocks go less far or further.
+/// The other timeline's terms are lower or higher, and its blocks go less far or further. Its files are
+/// put back one at a time, and each file of blocks also with its index.
 #[test]
 fn no_file_of_another_timeline_is_used_or_changed() {
-    for (random, height) in [(1, 22), (1, 42), (9, 22), (9, 42)] {
-        let (own, other) = (gone_on(5, 32), gone_on(random, height));
-        let inherited = ["history-0000000000.", "history-floor", "history-manifest"];
-        let mut names = [other.files("history-"), other.files("snapshot-")].concat();
-        names.retain(|name| !inherited.iter().any(|it| name.starts_with(it)));
-        let stems = BTreeSet::from_iter(names.iter().map(|it| it.split('.').next().unwrap()));
-        for stem in stems {
-            let (host, mut put) = (own.fork(), BTreeMap::new());
-            for name in other.files(stem) {
-                let bytes = other.disk.read(&name).unwrap();
-                host.disk.replace(&name, bytes.as_ref().unwrap()).unwrap();
-                put.insert(name, bytes);
-            }
+    let own = gone_on(5, 32);
+    let ledger = |rig: Rig| {
+        let headers = (1..=42).map(|height| rig.node.history.header(Height(height)).ok());
+        (rig.status().final_header, Vec::from_iter(headers))
+    };
+    let expected = ledger(own.fork().boot());
+    for other in [(1, 22), (1, 42), (9, 22), (9, 42)].map(|(it, height)| gone_on(it, height)) {
+        let mut names = [other.files("history-0"), other.files("snapshot-")].concat();
+        names.retain(|name| !name.starts_with("history-0000000000."));
+        let stems = names.iter().filter_map(|name| name.strip_suffix(".blocks"));
+        for prefix in stems.chain(names.iter().map(String::as_str)) {
+            let (host, put) = (own.fork(), other.files(prefix));
+            let read = |host: &Host, name| host.disk.read(name).unwrap().unwrap();
+            put.iter().for_each(|name| host.disk.replace(name, &read(&other, name)).unwrap());
             match host.try_boot() {
-                Err(Fatal::Unusable(why)) => assert!(why.contains("another timeline"), "{why}"),
+                Err(Fatal::Unusable(why)) => {
+                    assert!(why.contains("another timeline"), "{why}");
+                    assert!(put.iter().all(|name| read(&host, name) == read(&other, name)));
+                }
                 Err(other) => panic!("{other}"),
-                // A snapshot that is older than the two that it keeps is never opened.
+                // It is never opened, or is an index that is made again.
                 Ok(rig) => {
-                    assert!(stem.starts_with("snapshot-"), "{stem} is taken");
-                    assert_eq!(rig.status().final_header, own.fork().boot().status().final_header);
-                    continue;
+                    assert_eq!(ledger(rig), expected, "{put:?}");
+                    let is_kept = |name| host.disk.read(name).unwrap() == Some(read(&other, name));
+                    assert!(!put.iter().any(|it| it.ends_with(".index") && is_kept(it)), "{put:?}");
                 }
             }
-            assert!(put.iter().all(|(name, bytes)| host.disk.read(name).unwrap() == *bytes));
         }
     }
 }

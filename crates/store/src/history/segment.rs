@@ -50,6 +50,8 @@ pub(super) struct Summary {
     pub(super) first_time: Timestamp,
     pub(super) last_time: Timestamp,
     pub(super) last_origin: Origin,
+    /// Where the last block's frame starts, and its checksum.
+    last_frame: (u32, u32),
     /// The size of the file of blocks.
     pub(super) bytes: u32,
 }
@@ -65,6 +67,7 @@ impl Summary {
             first_time: time,
             last_time: time,
             last_origin,
+            last_frame: (0, 0),
             bytes: 0,
         }
     }
@@ -77,10 +80,20 @@ impl Summary {
         height == self.last.next() || height.next() == self.first
     }
 
+    /// Whether this is the file of blocks that it was made from. Another timeline's may be as long.
+    pub(super) fn describes(&self, blocks: &impl File) -> io::Result<bool> {
+        let (offset, checksum) = self.last_frame;
+        Ok(blocks.size()? == self.bytes.into()
+            && u64::from(offset) + frame::HEADER_BYTES as u64 <= self.bytes.into()
+            && frame::stated_checksum(&blocks.read_vec(offset.into(), frame::HEADER_BYTES)?)
+                == checksum)
+    }
+
     /// Takes in a block at one end.
     pub(super) fn extend(&mut self, header: &Header, at: Placement) {
         let Header { height, time, .. } = *header;
-        if height > self.last {
+        if height >= self.last {
+            self.last_frame = (self.bytes, at.checksum);
             (self.last, self.last_time, self.last_origin) = (height, time, Origin::of(header));
         } else {
             (self.first, self.first_time) = (height, time);
@@ -95,11 +108,17 @@ pub(super) struct Placement {
     pub(super) length: u32,
     /// Where in the frame the block's own bytes start.
     pub(super) bytes_start: u32,
+    checksum: u32,
 }
 
 impl Placement {
-    fn of(block: &StoredBlock, length: usize) -> Self {
-        Self { length: length as u32, bytes_start: (length - block.bytes_from_end()) as u32 }
+    fn of(block: &StoredBlock, whole: &[u8]) -> Self {
+        let (length, checksum) = (whole.len(), frame::stated_checksum(whole));
+        Self {
+            length: length as u32,
+            bytes_start: (length - block.bytes_from_end()) as u32,
+            checksum,
+        }
     }
 }
 
@@ -107,7 +126,7 @@ impl Placement {
 pub(super) fn encode_block(block: &StoredBlock, bytes: &mut Vec<u8>) -> Placement {
     bytes.clear();
     frame::append(bytes, BLOCK_SALT, block);
-    Placement::of(block, bytes.len())
+    Placement::of(block, bytes)
 }
 
 /// The block of this height, whose frame should start at `offset`.
@@ -121,7 +140,7 @@ pub(super) fn read_block(file: &impl File, offset: u32, height: Height) -> io::R
 pub(super) fn scan(bytes: &[u8]) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
     frames(bytes).map(|whole| {
         let (block, _) = frame::decode(whole, BLOCK_SALT)?;
-        let placement = Placement::of(&block, whole.len());
+        let placement = Placement::of(&block, whole);
         Some((block, placement))
     })
 }

@@ -280,7 +280,7 @@ impl<D: Disk> History<D> {
             }
             Head::Skip(skip) => return self.adopt(SkipIndex { serial, ..skip }, index_bytes),
         };
-        if self.shared.disk.open(&serial.blocks_file())?.size()? != summary.bytes.into() {
+        if !summary.describes(&self.shared.disk.open(&serial.blocks_file())?)? {
             return Err(damaged());
         }
         if lineage.is_some_and(|it| summary.last_origin.is_left_out(summary.last, it)) {

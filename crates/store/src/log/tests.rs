@@ -385,5 +385,5 @@ fn the_format_is_pinned() {
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let marker = format!("witness-{}-0", Digest::default());
     let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, &marker)];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["0611f230954b04f4", "80d7cedf7a36f233"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["f85d5d9621edeaa1", "80d7cedf7a36f233"]);
 }

@@ -264,6 +264,8 @@ fn an_empty_disk_brings_no_term_of_a_timeline_that_it_has_left() {
     generations[ReplicaId(0)] = block;
     let empty = Recovered { timeline, promise, generations, ..disk(WentBack) };
     let mut cluster = Cluster::new([disk_with(9), disk_with(9), empty]);
+    // So it began, before it heard from the other timeline.
+    cluster.machines[2].synced.insert(0, Record::Generations(Generations::default()));
     cluster.run(5 * SECOND);
     assert_eq!(cluster.serving()[..2], [true; 2]);
     assert!(cluster.statuses().iter().all(|it| it.term_max.timeline() == Term(0)));
