@@ -49,7 +49,9 @@ fn role(page: &mut Page<'_>, status: &Status) -> fmt::Result {
     page.gauge("replicas", "The size of the cluster.", status.peers.len() as f64 + 1.0)?;
     page.gauge("serving", "Whether members should be sent here.", status.serving.into())?;
     page.gauge("leader", "Whether it leads.", (status.leader == Some(status.id)).into())?;
-    page.gauge("term", "Its Raft term.", status.term.0 as f64)?;
+    // After a recovery, the whole term has more digits than a gauge can hold.
+    let term = status.term.0 - status.term.timeline().0;
+    page.gauge("term", "Its Raft term, counted from the start of its timeline.", term as f64)?;
     let standings = [
         ("suspect", Standing::Suspect),
         ("catching_up", Standing::CatchingUp),
