@@ -222,5 +222,5 @@ bounded, a refusal of any other member fails the test too.
 | The backstop's two unit tests on a model are replaced by `each_step_closes_all_strangers_and_if_it_stays_one_heavy_member` | They demanded that 20 and 8 members be closed at once, and [that was the defect](hard-bounds-review.md#a-simpler-backstop) | It uses the real budgets, and counts every party's connections exactly. **Nothing demands any more that a culprit that looks light is reached:** SECURITY.md gives that up. The new test's first form failed, as it looked for a step's slack just after the size had returned to the limit. That case now lies above the limit | Not yet reviewed |
 | `an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked` expects the party of revoked addresses, and not none | Forgetting the address was [a finding](hard-bounds-review.md#the-other-four-findings) | Still exact, and the address must still stop counting as its member | Not yet reviewed |
 | `an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out` uses the key that `restore` writes, and not one of the old cluster's. `copying_a_restored_cluster_over_the_old_one…` copies that key too, and the harness keeps it | [`restore` now replaces the operator's keys](sixth-recovery-review.md), so neither old key can work | The same steps and the same command. New: the revoked key must be refused | Not checked yet |
-| Timelines that tests make by hand come from `Timeline::branch`, in `begin_to_recover`, the replica's and the plan's unit tests, and `a_snapshot_that_was_left_out…`. The unit test of the restored history lists its files, and the log's pinned hash moved | [The formats changed](timelines.md) | Each branches at the height that it inherited before. The plan's cases and answers are the same, less the first term, which is now drawn, and one is new | Not checked yet |
+| Timelines that tests make by hand come from `Timeline::branch`, in `begin_to_recover`, the replica's and the plan's unit tests, and `a_snapshot_that_was_left_out…`. The unit test of the restored history lists its files, and the log's pinned hash moved | [The formats changed](timelines.md) | Each branches at the height that it inherited before. `begin_to_recover` at first overlooked blocks that only a history held, and so hung in one run of ten on an order that the replica rightly refused: it now counts them, as `recover` does, and has a deadline. The plan's cases and answers are the same, less the first term, which is now drawn, and one is new | Not checked yet |
 | `a_disk_whose_log_lags_behind_all_that_it_has_copied…` and `a_replica_asks_for_no_block_of_a_timeline…` are new, beside the two races that kill a replica during a recovery | One run of those is weak evidence | The races are unchanged. The new tests have no clock and no threads | Not checked yet |
