@@ -224,3 +224,6 @@ bounded, a refusal of any other member fails the test too.
 | `an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out` uses the key that `restore` writes, and not one of the old cluster's. `copying_a_restored_cluster_over_the_old_one…` copies that key too, and the harness keeps it | [`restore` now replaces the operator's keys](sixth-recovery-review.md), so neither old key can work | The same steps and the same command. New: the revoked key must be refused | Not checked yet |
 | Timelines that tests make by hand come from `Timeline::branch`, in `begin_to_recover`, the replica's and the plan's unit tests, and `a_snapshot_that_was_left_out…`. The unit test of the restored history lists its files, and the log's pinned hash moved | [The formats changed](timelines.md) | Each branches at the height that it inherited before. `begin_to_recover` at first overlooked blocks that only a history held, and so hung in one run of ten on an order that the replica rightly refused: it now counts them, as `recover` does, and has a deadline. The plan's cases and answers are the same, less the first term, which is now drawn, and one is new | Not checked yet |
 | `a_disk_whose_log_lags_behind_all_that_it_has_copied…` and `a_replica_asks_for_no_block_of_a_timeline…` are new, beside the two races that kill a replica during a recovery | One run of those is weak evidence | The races are unchanged. The new tests have no clock and no threads | Not checked yet |
+| `status_blames_no_disk_for_a_dispute` allows the line that reports how long a sync took | It failed once on a busy machine, where a sync had really taken 327 ms | Any other mention of a disk still fails it, "Does its disk hang?" too, which was the defect | Not yet reviewed |
+| `with_a_survivor_behind` waits until the survivor has synced the first payment before it kills that replica | Its tests count on that payment. On a starved machine the two others had made it final alone, and it was then rightly void: once in 300 runs | The same faults and demands. Four other runs of those 300 showed a defect, which is [fixed](kept-tails.md#blocks-that-only-the-history-has) | Not yet reviewed |
+| `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | Not yet reviewed |

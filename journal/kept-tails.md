@@ -33,3 +33,9 @@ were never signed, so the tail ends there.
 
 **What is left.** A damaged tail is lost like any damaged block, and counts as that disk going back. A replica that runs a build which computes
 other headers stores those, and they are never proven. The audit's schedule runs in the simulator only, and not on real processes.
+
+## Blocks that only the history has
+
+The others can make a block final before this replica's log has written it, and the history does not wait for the log. A replica that was killed just then seemed to hold blocks that nobody could
+reach, and `kestrel recover` sent the operator to `salvage` for an intact disk. A test showed that in 4 of 300 runs on a starved machine. Making the history wait would hold up repeats and reads behind every sync.
+So a start now copies such blocks into the log, if they follow its end and are no more than a window.

@@ -20,10 +20,13 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Nonce, Owner, left_out,
+    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Logged, Nonce, Owner,
+    left_out,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
+use kestrel_types::{
+    BlockId, FinalBlock, Finality, Header, Height, Promise, Provenance, Record, Verifier,
+};
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
@@ -109,6 +112,13 @@ pub fn boot<D: Disk>(
         blocks.extend(beyond.inspect(|it| it.records().for_each(|record| log.append(record))));
     }
 
+    if !is_cut_off && log.provenance() != Provenance::WentBack {
+        let end = blocks.last().map_or(start.id(), |last| last.block.id);
+        let unlogged = archived_after(&reader, end, config.tuning.window_blocks_max);
+        unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
+        blocks.extend(unlogged);
+    }
+
     history.skip_to(start);
     finality.iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
     let mut execution = ExecutionWorker::new(ledger, finality, supported_rules, &options);
@@ -167,6 +177,27 @@ pub fn boot<D: Disk>(
         snapshot_reader: store.reader(),
         snapshots: SnapshotWorker::new(store, verifier, supported_rules, &options, save)?,
     })
+}
+
+/// The few blocks that the others made final, and that reached the history before the log had written
+/// them. Without those the disk would seem to hold blocks that no replica can reach.
+fn archived_after<D: Disk>(
+    history: &HistoryReader<D>,
+    end: BlockId,
+    blocks_max: u64,
+) -> Vec<Logged> {
+    let follows =
+        end.height == Height(0) || history.header(end.height).is_ok_and(|it| it.id() == end);
+    if !follows || history.newest().above(end.height) > blocks_max {
+        return Vec::new();
+    }
+    let heights = (end.height.next().0..=history.newest().0).map(Height);
+    let logged = |FinalBlock { executed, certificate }| Logged {
+        block: executed.block.clone(),
+        header: Some(executed.header),
+        certificate,
+    };
+    heights.map_while(|height| history.block(height).ok()).map(logged).collect()
 }
 
 fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fatal> {

@@ -30,7 +30,9 @@ async fn status_blames_no_disk_for_a_dispute() -> Result<()> {
     sleep(Duration::from_secs(8)).await;
     let said = text(&kestrel(&cluster.dir(), "status --dir .")?);
     let is_explained = said.contains("healthy") || said.contains("release");
-    ensure!(is_explained && !said.contains("disk"), "{said}");
+    // On a busy machine a sync may really be slow, and is then reported with the time that it took.
+    let is_blamed = |line: &str| line.contains("disk") && !line.contains(" ms to sync a block");
+    ensure!(is_explained && !said.lines().any(is_blamed), "{said}");
     Ok(())
 }
 

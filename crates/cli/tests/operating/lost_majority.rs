@@ -57,7 +57,7 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     ensure!(!is_done && said.contains("Nothing was changed"), "{said}");
     let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
     let (is_done, said) = recover(cluster, advised)?;
-    ensure!(is_done && said.contains("serves again"), "{said}");
+    ensure!(is_done && said.contains("serves again"), "{said}\n{}", cluster.logs());
     Ok(())
 }
 

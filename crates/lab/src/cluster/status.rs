@@ -87,6 +87,8 @@ pub struct ReplicaView {
     pub ordered: Height,
     /// How far it has executed.
     pub executed: Height,
+    /// How far its blocks and their headers are synced.
+    pub durable: Height,
     final_header: FinalHeader,
 }
 

@@ -231,6 +231,16 @@ fn a_snapshot_that_was_left_out_is_refused_before_the_new_timeline_has_a_block()
     assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
 }
 
+#[test]
+fn blocks_that_reached_the_history_before_the_log_are_put_into_it() {
+    let host = Host::settled(0, 7);
+    put_back(&host, &Host::settled(0, 17), "history-");
+    for _ in 0..2 {
+        let status = host.boot().status();
+        assert_eq!((status.final_header, status.stranded), (header(15), None));
+    }
+}
+
 /// Blocks reach the history, and a snapshot the disk, before the log has written any of them.
 #[test]
 fn a_disk_whose_log_lags_behind_all_that_it_has_copied_in_a_recovery_starts_again() {
