@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
-use kestrel_replica::{PeerStatus, Standing};
+use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{Incarnation, MemberKey, Provenance, RecoveryOrder, Signature, Support};
 use tokio::sync::watch;
 
@@ -55,7 +55,7 @@ impl Service {
         Ok(pb::RecoverResponse {
             incarnation: status.incarnation.0,
             timeline: Some(status.timeline.clone().into()),
-            status: Some(describe(&self.gateway.admission())),
+            status: Some(describe(&status, &self.gateway.admission())),
             blank: status.is_blank,
             stranded_term: stranded.term.0,
             stranded_height: stranded.height.0,
@@ -72,12 +72,11 @@ impl Service {
         _: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
-        Ok(describe(&self.gateway.admission()))
+        Ok(describe(&self.gateway.current_status(), &self.gateway.admission()))
     }
 }
 
-fn describe(admission: &AdmissionControl) -> pb::ReplicaStatus {
-    let status = admission.status();
+fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus {
     let provenance = match status.provenance {
         Provenance::Witnessed => pb::Provenance::Witnessed,
         Provenance::Unknown => pb::Provenance::Unknown,
