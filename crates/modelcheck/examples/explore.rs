@@ -7,7 +7,7 @@ use kestrel_modelcheck::{Bounds, Bug, Fault, PROPERTIES, Protocol};
 
 const FAULTS: [Fault; 5] =
     [Fault::Restart, Fault::Reboot, Fault::Wipe, Fault::Restore, Fault::Move];
-const BUGS: [Bug; 2] = [Bug::SignOlderTerm, Bug::VoteForAnyLaterLog];
+const BUGS: [Bug; 3] = [Bug::SignOlderTerm, Bug::VoteForAnyLaterLog, Bug::VoteWithoutPreVotes];
 
 /// Visits every state of the protocol within these bounds. A hundred million take about 5 GB.
 #[derive(Parser)]

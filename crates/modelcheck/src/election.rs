@@ -1,8 +1,8 @@
 //! Raft's elections, with votes that may be given before the candidate has asked for them.
 //!
-//! Any trusted replica may stand at any time, and may vote early for any other. That covers every
-//! rule that only says who stands and when: timeouts, pre-votes and handovers. A new way of
-//! *counting* a vote needs a step of its own here.
+//! Any trusted replica may stand at any time, and may vote early for any other once a majority has
+//! reached the term before. That covers every rule that only says who stands and when: timeouts and
+//! handovers. A new way of *counting* a vote needs a step of its own here.
 
 use kestrel_types::ReplicaId;
 
@@ -24,6 +24,7 @@ pub(crate) enum Step {
     VoteEarly {
         candidate: u8,
         voter: u8,
+        term: u8,
         end: Position,
     },
     /// The votes may be old by now, and their senders' disks gone.
@@ -39,9 +40,11 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         let voters = || protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
         if replica.disk.term < protocol.bounds.terms {
             offer(Step::Stand(candidate));
-            for owner in protocol.ids().filter(|_| protocol.bounds.early_votes) {
-                let end = cluster[owner].disk.log.end();
-                voters().for_each(|voter| offer(Step::VoteEarly { candidate, voter, end }));
+            for term in replica.disk.term + 1..=early_term_max(protocol, cluster) {
+                for end in protocol.ids().map(|owner| cluster[owner].disk.log.end()) {
+                    voters()
+                        .for_each(|voter| offer(Step::VoteEarly { candidate, voter, term, end }));
+                }
             }
         }
         if replica.stage != Stage::Candidate {
@@ -60,8 +63,9 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
         Step::Stand(id) => {
             let (replica, early) = (cluster[id], cluster[id].early_votes);
             let end = replica.disk.log.end();
-            let counts =
+            let is_for_log =
                 early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
+            let counts = is_for_log && early.term == replica.disk.term + 1;
             cluster[id].raise_term(replica.disk.term + 1);
             cluster[id].disk.has_voted = true;
             cluster[id].enter(Stage::Candidate);
@@ -73,11 +77,11 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
                 cluster[candidate].votes.set(ReplicaId(voter), true);
             }
         }
-        Step::VoteEarly { candidate, voter, end } => {
-            if grants(cluster, voter, cluster[candidate].disk.term + 1, end) {
+        Step::VoteEarly { candidate, voter, term, end } => {
+            if grants(cluster, voter, term, end) {
                 let early = &mut cluster[candidate].early_votes;
-                if early.end != end {
-                    *early = EarlyVotes { end, ..EarlyVotes::default() };
+                if (early.term, early.end) != (term, end) {
+                    *early = EarlyVotes { term, end, ..EarlyVotes::default() };
                 }
                 early.voters.set(ReplicaId(voter), true);
             }
@@ -92,6 +96,24 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
             }
         }
     }
+}
+
+/// The last term in which an early vote may be given. The first vote in a term takes a majority's
+/// pre-votes from the term before, or that term's leader, so a majority has reached that one.
+fn early_term_max(protocol: &Protocol, cluster: &Cluster) -> u8 {
+    if !protocol.bounds.early_votes {
+        return 0;
+    }
+    let terms = || protocol.ids().map(|id| cluster[id].disk.term);
+    let has_majority = |term: &u8| {
+        let reached = protocol.ids().filter(|id| cluster[*id].disk.term >= *term);
+        reached.count() >= protocol.majority().into()
+    };
+    let last = match protocol.has(Bug::VoteWithoutPreVotes) {
+        true => terms().max(),
+        false => terms().filter(has_majority).max(),
+    };
+    protocol.bounds.terms.min(last.unwrap_or_default() + 1)
 }
 
 /// Has the voter give its vote in `term` to a log that ends at `end`, if Raft allows that.

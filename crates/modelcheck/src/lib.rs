@@ -74,6 +74,8 @@ pub enum Bug {
     SignOlderTerm,
     /// An early vote counts although the candidate's log has grown since it was given.
     VoteForAnyLaterLog,
+    /// An early vote is given although no majority has reached the term before.
+    VoteWithoutPreVotes,
 }
 
 /// The protocol within some bounds, perhaps with a bug.

@@ -50,10 +50,11 @@ pub(crate) struct Replica {
     pub(crate) counts_as_lost: bool,
 }
 
-/// The votes that a replica holds for the term after its own.
+/// The votes that a replica holds for a term that it has yet to enter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct EarlyVotes {
     pub(crate) voters: ReplicaSet,
+    pub(crate) term: u8,
     /// The end of the log for which they were given.
     pub(crate) end: Position,
 }
@@ -131,7 +132,9 @@ impl Replica {
     pub(crate) fn raise_term(&mut self, term: u8) {
         if term > self.disk.term {
             (self.disk.term, self.disk.has_voted) = (term, false);
-            self.early_votes = EarlyVotes::default();
+            if term >= self.early_votes.term {
+                self.early_votes = EarlyVotes::default();
+            }
             if self.is_trusted() {
                 self.enter(Stage::Follower);
             }

@@ -83,3 +83,12 @@ fn an_early_vote_is_safe_only_for_the_very_log_that_it_names() {
     assert_holds(&bounds);
     assert_breaks(&bounds, Bug::VoteForAnyLaterLog, ONE_LEADER);
 }
+
+/// A recovery round moves every replica one term past the highest that it finds. A vote that its giver
+/// has forgotten must lie no further ahead, and only the pre-votes see to that.
+#[test]
+fn an_early_vote_is_safe_only_once_a_majority_has_reached_the_term_before() {
+    let bounds = Bounds { early_votes: true, ..bounds(3, 3, 1, &[Wipe], 1) };
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::VoteWithoutPreVotes, AGREEMENT);
+}

@@ -32,6 +32,7 @@ impl World {
         if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
             // Either has made its earlier ballots worthless.
             machine.word.ballots.clear();
+            machine.word.pre_voted = Default::default();
             let is_spent = machine.word.spent.contains(&term);
             ensure!(
                 is_spent,
@@ -92,7 +93,14 @@ impl World {
         if machine.disk.holds_durably(&codec::encode(&spent)) {
             machine.word.spent.insert(status.term);
         }
+        machine.word.term_max = machine.word.term_max.max(status.term);
         if machine.is_intact() {
+            let pre_voted = machine.word.pre_voted;
+            ensure!(
+                status.term >= pre_voted,
+                Durable,
+                "replica {replica} forgot term {pre_voted}, in which it gave a pre-vote"
+            );
             let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
             ensure!(
                 status.term >= backed,

@@ -30,6 +30,10 @@ pub(crate) struct Word {
     pub(super) ballots: BTreeMap<Term, ReplicaId>,
     /// The terms in which it has ever written down that it has no ballot left.
     pub(super) spent: BTreeSet<Term>,
+    /// The last term in which it gave a pre-vote since its disk last went back.
+    pub(super) pre_voted: Term,
+    /// The highest term that it has been in, on any disk.
+    pub(super) term_max: Term,
     terms_led: Vec<Term>,
 }
 
@@ -175,7 +179,9 @@ impl World {
                     "the term of {replica} fell from {before}"
                 );
                 let spent = promise.voted_for.map(|_| promise.term);
-                self.machines[replica.index()].word.spent.extend(spent);
+                let word = &mut self.machines[replica.index()].word;
+                word.spent.extend(spent);
+                word.term_max = word.term_max.max(promise.term);
             }
             Record::Block(block)
                 if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
@@ -199,9 +205,22 @@ impl World {
         {
             self.haunt(replica);
         }
+        if let Message::Pulse(heartbeat) = &envelope.message
+            && let Some(pre_vote) = heartbeat.pre_vote
+        {
+            ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} gave a pre-vote");
+            self.machines[replica.index()].word.pre_voted = pre_vote.term;
+        }
         let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
         ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
         let RaftKind::Ballot(Ballot { candidate: backed, .. }) = *kind else { return Ok(()) };
+        // A recovery round voids a forgotten vote only up to the term after the highest that it finds.
+        let near = self.machines.iter().filter(|it| it.word.term_max.next() >= *term).count();
+        ensure!(
+            near >= quorum(self.scenario.replicas),
+            OneOrder,
+            "replica {replica} voted in term {term}, and only {near} had reached the one before"
+        );
         let before = self.machines[replica.index()].word.ballots.insert(*term, backed);
         ensure!(
             before.is_none_or(|before| before == backed),

@@ -4,8 +4,8 @@
 //! A seed draws a cluster, an overload and perhaps a fault in the middle of it. Afterwards:
 //!
 //! - the backlog must drain at half of the model's capacity or better, and every replica must serve;
-//! - two seconds after that and after the fault, latency must be back to normal, or else right after
-//!   the lead has returned to its place, if it does so just then;
+//! - two seconds after that and after the fault, latency must be back to normal. If the lead returns to
+//!   its place just then, what is in flight may be held up by that much and no more;
 //! - a second later, all that was sent until then must have its answer;
 //! - and the cluster must have ordered at most half as much again as it was offered.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kestrel_replica::Notice;
 
-use super::{Cluster, Costs, Setup};
+use super::{Cluster, Costs, Payment, Setup};
 use crate::{
     Failure, Tally,
     dice::{Dice, ms, us},
@@ -29,6 +29,8 @@ const SETTLING: Duration = ms(2000);
 const MEASURED: Duration = ms(500);
 /// No transfer that a handover holds up is due further from it than this.
 const IN_FLIGHT: Duration = ms(200);
+/// What the placement takes a handover to cost each of them.
+const HANDOVER: Duration = ms(100);
 /// How far above its level before the overload the p99 may stay.
 const NORMAL_WITHIN: Duration = ms(20);
 
@@ -118,26 +120,30 @@ impl Overload {
             cluster.run(ms(100), |cluster| self.press(cluster, cluster.now - start));
         }
 
-        let press = |cluster: &mut Cluster| self.press(cluster, cluster.now - start);
-        cluster.run(SETTLING - IN_FLIGHT, press);
+        let later = cluster.now + SETTLING..cluster.now + SETTLING + MEASURED;
         // The fault may have moved the lead. Its return holds up all that is in flight, once and on purpose.
-        let returns = |cluster: &Cluster| {
-            let is_return = |notice| notice == Notice::HandingOver { to: first_leader };
-            cluster.notices.iter().filter(|(_, notice)| is_return(*notice)).count()
-        };
-        let before = returns(&cluster);
-        cluster.run(IN_FLIGHT + MEASURED + IN_FLIGHT, press);
-        if returns(&cluster) > before {
-            cluster.run(IN_FLIGHT + MEASURED + IN_FLIGHT, press);
+        let (mut seen, mut returned_at) = (cluster.notices.len(), None);
+        cluster.run(SETTLING + MEASURED + ms(1000), |cluster| {
+            let mut news = cluster.notices[seen..].iter();
+            if news.any(|(_, notice)| *notice == Notice::HandingOver { to: first_leader }) {
+                returned_at.get_or_insert(cluster.now);
+            }
+            seen = cluster.notices.len();
+            self.press(cluster, cluster.now - start);
+        });
+        let is_held_up =
+            |it: &Payment| returned_at.is_some_and(|at| it.due_at.abs_diff(at) < IN_FLIGHT);
+        for (held_up, allowance) in [(false, Duration::ZERO), (true, HANDOVER)] {
+            let chosen = |it: &Payment| later.contains(&it.due_at) && is_held_up(it) == held_up;
+            if cluster.payments.iter().any(chosen) {
+                let p99 = cluster.worst_p99(chosen);
+                ensure!(
+                    p99 <= normal + NORMAL_WITHIN + allowance,
+                    NeverLost,
+                    "{SETTLING:?} after the backlog, the p99 is {p99:?} against {normal:?} before"
+                );
+            }
         }
-        let later = cluster.now - IN_FLIGHT - MEASURED..cluster.now - IN_FLIGHT;
-        cluster.run(ms(1000) - IN_FLIGHT, press);
-        let p99 = cluster.worst_p99(|payment| later.contains(&payment.due_at));
-        ensure!(
-            p99 <= normal + NORMAL_WITHIN,
-            NeverLost,
-            "{SETTLING:?} after the backlog, the p99 is {p99:?} against {normal:?} before"
-        );
         let owed =
             cluster.payments.iter().filter(|it| it.due_at < later.end && it.latency.is_none());
         let owed = owed.count();

@@ -158,6 +158,49 @@ fn followers_that_flap_never_unseat_a_sound_leader() {
     }
 }
 
+/// Each outage doubles those followers' margins, up to 1.6 s, and a majority needs one of them.
+#[test]
+#[ignore = "open: the stall is 1.7 s, since nothing bounds the margin"]
+fn followers_that_have_flapped_do_not_delay_the_next_failover() {
+    let mut cluster = warm(Delays::reference());
+    for is_away in [true, false].repeat(6) {
+        (4..7).for_each(|site| cluster.sites[site].cut_off = is_away);
+        cluster.run(if is_away { 800 } else { 1200 } * MS, |it| it.offer(1000));
+    }
+    cluster.run(30_000 * MS, |it| it.offer(1000));
+    cluster.pause(cluster.leader(0).unwrap(), 5000 * MS);
+    // What a fixed timeout took at worst.
+    assert_within(stall_within(&mut cluster, 3000 * MS), 0..=463);
+}
+
+/// A leader that cannot reach a site takes the delays from other replicas, and so misjudges its own place.
+#[test]
+#[ignore = "open: the lead moves for ever"]
+fn the_lead_comes_to_rest_while_two_links_stay_down() {
+    let mut cluster = launch(&Tuning::default());
+    for site in [0, 2] {
+        cluster.sites[site].unreachable.push(LEADER);
+        cluster.sites[LEADER].unreachable.push(site);
+    }
+    cluster.run(15_000 * MS, trickle);
+    let term = cluster.status(1).term;
+    cluster.run(15_000 * MS, trickle);
+    assert_eq!(cluster.status(1).term, term);
+}
+
+/// In a ring of five each replica reaches a bare majority, and the leader's has a disk that hangs.
+#[test]
+#[ignore = "open: the leader stays, since nobody reaches more peers, and nothing is ever certified"]
+fn a_leader_that_cannot_certify_makes_way_for_one_that_reaches_as_many_peers() {
+    let mut cluster = Cluster::with(Setup { delays: Delays::none(5), ..seed::setup() });
+    let leader = cluster.leader(0).unwrap();
+    (0..5).for_each(|site| cluster.sites[site].unreachable = vec![(site + 2) % 5, (site + 3) % 5]);
+    cluster.sites[(leader + 1) % 5].sync_time = 3_600_000 * MS;
+    let call = cluster.submit((leader + 4) % 5, 0, 1);
+    cluster.run(15_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+}
+
 /// Its executor needs 0.8 s for the 40,000 transfers that it has missed.
 #[test]
 fn a_leader_that_was_cut_off_does_not_serve_before_it_has_caught_up() {

@@ -164,6 +164,16 @@ fn finely_balanced() -> Cluster {
     Cluster::with(Setup { delays: delays.parse().unwrap(), ..seed::setup() })
 }
 
+/// The members at site 1 then do better through gateway 2 than through the nearest, which is 0.
+#[test]
+fn the_lead_stays_where_it_is_best_for_members_who_choose_their_gateway() {
+    let mut cluster = launch(&Tuning::default());
+    let term = cluster.status(0).term;
+    cluster.sites[1].cut_off = true;
+    cluster.run(15_000 * MS, |_| {});
+    assert_eq!((cluster.leader(0), cluster.status(0).term), (Some(3), term));
+}
+
 #[test]
 fn the_lead_moves_for_a_stopped_follower_only_once_it_stays_away() {
     let mut cluster = finely_balanced();

@@ -285,3 +285,67 @@ fn a_replica_asks_for_no_block_of_a_timeline_that_is_not_on_its_disk_yet() {
     cluster.run(3 * SECOND);
     assert_eq!(cluster.statuses()[0].timeline, timeline);
 }
+
+/// A settled cluster's two followers, of which only the candidate runs from now on.
+struct Election {
+    cluster: Cluster,
+    candidate: usize,
+    voter: usize,
+    /// The next term, and the end of the candidate's log.
+    term: Term,
+    end: BlockId,
+}
+
+impl Election {
+    fn new() -> Self {
+        let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+        cluster.run(2 * SECOND);
+        let leader = cluster.statuses()[0].leader.expect("it has settled").index();
+        let (candidate, voter) = ((leader + 1) % 3, (leader + 2) % 3);
+        let status = &cluster.statuses()[candidate];
+        let end = BlockId { term: status.ordered_term, height: status.ordered };
+        Self { term: status.term.next(), cluster, candidate, voter, end }
+    }
+
+    fn vote_for(&mut self, end: BlockId) {
+        let [from, to] = [self.voter, self.candidate].map(|id| Endpoint {
+            replica: ReplicaId(id as u8),
+            incarnation: Incarnation(id as u64 + 1),
+        });
+        let kind = RaftKind::Ballot(Ballot { candidate: to.replica, end });
+        let ballot = Message::Raft(RaftMessage { term: self.term, kind });
+        let route = Route { from, to, timeline: Term(0) };
+        self.cluster.tell(self.candidate, Event::Message(route.carry(ballot)));
+    }
+
+    fn leads_after(&mut self, steps: u32) -> bool {
+        for _ in 0..steps {
+            self.cluster.now += STEP;
+            let clock = self.cluster.clock();
+            self.cluster.machines[self.candidate].step(clock);
+        }
+        let status = &self.cluster.statuses()[self.candidate];
+        assert_eq!(status.term, self.term, "it stands");
+        status.leader == Some(status.id)
+    }
+}
+
+/// The blocks that it has gained since may hold the barrier that made the vote void.
+#[test]
+fn a_vote_for_a_shorter_log_makes_a_replica_stand_but_does_not_count() {
+    let mut election = Election::new();
+    election.vote_for(BlockId { height: election.end.height.previous(), ..election.end });
+    assert!(!election.leads_after(10));
+    election.vote_for(election.end);
+    assert!(election.leads_after(1));
+}
+
+/// After a power cut it could otherwise win the same term again.
+#[test]
+fn a_candidate_that_has_the_votes_leads_only_once_its_term_is_on_disk() {
+    let mut election = Election::new();
+    election.cluster.machines[election.candidate].sync_time = 10 * STEP;
+    election.vote_for(election.end);
+    assert!(!election.leads_after(10));
+    assert!(election.leads_after(1));
+}
