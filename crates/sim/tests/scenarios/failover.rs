@@ -158,9 +158,9 @@ fn followers_that_flap_never_unseat_a_sound_leader() {
     }
 }
 
-/// Each outage doubles those followers' margins, up to 1.6 s, and a majority needs one of them.
+/// Each outage doubles the margins of those followers, and a majority needs one of them.
 #[test]
-#[ignore = "open: the stall is 1.7 s, since nothing bounds the margin"]
+#[ignore = "open: the stall is 1.5 s, since nothing bounds the margin"]
 fn followers_that_have_flapped_do_not_delay_the_next_failover() {
     let mut cluster = warm(Delays::reference());
     for is_away in [true, false].repeat(6) {
@@ -173,7 +173,7 @@ fn followers_that_have_flapped_do_not_delay_the_next_failover() {
     assert_within(stall_within(&mut cluster, 3000 * MS), 0..=463);
 }
 
-/// A leader that cannot reach a site takes the delays from other replicas, and so misjudges its own place.
+/// A map holds only the peers that its owner reaches, so sites 1 and 3 each find the other the better leader.
 #[test]
 #[ignore = "open: the lead moves for ever"]
 fn the_lead_comes_to_rest_while_two_links_stay_down() {

@@ -164,7 +164,7 @@ fn finely_balanced() -> Cluster {
     Cluster::with(Setup { delays: delays.parse().unwrap(), ..seed::setup() })
 }
 
-/// The members at site 1 then do better through gateway 2 than through the nearest, which is 0.
+/// Site 3 is still the best by 2 ms, although not if every member used the nearest gateway.
 #[test]
 fn the_lead_stays_where_it_is_best_for_members_who_choose_their_gateway() {
     let mut cluster = launch(&Tuning::default());
