@@ -209,13 +209,13 @@ bounded, a refusal of any other member fails the test too.
 | On the timed simulation's large machines a request costs a gateway 350 ns each way, and not 750. The file of 200,000 must settle in 400 ms, and not 450 | It failed on 12 seeds of 20, at up to 482 ms, where real processes take 267 to 291. The cost was a small VM's, and alone made 430 ms the least possible. A real gateway's thread is 40% busy with 215,000 a second on top of the peak, and about 25% with the peak alone | The simulation now gives 323 to 363 ms, and so is still harder than the real machine. The limit fell with it | A second engineer: the old cost was wrong if the figures are right, and they agree: 15% of a thread for 215,000 a second is 700 ns for both ways. No page records that measurement, and I did not repeat it. It passes on seeds 1 to 20. **But it is not as strict.** The cost fell by 160 ms for this file and the limit by 50, so the room above the least possible time grew from 20 ms to 130. The simulation's worst of 363 ms leaves 37 for a regression. Every other scenario on `large()` got the cheaper gateway with its limits unchanged, which this row does not say. |
 | Both simulations send every batch through `kestrel-admission`, so schedules move. The oracle reads the gateway's bytes there, and waits for `holds_batches` where it waited for no bytes, as does the fuzzer's recording. Members with a client have no limit on their rates in timed runs, whose headers now carry their blocks' time | [Credits left the replica](admission.md) | No limit, load, time or seed moved. New: a real client is never refused for load by a gateway that serves | A second engineer: **one check was lost.** Waiting for no bytes also showed that the accounts do not leak, and `holds_batches` does not look at them. It is restored below. The fuzzer's recording only waits for a start, and loses nothing. The rest is as strict: the bound on bytes is the same, and a refused direct batch is still sent again by the same timer. The port no longer panics on a real client's invalid batch, but the fault simulation's oracle fails on the error that the client then gets. Flooders without a client now have the default rates, which could have lightened their load. A probe showed that no older scenario reaches them on the default seed. |
 | The unit tests of credits, rates, quotas and the send interval moved to `admission/tests/rules.rs`, and use its public calls. The test of memory uses a limit of 32 batches, and not batches of 1 MiB. `guards/repeat-released-early` and `clients/cancelling-abandons-nothing` were made anew | Their code moved | The same figures are demanded. The test of memory now releases everything and floods again, where it looked for a removed row | A second engineer: the three tests of credits, the three of rates, and those of the quota and the send interval demand the same figures, and the log's test only builds its bucket differently. **The test of memory no longer let in a fourth member's small batch**, which is restored below. Its new flood is as strict about leaks as the look for a row. The quota's test no longer drops a permit, but with that `Drop` emptied, three tests in `api` fail. Both patches plant the bugs that they did. No other test lost a line. |
-| The fault simulation again waits until a gateway counts no bytes, and the test of memory again lets in a small batch | The two reviews above | Both only add a demand | Not yet reviewed |
-| `streams_that_each_keep_to_their_credit_wait_and_are_not_refused` opens 32 streams, and not 4. Eleven planted patches were made anew | It passed unchanged, but [streams now divide the credit](admission.md#what-a-review-found), so four would hardly have waited. The patches' lines moved | Together they are told 4.06 credits, where it was 4. The demands are the same | Not yet reviewed |
-| The file of 200,000 has its old limit of 450 ms again, and large machines their old cost of 750 ns | The cheaper gateway was judged not as strict. [The system was fixed instead](streaming-executor.md#reading-before-replying) | The test is as it first was, and passes on seeds 0 to 20. The simulated port reads before it replies, as the server now does | Not yet reviewed |
-| Three scenarios of placement run on the reference network with one delay changed | They need a gain of 2 ms without replica 1. On the reference network [that gain was an error of the placement](succession.md#where-the-leader-belongs) | Scripts, times and demands are the same | Not yet reviewed |
-| The overload check measures half a second later if the lead is handed back to its first place just then | That handover is planned, and holds up what is in flight. It failed about one seed in a hundred, with no overload left | The same limit, once. Any other change of leader still fails it | Not yet reviewed |
-| The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | Not yet reviewed |
-| The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | Not yet reviewed |
+| The fault simulation again waits until a gateway counts no bytes, and the test of memory again lets in a small batch | The two reviews above | Both only add a demand | A second engineer: **as strict.** The wait demands both no batches and no bytes, and the small batch must be let in. Nothing else changed. |
+| `streams_that_each_keep_to_their_credit_wait_and_are_not_refused` opens 32 streams, and not 4. Eleven planted patches were made anew | It passed unchanged, but [streams now divide the credit](admission.md#what-a-review-found), so four would hardly have waited. The patches' lines moved | Together they are told 4.06 credits, where it was 4. The demands are the same | A second engineer: **as strict, and neither is strict enough.** With `admission/nothing-waits` planted, the old test failed 2 runs of 6 and the new one 4 of 7. The credit is still growing while the streams open, so they often fit and nothing waits. The rule's guard is `--test rules`. The eleven patches plant the bugs that they did. |
+| The file of 200,000 has its old limit of 450 ms again, and large machines their old cost of 750 ns | The cheaper gateway was judged not as strict. [The system was fixed instead](streaming-executor.md#reading-before-replying) | The test is as it first was, and passes on seeds 0 to 20. The simulated port reads before it replies, as the server now does | A second engineer: **as strict, but it does not pass on seeds 0 to 20.** The test and the costs are exactly the first ones. It took 459 and 455 ms on seeds 3 and 18 at that commit, and takes 454 and 456 on seeds 3 and 14 since the new election. That is open. The simulated port is a copy of the server's order of work, and this test does not run the server's. |
+| Three scenarios of placement run on the reference network with one delay changed | They need a gain of 2 ms without replica 1. On the reference network [that gain was an error of the placement](succession.md#where-the-leader-belongs) | Scripts, times and demands are the same | A second engineer: **the old tests were wrong, and the new are as strict.** Computed apart from the code, without replica 1 site 3 gives 115 ms and site 2 gives 117 on the reference network, and 120 and 118 on the changed one. The test of the jam still fails without `is_within_call`. All three pass with the old placement too, so a test of the fix is added below. |
+| The overload check measures half a second later if the lead is handed back to its first place just then | That handover is planned, and holds up what is in flight. It failed about one seed in a hundred, with no overload left | The same limit, once. Any other change of leader still fails it | A second engineer: **not as strict, and replaced below.** The old check was wrong to forbid a planned handover, which failed 19 of 840 seeds. But the new one measured 0.9 s later and not 0.5, and did not look at the first period at all. So a slow recovery, or any other change of leader in that period, passed. |
+| The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | A second engineer: **the test is as it was, and it fails**: seeds 0 to 199 never reach `LastCopy`. The next nineteen sets of 200 pass, several by a single hit. That is open. The new plots hide nothing that we tried: ten rare planted bugs are all still caught in 2,000 seeds. The same commit bounds a gateway's memory by eight windows, which no row or page records. That binds only with the simulator's window of 1 KiB, where it lightens the load. Seeds 0 to 19,999 pass without it, so it should go. |
+| The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | A second engineer: **one check was lost.** A pre-vote was a Raft message, which a recovering replica may not send. In a heartbeat nothing looked at it. It is restored below. The check of ballots is as strict, and the new event only adds faults. |
 | The unit test `a_known_address_keeps_its_place_in_the_queue…` is now `a_member_keeps_its_place_in_floods…` | It demanded that none of 256 connections from one known address be evicted from a queue of 96. Only pausing for all can do that, and [that was the defect](hard-bounds-review.md#the-queue-for-handshakes) | The queue has the same size. Members must keep their places, now beside floods from a member and from strangers, and one that hangs up still gets no handshake. New: accepting must go on meanwhile. It has 16 members' connections where it had 256 | Accepted by a second engineer. The old test was wrong: it could pass only if accepting paused. The new one passed 200 runs of 200, and fails on each of four planted bugs: one queue for all, counting by address, no check for a hang-up, and pausing. It no longer has many connections from one known address, so `a_crowd_behind_one_address_gets_in_at_its_first_try` now does |
 | `call` in `hard_bounds.rs` flushes | It could leave its request in the TLS buffer, and wait for an answer | No limit, load or assertion moved | Not yet reviewed |
 | `past_its_memory_limit_a_replica_sheds_the_heaviest_member…` waits for "closing the connections of member 1" in the log, and not "of the 1 heaviest members" | The log now names the member | The same load and demands, and the member must be the right one | Not yet reviewed |
@@ -227,3 +227,5 @@ bounded, a refusal of any other member fails the test too.
 | `status_blames_no_disk_for_a_dispute` allows the line that reports how long a sync took | It failed once on a busy machine, where a sync had really taken 327 ms | Any other mention of a disk still fails it, "Does its disk hang?" too, which was the defect | Not yet reviewed |
 | `with_a_survivor_behind` waits until the survivor has synced the first payment before it kills that replica | Its tests count on that payment. On a starved machine the two others had made it final alone, and it was then rightly void: once in 300 runs | The same faults and demands. Four other runs of those 300 showed a defect, which is [fixed](kept-tails.md#blocks-that-only-the-history-has) | Not yet reviewed |
 | `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | Not yet reviewed |
+| The overload check measures at its first time again. Transfers due within 200 ms of the lead's first return may take 100 ms more, and all others have the old limit | The review above | The 100 ms are what the placement takes a move to cost, and were chosen before the first run. Of overloads 0 to 839, 29 have a return in that time. The same two fail as before, 302 and 605 | Not yet reviewed |
+| The oracle demands that a pre-vote comes from a trusted replica, that its term survives a restart, and that a majority has reached the term before any ballot's. The model lets an early vote be for any such term, and keeps it while its candidate's term rises. A scenario demands that the lead stays without replica 1 | [A review of the election](succession.md#what-a-review-found) | They only add demands and states. No seed's schedule moves | Not yet reviewed |

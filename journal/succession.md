@@ -64,3 +64,19 @@ The fault simulator found the first three, each in one seed of 300 to 20,000.
 - **A voter repeated its ballot whenever the candidate's log differed.** Two ballots for different logs then echoed each other for ever.
 - **We counted pre-votes of earlier terms.** A leader that woke from a pause saw those that had deposed it, stood at once, and unseated its successor: a stall of 411 ms.
 - With pledges, a killed leader first stalled one site longer than a silent one, because raft-rs ignores an append that begins below the follower's commit index. Here the pre-vote says where each log ends, so no guess is needed.
+
+## What a review found
+
+It found no way to elect two leaders or to lose a block. Clusters of 1 to 5 and of 7 replicas elected a leader at delays from 0 to 1 s, and in 400 runs no minority that flapped, paused or
+was cut off one way unseated one. The tests of the first three open findings are in `scenarios/failover.rs`, and are ignored until they are fixed.
+
+- **Safety rests on the pre-votes**, although `voter/elect.rs` says that it does not. A recovery round moves everybody one term past the highest that it finds, so a vote that its giver has forgotten
+  must lie no further ahead. That holds only because a first vote takes a majority's pre-votes from the very term before, each of them on disk. The model let a vote be only for its candidate's next term, and so
+  could not show this. It now forks the log without that rule, and the simulator checks it. The model still lacks a second ballot for the same candidate's longer log.
+- **No test caught `vote-for-another-log`.** One does now.
+- **Open: a leader that cannot certify may stay for ever**, if others could lead but reach no more peers than it does. It used to make way after 2 s.
+- **Open: nothing bounds the margin.** After three followers have been cut off six times for 0.8 s, a silent leader stalls the ledger for 1.5 s, even half a minute later. The fixed timeout did not grow.
+- **Open: the lead may move for ever while links are down.** Without the links from site 3 to sites 0 and 2, sites 1 and 3 hand it to each other every 1.5 s. Of the 231 ways to cut one or two links, 3 kept it moving, where 50 did before.
+- **Open: on `oceans.csv` a killed leader stalls a site for 252 ms** on 11 of seeds 1 to 20, and not 234. `a_lost_leader_is_succeeded_in_two_hops…` fails on those.
+- A leader with a slow disk now hands over by a ballot that waits for that disk, so its followers time out instead: no block is final for 165 ms, where it was 95. If a silent leader's first successor
+  has a disk that has just become slow, that is 545 ms, where it was 345.
