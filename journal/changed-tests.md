@@ -229,3 +229,6 @@ bounded, a refusal of any other member fails the test too.
 | `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | Not yet reviewed |
 | The overload check measures at its first time again. Transfers due within 200 ms of the lead's first return may take 100 ms more, and all others have the old limit | The review above | The 100 ms are what the placement takes a move to cost, and were chosen before the first run. Of overloads 0 to 839, 29 have a return in that time. The same two fail as before, 302 and 605 | Not yet reviewed |
 | The oracle demands that a pre-vote comes from a trusted replica, that its term survives a restart, and that a majority has reached the term before any ballot's. The model lets an early vote be for any such term, and keeps it while its candidate's term rises. A scenario demands that the lead stays without replica 1 | [A review of the election](succession.md#what-a-review-found) | They only add demands and states. No seed's schedule moves | Not yet reviewed |
+| `a_lost_leader_is_succeeded_in_two_hops…` takes the network's floor at every site, and not only at the lost leader's | It failed on 11 seeds of 20 on `oceans.csv`, where its limit of 243 ms was below the 249 that the network takes at site 6 | The allowances are the same, and so are the limits on the other two networks. **On `oceans.csv` the limit is 26 ms higher** | Not yet reviewed |
+| The unit tests of admission give rates that are a fifth lower | The budget is half a second's worth of it, and not 0.4 s | The budget, and so every figure that they demand, is the same | Not yet reviewed |
+| `LastCopy` is drawn where the tuning lets it end | `two_hundred_seeds_reach_every_rare_path` missed it again | That test is unchanged | Not yet reviewed |

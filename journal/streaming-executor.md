@@ -81,8 +81,9 @@ needs no count of members, and no new constant but the half. [Performance](../do
 ## Reading before replying
 
 The simulated file of 200,000 missed its 450 ms on 15 seeds of 21, at up to 473. We first blamed the simulated gateway's cost and lowered it, which a reviewer rightly found less strict. The cause was an order of
-work. Once the first answers were back, a stream spent half of its time or more on replies, while its last batches still had the whole pipeline ahead of them. It now reads what it has first. The file takes 418 to 445 ms,
-and the others wait 3 ms longer, since the blocks are fuller.
+work. Once the first answers were back, a stream spent half of its time or more on replies, while its last batches still had the whole pipeline ahead of them. It now reads what it has first. The file took 418 to 445 ms,
+and the others waited 3 ms longer, since the blocks are fuller. With the new admission layer two seeds missed again. A trace showed the gateway idle for 100 ms, having used up a credit that came from the capacity for
+*small* blocks. The budget is now half a second's worth and not 0.4 s, and the file takes 416 to 439 ms.
 
 ## What failed, and our wrong guesses
 

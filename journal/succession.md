@@ -23,7 +23,7 @@ also add 400 lines to the part of the system in which two audits found most defe
 
 ## How it works
 
-- A follower suspects its leader when the link from it ends, or when its next message is late by a margin. The margin is twice the worst recent lateness of that peer's heartbeats, and 30 ms at least.
+- A follower suspects its leader when the link from it ends, or when its next message is late by a margin. The margin is twice the worst recent lateness of that peer's heartbeats, from 30 to 150 ms.
 - It then puts a *pre-vote* in its heartbeats: its term and the end of its log. That promises nothing, and it goes on taking blocks.
 - The leader's heartbeats name its successors in order. Whoever sees a majority's pre-votes votes for the first of those that can win, and sends the *ballot* to all. Whoever hears a ballot votes likewise.
 - A leader hands over by voting for its successor.
@@ -40,7 +40,7 @@ In the timed simulation with the real client, `cargo test --test scenarios failo
 | Longest stall, ms | The network alone | Killed | Silent |
 |---|--:|--:|--:|
 | Reference | 202 | 209 | 263 |
-| `oceans.csv` | 223 | 234 | 287 |
+| `oceans.csv` | 249 | 234 to 253 | 287 to 313 |
 | `continent.csv` | 78 | 90 | 141 |
 
 The other six sites stall for 115 to 145 ms when the leader is killed. A planned handover stalls a site for 94 ms, where it took 117. A leader that pauses for under 60 ms keeps its place. One that comes back during
@@ -53,7 +53,7 @@ members would lose more than they had gained.
 
 - Placement assumed that members use their nearest gateway, although clients choose by total latency. So it moved the lead for gains that did not exist, such as 2 ms with replica 1 down. It now chooses as they do.
 - On noisy machines the lead stayed at a worse site for minutes. A gain had to exceed the measured noise without a break. Now the time in which there is a gain adds up, and noise only makes an idle cluster wait as long as a busy one.
-- A leader that could certify nothing for 2 s stepped down whenever any replica was absent. With a bare majority and a disk that took 3.2 s, it did so for ever. It now does only if another replica reaches more peers.
+- A leader that could certify nothing for 2 s stepped down whenever any replica was absent. With a bare majority and a disk that took 3.2 s, it did so for ever. It now does only if a peer reaches a replica that it does not.
 
 ## What failed, and our wrong guesses
 
@@ -68,15 +68,16 @@ The fault simulator found the first three, each in one seed of 300 to 20,000.
 ## What a review found
 
 It found no way to elect two leaders or to lose a block. Clusters of 1 to 5 and of 7 replicas elected a leader at delays from 0 to 1 s, and in 400 runs no minority that flapped, paused or
-was cut off one way unseated one. The tests of the first three open findings are in `scenarios/failover.rs`, and are ignored until they are fixed.
+was cut off one way unseated one.
 
-- **Safety rests on the pre-votes**, although `voter/elect.rs` says that it does not. A recovery round moves everybody one term past the highest that it finds, so a vote that its giver has forgotten
+- **Safety rests on the pre-votes**, which we had denied in a comment. A recovery round moves everybody one term past the highest that it finds, so a vote that its giver has forgotten
   must lie no further ahead. That holds only because a first vote takes a majority's pre-votes from the very term before, each of them on disk. The model let a vote be only for its candidate's next term, and so
   could not show this. It now forks the log without that rule, and the simulator checks it. The model still lacks a second ballot for the same candidate's longer log.
 - **No test caught `vote-for-another-log`.** One does now.
-- **Open: a leader that cannot certify may stay for ever**, if others could lead but reach no more peers than it does. It used to make way after 2 s.
-- **Open: nothing bounds the margin.** After three followers have been cut off six times for 0.8 s, a silent leader stalls the ledger for 1.5 s, even half a minute later. The fixed timeout did not grow.
-- **Open: the lead may move for ever while links are down.** Without the links from site 3 to sites 0 and 2, sites 1 and 3 hand it to each other every 1.5 s. Of the 231 ways to cut one or two links, 3 kept it moving, where 50 did before.
-- **Open: on `oceans.csv` a killed leader stalls a site for 252 ms** on 11 of seeds 1 to 20, and not 234. `a_lost_leader_is_succeeded_in_two_hops…` fails on those.
-- A leader with a slow disk now hands over by a ballot that waits for that disk, so its followers time out instead: no block is final for 165 ms, where it was 95. If a silent leader's first successor
+- **A leader that could not certify stayed for ever**, if others could lead but reached no *more* peers than it did. Heartbeats now say *which* peers their sender reaches, and a leader makes way if a peer reaches one that it does not.
+- **The lead moved for ever while two links were down**, because a map kept the delay of a dead link. The same sets cure that.
+- **Nothing bounded the margin.** After three followers had flapped, a silent leader stalled the ledger for 1.5 s. It is now the election timeout at most.
+- On `oceans.csv` a killed leader stalls a far site for 252 ms, where our test allowed 243. Its floor had counted only the lost leader's own site, and the network alone takes 249 at that other one. A gateway could send to the
+  successor with its pre-vote, which is 58 ms sooner there. We did not build that, since each false alarm would then order a tenth of a second's transfers twice.
+- **Open:** a leader with a slow disk now hands over by a ballot that waits for that disk, so its followers time out instead: no block is final for 165 ms, where it was 95. If a silent leader's first successor
   has a disk that has just become slow, that is 545 ms, where it was 345.

@@ -23,12 +23,10 @@ use crate::{
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// The budget is this much time's worth of the admission rate. It covers a trip through the
 /// pipeline on a bad day, so that one member alone can use all of that rate.
-const BUDGET_TIME: Duration = Duration::from_millis(400);
+const BUDGET_TIME: Duration = Duration::from_millis(500);
 /// The budget is no less than this, even while nothing is admitted. Attempts that timed out stay at
 /// the gateway, and a light member's must not shut out its next.
 const BUDGET_MIN: u64 = 16 * 1024;
-/// It holds no more than the leader may have in flight this many times over. More could only wait.
-const WINDOWS_MAX: usize = 8;
 /// What a batch costs in bookkeeping, so that tiny ones are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 /// A client batches by itself what it would send faster than this. Counting no more also keeps one
@@ -95,7 +93,7 @@ impl AdmissionControl {
             members: BTreeMap::new(),
             batches: BTreeMap::new(),
             bytes: 0,
-            bytes_max: tuning.gateway_bytes_max.min(WINDOWS_MAX * tuning.window_bytes_max),
+            bytes_max: tuning.gateway_bytes_max,
             rate: u64::MAX,
             budget_max: tuning.gateway_transfers_max,
             share: tuning.gateway_transfers_max.max(1),

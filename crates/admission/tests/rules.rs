@@ -27,7 +27,7 @@ impl Gateway {
 
     fn with(tuning: &Tuning) -> Self {
         let mut status = Status { at: Duration::ZERO, ..Cluster::with(Setup::default()).status(0) };
-        status.admission.as_mut().expect("there is a leader").rate = 100_000;
+        status.admission.as_mut().expect("there is a leader").rate = 80_000;
         let control = AdmissionControl::new(Arc::new(status), tuning);
         let mut gateway = Self { control, now: Duration::ZERO, calls: 0 };
         gateway.pass(SECOND, |_| {});
@@ -168,7 +168,7 @@ fn a_batch_within_any_credit_that_was_given_waits_and_one_beyond_is_refused() {
     let (mut gateway, mut stream) = (Gateway::new(), session(1));
     assert_eq!(gateway.credit(&mut stream), 40_000);
     let abandoned = gateway.flood(&batch(1, 1000));
-    gateway.pass(SECOND, |status| status.admission.as_mut().unwrap().rate = 50_000);
+    gateway.pass(SECOND, |status| status.admission.as_mut().unwrap().rate = 40_000);
     assert_eq!(gateway.credit(&mut stream), 20_000);
     assert_eq!(gateway.send(&mut stream, 42), [0, 0]);
     assert!(!stream.has_room() && stream.keep_alive_at().is_some());

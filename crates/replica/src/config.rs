@@ -79,7 +79,7 @@ pub struct Tuning {
     /// The time between pulses, and between the leader's heartbeats.
     pub pulse_interval: Duration,
     /// How long an election may take, besides a round trip. A leader is suspected once its heartbeat
-    /// is late by a fifth of this, or by more if its heartbeats have been uneven.
+    /// is late by a fifth of this, or by up to all of it if its heartbeats have been uneven.
     pub election_timeout: Duration,
     /// Whether leadership moves to the best placed replica.
     pub place_leader: bool,

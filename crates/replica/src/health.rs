@@ -122,8 +122,7 @@ impl Health {
         let is_slow = |id| if id == cx.id() { self.is_slow(cx.now) } else { cx.peers.is_slow(id) };
         let mut ids = map.voters().to_vec();
         ids.retain(|id| *id != cx.id() || !self.is_draining);
-        // Another replica's map cannot tell which of a peer's links are down, but the peer can.
-        let reach = |id| cx.peers.last_heartbeat(id).map(|it| usize::from(it.reach));
+        let reach = |id| cx.peers.last_heartbeat(id).map(|it| it.reach.len());
         ids.retain(|id| reach(*id).is_none_or(|peers| peers + 1 >= cx.quorum()));
         ids.sort_by_cached_key(|id| (is_slow(*id), map.worst_floor(*id).as_millis(), *id));
         ids

@@ -155,8 +155,8 @@ pub struct Pulse {
     pub follows: Option<Term>,
     /// Its wish for an election, while it hears no leader.
     pub pre_vote: Option<PreVote>,
-    /// How many peers it is in touch with.
-    pub reach: u8,
+    /// The peers that it is in touch with.
+    pub reach: ReplicaSet,
     /// The end of its log.
     pub ordered: Height,
     /// How far it is final.
@@ -177,6 +177,26 @@ pub struct Pulse {
     pub is_slow: bool,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
+}
+
+/// Some of the replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSet(u16);
+
+impl ReplicaSet {
+    pub(crate) fn contains(self, id: ReplicaId) -> bool {
+        self.0 >> id.0 & 1 == 1
+    }
+
+    pub(crate) fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+impl FromIterator<ReplicaId> for ReplicaSet {
+    fn from_iter<I: IntoIterator<Item = ReplicaId>>(ids: I) -> Self {
+        Self(ids.into_iter().fold(0, |set, id| set | 1 << id.0))
+    }
 }
 
 /// Says that a replica would vote in a later term, for any log that is as good as its own.

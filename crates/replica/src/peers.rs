@@ -11,7 +11,7 @@ use kestrel_types::{Incarnation, ReplicaId, RulesSet, Support, Term, Timeline};
 use crate::{
     config::Tuning,
     interface::Command,
-    message::{Challenge, Endpoint, Envelope, Message, Pulse, Route, Standing},
+    message::{Challenge, Endpoint, Envelope, Message, Pulse, ReplicaSet, Route, Standing},
 };
 
 /// Round trips kept for each peer: two seconds' worth at the default heartbeat.
@@ -37,8 +37,8 @@ pub(crate) struct Peers {
     /// A peer that has been silent for this long is taken to be gone.
     silence: Duration,
     heartbeat_interval: Duration,
-    /// The least by which a message must be late for its sender to be suspected.
-    margin_min: Duration,
+    /// The least and the most by which a message may be late before its sender is suspected.
+    margins: (Duration, Duration),
 }
 
 #[derive(Default)]
@@ -58,8 +58,8 @@ struct Peer {
 
 impl Peer {
     /// How late a message may be. One that is later doubles this, however late it is.
-    fn margin(&self, margin_min: Duration) -> Duration {
-        margin_min.max(2 * self.noise)
+    fn margin(&self, (least, most): (Duration, Duration)) -> Duration {
+        (2 * self.noise).clamp(least, most)
     }
 }
 
@@ -90,8 +90,9 @@ impl Peers {
     ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
         let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
-        let (heartbeat_interval, margin_min) = (tuning.pulse_interval, tuning.election_timeout / 5);
-        Self { me, timeline, supported_rules, peers, silence, heartbeat_interval, margin_min }
+        let heartbeat_interval = tuning.pulse_interval;
+        let margins = (tuning.election_timeout / 5, tuning.election_timeout);
+        Self { me, timeline, supported_rules, peers, silence, heartbeat_interval, margins }
     }
 
     /// From now on only the peers in this timeline are heard.
@@ -171,7 +172,7 @@ impl Peers {
         }
         let gap = peer.heard.as_ref().map(|(_, at)| now - *at).filter(|gap| *gap < OUTAGE);
         let lateness = gap.unwrap_or_default().saturating_sub(self.heartbeat_interval);
-        let lateness = lateness.min(peer.margin(self.margin_min));
+        let lateness = lateness.min(peer.margin(self.margins));
         peer.noise = lateness.max(peer.noise - peer.noise / NOISE_DECAY);
         peer.disconnected_at.take_if(|at| heartbeat.echo > Some(*at));
         let was_away =
@@ -189,7 +190,7 @@ impl Peers {
     /// sooner than it stops being live, so a mistake must cost little.
     pub(crate) fn suspected_from(&self, id: ReplicaId, due: Duration) -> Duration {
         let peer = &self.peers[id.index()];
-        peer.disconnected_at.unwrap_or(due + peer.margin(self.margin_min))
+        peer.disconnected_at.unwrap_or(due + peer.margin(self.margins))
     }
 
     /// The same, by its heartbeats alone.
@@ -251,6 +252,11 @@ impl Peers {
 
     pub(crate) fn live(&self, now: Duration) -> impl Iterator<Item = (ReplicaId, &Pulse)> {
         self.others().filter_map(move |id| Some((id, self.live_heartbeat(id, now)?)))
+    }
+
+    /// The live peers.
+    pub(crate) fn reach(&self, now: Duration) -> ReplicaSet {
+        self.live(now).map(|(id, _)| id).collect()
     }
 
     pub(crate) fn standing(&self, id: ReplicaId, now: Duration) -> Option<Standing> {

@@ -8,12 +8,17 @@ use std::time::Duration;
 
 use kestrel_types::{REPLICAS_MAX, ReplicaId, quorum};
 
-use crate::{message::Standing, peers::Peers};
+use crate::{
+    message::{ReplicaSet, Standing},
+    peers::Peers,
+};
 
 /// The delays between sites, and the replicas that can vote.
 #[derive(Clone)]
 pub(crate) struct Map {
     one_way: [[Option<Duration>; REPLICAS_MAX]; REPLICAS_MAX],
+    /// By replica, the peers that it is in touch with. Members may still go where a replica cannot.
+    reach: [ReplicaSet; REPLICAS_MAX],
     sites: usize,
     voters: Vec<ReplicaId>,
 }
@@ -24,9 +29,11 @@ impl Map {
     pub(crate) fn new(peers: &Peers, now: Duration) -> Self {
         let mut map = Self::blank(peers.replicas());
         map.measure(peers.me().replica, &peers.round_trips());
+        map.reach[peers.me().replica.index()] = peers.reach(now);
         map.voters.push(peers.me().replica);
         for (id, heartbeat) in peers.live(now) {
             map.measure(id, &heartbeat.round_trips);
+            map.reach[id.index()] = heartbeat.reach;
             map.voters.extend((heartbeat.standing == Standing::Active).then_some(id));
         }
         map
@@ -35,7 +42,7 @@ impl Map {
     fn blank(sites: usize) -> Self {
         let mut one_way = [[None; REPLICAS_MAX]; REPLICAS_MAX];
         (0..sites).for_each(|site| one_way[site][site] = Some(Duration::ZERO));
-        Self { one_way, sites, voters: Vec::new() }
+        Self { one_way, reach: Default::default(), sites, voters: Vec::new() }
     }
 
     fn measure(&mut self, from: ReplicaId, round_trips: &[Option<Duration>]) {
@@ -49,6 +56,11 @@ impl Map {
 
     fn delay(&self, from: ReplicaId, to: ReplicaId) -> Option<Duration> {
         self.one_way[from.index()][to.index()]
+    }
+
+    /// The delay between two replicas, if they are in touch.
+    fn link(&self, from: ReplicaId, to: ReplicaId) -> Option<Duration> {
+        self.delay(from, to).filter(|_| from == to || self.reach[from.index()].contains(to))
     }
 
     pub(crate) fn voters(&self) -> &[ReplicaId] {
@@ -69,10 +81,10 @@ impl Map {
     /// The floor under a transfer's latency at one gateway.
     pub(crate) fn floor(&self, gateway: ReplicaId, leader: ReplicaId) -> Option<Duration> {
         let via =
-            |voter: &ReplicaId| Some(self.delay(leader, *voter)? + self.delay(*voter, gateway)?);
+            |voter: &ReplicaId| Some(self.link(leader, *voter)? + self.link(*voter, gateway)?);
         let mut votes: Vec<_> = self.voters.iter().filter_map(via).collect();
         votes.sort_unstable();
-        Some(self.delay(gateway, leader)? + *votes.get(quorum(self.sites) - 1)?)
+        Some(self.link(gateway, leader)? + *votes.get(quorum(self.sites) - 1)?)
     }
 
     /// The gateway with the highest floor, and that floor. In whole milliseconds, so that all
@@ -108,6 +120,7 @@ mod tests {
         for id in (0..7).map(ReplicaId) {
             let round_trips = (0..7).map(|to| Some(2 * delays.one_way(id.index(), to)));
             map.measure(id, &Vec::from_iter(round_trips));
+            map.reach[id.index()] = (0..7).map(ReplicaId).collect();
             map.voters.push(id);
         }
         map

@@ -73,9 +73,11 @@ impl Scenario {
         let replica_latency = dice.pick(&[us(0), us(50), ms(2)]);
         let mut worker_latency = || dice.pick(&[us(200), ms(2), ms(2), ms(20)]);
         let [log, execution, archive, snapshot, resolver] = Lane::WORKERS.map(|_| worker_latency());
+        let tuning = if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) };
+        let swarm = Mischief::draw_swarm(dice, &tuning);
         Self {
             replicas,
-            tuning: if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) },
+            tuning,
             options: draw_options(dice),
             trimmed: replicas,
             limits: if dice.chance(0.1) { tight_limits() } else { Limits::default() },
@@ -91,7 +93,7 @@ impl Scenario {
             batch_requests_max: dice.pick(&[1, 3, 8]),
             read_back: dice.pick(&[0.05, 0.2, 0.6]),
             storm: ms(dice.within(2000..=9000)),
-            swarm: Mischief::draw_swarm(dice),
+            swarm,
             mischief_pause_max: dice.pick(&[ms(300), ms(1300), ms(2600)]),
             outage_max: dice.pick(&[ms(200), ms(1300), ms(5200)]),
             ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),

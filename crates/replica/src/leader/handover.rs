@@ -17,7 +17,7 @@ const CONFIRM_FOR_RESTART: Duration = Duration::from_secs(5);
 const CONFIRM_FOR_SLOW: Duration = Duration::from_secs(1);
 /// A move holds up this much time's worth of transfers, for about as long.
 const MOVE_STALL: Duration = Duration::from_millis(100);
-/// A leader gives up after this long without finality, if another replica reaches more peers.
+/// A leader gives up after this long without finality, if a peer reaches a replica that it does not.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// What the leader should do.
@@ -123,9 +123,8 @@ impl Handover {
     /// elects nobody else, may still be unable to certify: one of them may have a stuck disk, say.
     /// A leader that also reaches the replicas that this one cannot might not need that one.
     fn is_stalled(&mut self, chain: &Chain, cx: &Context<'_>) -> bool {
-        let reach = cx.peers.live(cx.now).count();
-        let reaches_most = cx.peers.live(cx.now).all(|(_, it)| usize::from(it.reach) <= reach);
-        if chain.blocks() == 0 || reaches_most {
+        let is_reached = |id| cx.peers.live(cx.now).any(|(_, it)| it.reach.contains(id));
+        if chain.blocks() == 0 || !cx.peers.absent(cx.now).any(is_reached) {
             self.stalled_since = None;
             return false;
         }

@@ -163,7 +163,7 @@ impl Replica {
             leads: None,
             follows: self.leader_in_touch().map(|_| self.log.term()),
             pre_vote,
-            reach: self.shell.peers.live(now).count() as u8,
+            reach: self.shell.peers.reach(now),
             ordered: chain.end().height,
             final_height: header.height,
             final_requests: header.requests_total,

@@ -1,4 +1,4 @@
-//! When to hold an election, and for whom to vote. None of this bears on safety.
+//! When to hold an election, and for whom to vote.
 //!
 //! As in Viewstamped Replication, nobody asks for anything, so an election takes two one-way hops:
 //!
@@ -10,6 +10,10 @@
 //!
 //! If that fails, or there was no leader, a replica that sees a majority's pre-votes stands itself,
 //! the later the lower it ranks. That takes one hop more.
+//!
+//! One rule here bears on safety: the first vote in a term takes a majority's pre-votes from the term
+//! before, each given with that term on disk. So no vote is more than one term ahead of every majority,
+//! which is as far as a recovery round voids the votes that a lost disk has forgotten.
 
 use std::time::Duration;
 

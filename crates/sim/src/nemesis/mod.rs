@@ -12,7 +12,7 @@ mod plots;
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use faults::Fault;
-use kestrel_replica::{Envelope, Message, RaftKind};
+use kestrel_replica::{Envelope, Message, RaftKind, Tuning};
 use kestrel_types::{Incarnation, ReplicaId};
 use plots::{FigureEight, Forgetting};
 
@@ -45,7 +45,7 @@ pub(crate) enum Mischief {
 impl Mischief {
     /// A random part of all kinds. With every kind in every run, each would mask the others: a
     /// cluster that is always being wiped never builds up a long speculative tail.
-    pub(crate) fn draw_swarm(dice: &mut Dice) -> Vec<Self> {
+    pub(crate) fn draw_swarm(dice: &mut Dice, tuning: &Tuning) -> Vec<Self> {
         let plots = [
             Self::DeepRollback,
             Self::FigureEight,
@@ -64,8 +64,11 @@ impl Mischief {
         // Undoing a guess is this system's own risk, and little else leaves much to undo.
         swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
         // These need several steps to go their way, so few attempts get to their ends.
-        let long_plots = [Self::FigureEight, Self::StaleTail, Self::LastCopy];
+        let long_plots = [Self::FigureEight, Self::StaleTail];
         swarm.extend(long_plots.into_iter().filter(|_| dice.chance(0.2)));
+        // This one ends only where a replica that is a little behind takes a snapshot.
+        let skips_soon = tuning.snapshot_gap_blocks <= 16 && tuning.retained_blocks_max <= 32;
+        swarm.extend([Self::LastCopy; 2].into_iter().filter(|_| skips_soon && dice.chance(0.6)));
         swarm
     }
 }

@@ -67,14 +67,21 @@ fn floor(
     up.iter().map(through).min().unwrap().1
 }
 
-/// What the network alone makes the lost leader's own members wait: the news of the loss, the
-/// pre-votes, the votes, and a block's way to them.
+/// The longest that the network alone leaves a site without answers. The lost leader's own members wait
+/// for the news of the loss, the pre-votes, the votes, and a block's way to them. Any other site still gets
+/// the answers that were under way, but sends to the successor only once it has voted.
 fn stall_floor(delays: &Delays, lost: usize, successor: usize) -> Duration {
-    let (way, up) =
-        (|from, to| delays.one_way(from, to), Vec::from_iter((0..7).filter(|it| *it != lost)));
+    let (way, all) = (|from, to| delays.one_way(from, to), Vec::from_iter(0..7));
+    let up = Vec::from_iter((0..7).filter(|it| *it != lost));
     let votes_at = |voter| majority(&up, |it| way(lost, it) + way(it, voter));
-    majority(&up, |it| votes_at(it) + way(it, successor))
-        + floor(delays, &up, (lost, successor), false)
+    let won_at = majority(&up, |it| votes_at(it) + way(it, successor));
+    let elsewhere = |&site: &usize| {
+        let cut_at = won_at.max(votes_at(site) + way(site, successor));
+        cut_at + majority(&up, |it| way(successor, it) + way(it, site))
+            - majority(&all, |it| way(lost, it) + way(it, site))
+    };
+    let own = won_at + floor(delays, &up, (lost, successor), false);
+    up.iter().map(elsewhere).fold(own, Duration::max)
 }
 
 #[test]
@@ -160,7 +167,6 @@ fn followers_that_flap_never_unseat_a_sound_leader() {
 
 /// Each outage doubles the margins of those followers, and a majority needs one of them.
 #[test]
-#[ignore = "open: the stall is 1.5 s, since nothing bounds the margin"]
 fn followers_that_have_flapped_do_not_delay_the_next_failover() {
     let mut cluster = warm(Delays::reference());
     for is_away in [true, false].repeat(6) {
@@ -173,9 +179,8 @@ fn followers_that_have_flapped_do_not_delay_the_next_failover() {
     assert_within(stall_within(&mut cluster, 3000 * MS), 0..=463);
 }
 
-/// A map holds only the peers that its owner reaches, so sites 1 and 3 each find the other the better leader.
+/// Site 3 would be the best place, if its links were up.
 #[test]
-#[ignore = "open: the lead moves for ever"]
 fn the_lead_comes_to_rest_while_two_links_stay_down() {
     let mut cluster = launch(&Tuning::default());
     for site in [0, 2] {
@@ -190,7 +195,6 @@ fn the_lead_comes_to_rest_while_two_links_stay_down() {
 
 /// In a ring of five each replica reaches a bare majority, and the leader's has a disk that hangs.
 #[test]
-#[ignore = "open: the leader stays, since nobody reaches more peers, and nothing is ever certified"]
 fn a_leader_that_cannot_certify_makes_way_for_one_that_reaches_as_many_peers() {
     let mut cluster = Cluster::with(Setup { delays: Delays::none(5), ..seed::setup() });
     let leader = cluster.leader(0).unwrap();
