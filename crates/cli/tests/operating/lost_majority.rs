@@ -89,9 +89,6 @@ pub(super) async fn begin_to_recover(
         let disk = give_order(cluster, (id, id), RecoveryOrder::default()).await?;
         let height = Height(disk.status.unwrap_or_default().ordered);
         end = end.max(BlockId { term: Term(disk.ordered_term), height });
-        // A replica whose syncs were slow may have stopped with its history ahead of its log.
-        end = end
-            .max(BlockId { term: Term(disk.stranded_term), height: Height(disk.stranded_height) });
     }
     let timeline = Timeline::default().branch(end, end.term, 7).expect("terms are left");
     let mut incarnation = Incarnation(0);

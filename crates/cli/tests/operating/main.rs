@@ -2,6 +2,7 @@
 
 mod abuse;
 mod after_recovery;
+mod after_restore;
 mod bad_release;
 #[cfg(target_os = "linux")]
 mod blackout;

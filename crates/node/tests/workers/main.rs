@@ -8,4 +8,5 @@ mod fetch;
 mod layers;
 mod repeats;
 mod rig;
+mod stranded;
 mod tails;

@@ -21,7 +21,7 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 pub(crate) const INTERVAL: u64 = 10;
 
 /// Takes the one signature [`SIGNED`] for anybody's.
-struct Credulous;
+pub(crate) struct Credulous;
 const SIGNED: [u8; 64] = [1; 64];
 
 impl Verifier for Credulous {

@@ -95,6 +95,7 @@ fn a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks() {
         let height = rig.status().final_header.height.0;
         assert!((1..=height.min(9)).all(is_kept), "{operations} operations, seed {seed}");
         if is_over {
+            assert_eq!(host.files("snapshot-"), [snapshot::name(Height(10))]);
             return assert_eq!(height, 12);
         }
     }
