@@ -63,7 +63,7 @@ async fn an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out()
         run(&new, &format!("member keys add 0 --out next.key --key {}", key.display()))
     };
     let refusal = add_key(&old.dir().join("revoked.key")).expect_err("a revoked key works again");
-    assert!(refusal.to_string().contains("key"), "{refusal}");
+    assert!(refusal.to_string().contains("unknown or has been revoked"), "{refusal}");
     sh(&new.dir(), "rm -f next.key")?;
     add_key(&new.dir().join("keys/operator.key")).map(drop)
 }

@@ -121,7 +121,11 @@ mod tests {
         assert_eq!(left_after(LIMIT, 9000).await, [0, 0, 63, 64, 65], "the strangers' growth");
         assert_eq!(left_after(2 * LIMIT, 500).await, [0, 0, 63, 64, 0]);
         let _back_at_once = open(&heavier);
+        assert_eq!(left_after(2 * LIMIT, 9000).await, [0, 0, 63, 64, 0], "no further growth");
         assert_eq!(left_after(2 * LIMIT + 100, 9000).await, [0, 0, 63, 64, 0], "within a step");
+        let _more =
+            [&at_client_port].into_iter().chain([&heavier; 65]).map(open).collect::<Vec<_>>();
+        assert_eq!(left_after(2 * LIMIT + 101, 9000).await, [0, 0, 63, 64, 0], "the next step");
         assert_eq!(left_after(LIMIT, 9000).await, [0, 0, 63, 64, 0]);
         assert_eq!(left_after(LIMIT + 1, 9000).await, [0, 0, 63, 0, 0], "the limit holds again");
         assert_eq!(left_after(9 * LIMIT, 9000).await, [0, 0, 63, 0, 0], "a light member stays");
