@@ -217,16 +217,16 @@ bounded, a refusal of any other member fails the test too.
 | The fault simulator has a plot for a disputed header, and draws the plots `StaleTail` and `LastCopy` more often | `two_hundred_seeds_reach_every_rare_path` failed when the schedules moved: `Disputed` was reached in 4 seeds of 1,000 and `LastCopy` in 7. We first let it use 2,000 seeds, which demanded less, and took that back | The test is as it was. The faults are harsher, and reach those paths several times as often | A second engineer: **the test is as it was, and it fails**: seeds 0 to 199 never reach `LastCopy`. The next nineteen sets of 200 pass, several by a single hit. That is open. The new plots hide nothing that we tried: ten rare planted bugs are all still caught in 2,000 seeds. The same commit bounds a gateway's memory by eight windows, which no row or page records. That binds only with the simulator's window of 1 KiB, where it lightens the load. Seeds 0 to 19,999 pass without it, so it should go. |
 | The fault simulator tells a replica that its link has ended whenever a peer reconnects, and its oracle reads the one kind of ballot | [The election changed](succession.md) | More false alarms. One replica must still back one candidate in a term | A second engineer: **one check was lost.** A pre-vote was a Raft message, which a recovering replica may not send. In a heartbeat nothing looked at it. It is restored below. The check of ballots is as strict, and the new event only adds faults. |
 | The unit test `a_known_address_keeps_its_place_in_the_queue…` is now `a_member_keeps_its_place_in_floods…` | It demanded that none of 256 connections from one known address be evicted from a queue of 96. Only pausing for all can do that, and [that was the defect](hard-bounds-review.md#the-queue-for-handshakes) | The queue has the same size. Members must keep their places, now beside floods from a member and from strangers, and one that hangs up still gets no handshake. New: accepting must go on meanwhile. It has 16 members' connections where it had 256 | Accepted by a second engineer. The old test was wrong: it could pass only if accepting paused. The new one passed 200 runs of 200, and fails on each of four planted bugs: one queue for all, counting by address, no check for a hang-up, and pausing. It no longer has many connections from one known address, so `a_crowd_behind_one_address_gets_in_at_its_first_try` now does |
-| `call` in `hard_bounds.rs` flushes | It could leave its request in the TLS buffer, and wait for an answer | No limit, load or assertion moved | Not yet reviewed |
-| `past_its_memory_limit_a_replica_sheds_the_heaviest_member…` waits for "closing the connections of member 1" in the log, and not "of the 1 heaviest members" | The log now names the member | The same load and demands, and the member must be the right one | Not yet reviewed |
-| The backstop's two unit tests on a model are replaced by `each_step_closes_all_strangers_and_if_it_stays_one_heavy_member` | They demanded that 20 and 8 members be closed at once, and [that was the defect](hard-bounds-review.md#a-simpler-backstop) | It uses the real budgets, and counts every party's connections exactly. **Nothing demands any more that a culprit that looks light is reached:** SECURITY.md gives that up. The new test's first form failed, as it looked for a step's slack just after the size had returned to the limit. That case now lies above the limit | Not yet reviewed |
-| `an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked` expects the party of revoked addresses, and not none | Forgetting the address was [a finding](hard-bounds-review.md#the-other-four-findings) | Still exact, and the address must still stop counting as its member | Not yet reviewed |
-| `an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out` uses the key that `restore` writes, and not one of the old cluster's. `copying_a_restored_cluster_over_the_old_one…` copies that key too, and the harness keeps it | [`restore` now replaces the operator's keys](sixth-recovery-review.md), so neither old key can work | The same steps and the same command. New: the revoked key must be refused | Not checked yet |
-| Timelines that tests make by hand come from `Timeline::branch`, in `begin_to_recover`, the replica's and the plan's unit tests, and `a_snapshot_that_was_left_out…`. The unit test of the restored history lists its files, and the log's pinned hash moved | [The formats changed](timelines.md) | Each branches at the height that it inherited before. `begin_to_recover` at first overlooked blocks that only a history held, and so hung in one run of ten on an order that the replica rightly refused: it now counts them, as `recover` does, and has a deadline. The plan's cases and answers are the same, less the first term, which is now drawn, and one is new | Not checked yet |
-| `a_disk_whose_log_lags_behind_all_that_it_has_copied…` and `a_replica_asks_for_no_block_of_a_timeline…` are new, beside the two races that kill a replica during a recovery | One run of those is weak evidence | The races are unchanged. The new tests have no clock and no threads | Not checked yet |
-| `status_blames_no_disk_for_a_dispute` allows the line that reports how long a sync took | It failed once on a busy machine, where a sync had really taken 327 ms | Any other mention of a disk still fails it, "Does its disk hang?" too, which was the defect | Not yet reviewed |
-| `with_a_survivor_behind` waits until the survivor has synced the first payment before it kills that replica | Its tests count on that payment. On a starved machine the two others had made it final alone, and it was then rightly void: once in 300 runs | The same faults and demands. Four other runs of those 300 showed a defect, which is [fixed](kept-tails.md#blocks-that-only-the-history-has) | Not yet reviewed |
-| `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | Not yet reviewed |
+| `call` in `hard_bounds.rs` flushes | It could leave its request in the TLS buffer, and wait for an answer | No limit, load or assertion moved | The old one was wrong, and this is as strict |
+| `past_its_memory_limit_a_replica_sheds_the_heaviest_member…` waits for "closing the connections of member 1" in the log, and not "of the 1 heaviest members" | The log now names the member | The same load and demands, and the member must be the right one | The old words no longer exist. As strict: the light member must still be served |
+| The backstop's two unit tests on a model are replaced by `each_step_closes_all_strangers_and_if_it_stays_one_heavy_member` | They demanded that 20 and 8 members be closed at once, and [that was the defect](hard-bounds-review.md#a-simpler-backstop) | It uses the real budgets, and counts every party's connections exactly. **Nothing demands any more that a culprit that looks light is reached:** SECURITY.md gives that up. The new test's first form failed, as it looked for a step's slack just after the size had returned to the limit. That case now lies above the limit | **Not as strict.** The old tests were right for the old rule. A second demand went too, which this row omits: that strangers whose memory the allocator keeps cost no member anything. SECURITY.md gives that up for heavy members. And the moved case could not fail, since the size rose before the ceiling was measured: the test passed with no step, and with a backstop that acts only once. Two assertions were added, and both bugs now fail it |
+| `an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked` expects the party of revoked addresses, and not none | Forgetting the address was [a finding](hard-bounds-review.md#the-other-four-findings) | Still exact, and the address must still stop counting as its member | The old one pinned the defect. As strict |
+| `an_operator_whose_key_was_replaced_after_the_backup_is_not_locked_out` uses the key that `restore` writes, and not one of the old cluster's. `copying_a_restored_cluster_over_the_old_one…` copies that key too, and the harness keeps it | [`restore` now replaces the operator's keys](sixth-recovery-review.md), so neither old key can work | The same steps and the same command. New: the revoked key must be refused | The old one was wrong. **The new demand could not tell one error from another:** it looked for "key" in a message that quotes the command `member keys add`. It now demands the words of that refusal, and passes. The other two changes are as strict |
+| Timelines that tests make by hand come from `Timeline::branch`, in `begin_to_recover`, the replica's and the plan's unit tests, and `a_snapshot_that_was_left_out…`. The unit test of the restored history lists its files, and the log's pinned hash moved | [The formats changed](timelines.md) | Each branches at the height that it inherited before. `begin_to_recover` at first overlooked blocks that only a history held, and so hung in one run of ten on an order that the replica rightly refused: it now counts them, as `recover` does, and has a deadline. The plan's cases and answers are the same, less the first term, which is now drawn, and one is new | The formats forced all but one change, and those are as strict. **The hang was the system's fault, and the test was right.** `recover` never inherits a stranded block: it refuses and advises a salvage. So the helper gave an order that the command cannot give, and hid [the defect](kept-tails.md#blocks-that-only-the-history-has) that was fixed next. Those lines are taken out again, the deadline stays, and its three tests passed once each. The plan's test now checks nothing about the first term |
+| `a_disk_whose_log_lags_behind_all_that_it_has_copied…` and `a_replica_asks_for_no_block_of_a_timeline…` are new, beside the two races that kill a replica during a recovery | One run of those is weak evidence | The races are unchanged. The new tests have no clock and no threads | They only add. Taking the wait for the timeline out of `Mode::advance` fails the second. Taking it out of `on_message` fails none of the replica's tests of recovery. The first demands only that the start succeeds |
+| `status_blames_no_disk_for_a_dispute` allows the line that reports how long a sync took | It failed once on a busy machine, where a sync had really taken 327 ms | Any other mention of a disk still fails it, "Does its disk hang?" too, which was the defect | The old one was too wide. **The new one is somewhat looser:** the line that it allows ends "Is its disk failing?", and its figure runs from a block's arrival, so it includes execution and any time for which a dispute withheld the header. It does not show that a sync took 327 ms. The original defect still fails it. It should allow that line only for the replica that is in no dispute |
+| `with_a_survivor_behind` waits until the survivor has synced the first payment before it kills that replica | Its tests count on that payment. On a starved machine the two others had made it final alone, and it was then rightly void: once in 300 runs | The same faults and demands. Four other runs of those 300 showed a defect, which is [fixed](kept-tails.md#blocks-that-only-the-history-has) | The old one was wrong, **but the new wait does not wait for a sync.** `durable` rises to the final height when a block becomes final, and that replica has just answered. With its syncs slowed to 5 s, the payment and the wait were over in 54 ms. The demands are the same, and the race is only narrower. Cutting off another replica during that payment would force the survivor to sign it |
+| `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | The old figure was right for the old start. 12 is more, but no longer showed that a snapshot had outrun the log, which is the test's subject. It now demands that snapshot too, and passes |
 | The overload check measures at its first time again. Transfers due within 200 ms of the lead's first return may take 100 ms more, and all others have the old limit | The review above | The 100 ms are what the placement takes a move to cost, and were chosen before the first run. Of overloads 0 to 839, 29 have a return in that time. The same two fail as before, 302 and 605 | Not yet reviewed |
 | The oracle demands that a pre-vote comes from a trusted replica, that its term survives a restart, and that a majority has reached the term before any ballot's. The model lets an early vote be for any such term, and keeps it while its candidate's term rises. A scenario demands that the lead stays without replica 1 | [A review of the election](succession.md#what-a-review-found) | They only add demands and states. No seed's schedule moves | Not yet reviewed |
 | `a_lost_leader_is_succeeded_in_two_hops…` takes the network's floor at every site, and not only at the lost leader's | It failed on 11 seeds of 20 on `oceans.csv`, where its limit of 243 ms was below the 249 that the network takes at site 6 | The allowances are the same, and so are the limits on the other two networks. **On `oceans.csv` the limit is 26 ms higher** | Not yet reviewed |

@@ -129,3 +129,21 @@ The member is kept out by closing its connections again every 10 ms for a second
 - **The filter and a bystander.** Nobody is paused unless the heavy addresses together have over half of the run.
 
 We kept the filter. Without it, the first review's test failed 8 runs of 27 and members waited up to 11.9 s, and with it 0 of 12 and 0.7 s. It costs only those who share a flood's address: up to 4.3 s in place of 0.8.
+
+## A third review
+
+A third engineer read the last fixes to `backstop.rs`, `listener.rs` and `backlog.rs`, ran their unit tests, and made one short trial. The attacks were not run again.
+**Nothing in those fixes lets a stranger or one member stop a replica or close another's open connection.** On the advised 4 GiB, the limit is 3 GiB. A replica that is far behind takes 1.7,
+strangers 0.6, and one member about 0.45, so the backstop does not act. Every other eviction of an open connection falls on the member that has the most.
+
+**One question is open: the kernel's receive buffers.** A stranger that sends past its 48 KiB is no longer read, and the kernel keeps the rest. Each of 200 such connections
+held 126 KiB there, and still did 4 s later. The 2,048 that the client port allows would hold 252 MiB, for about 200 Mbit/s of traffic, and those that wait for a handshake can add to it.
+By default Linux puts all TCP under memory pressure at a 16th of the machine's memory, and drops segments at half as much again: 256 and 384 MiB of 4 GiB. That would slow open connections and the replicas' links.
+We did not show it, because `net.ipv4.tcp_mem` belongs to the whole machine, and ours had 126 GiB. It needs a run on a machine of 4 GiB, and no guide names that setting.
+
+SECURITY.md is true as far as we could check. It says that the backstop does not count these buffers, but its promise of service rests on that question. Two small things:
+
+- The advice on memory allows 245 bytes an account, of which the limit is 184. So from some 25 million accounts, a replica that checks a peer's snapshot passes the limit with no attack.
+- A member with 65,536 addresses makes the replica forget every member that has more than the average number, 72 among 900 members, and not only itself.
+
+The backstop's unit test did not test its step. It passed with no step at all, and with a backstop that acts only once. [It now fails with both](changed-tests.md).
