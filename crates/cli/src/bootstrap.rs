@@ -103,7 +103,9 @@ impl Replicas<'_> {
                 ensure!(
                     !answer.as_ref().is_ok_and(|answer| answer.disk.is_empty()),
                     "replica {id} has been part of the cluster already, or lacks the file \
-                     {BOOTSTRAP_HASH_FILE} that `init` gave it, so nothing was changed. {IF_WIPED}"
+                     {BOOTSTRAP_HASH_FILE} that `init` gave it, or lacks the history that `restore` \
+                     gave it, so nothing was changed. {IF_WIPED}. A restored history is in the data \
+                     directory of the replica's first start: put that back, or restore again"
                 );
             }
             if answers.iter().all(Result::is_ok) {

@@ -16,13 +16,22 @@ use crate::{output::show, start::Settings};
 pub(crate) struct Args {
     #[command(flatten)]
     settings: Settings,
+    /// Then give up the blocks that are out of reach all the same, and no others. They stay in files
+    /// named `cut-*`. Members may have been told that their transfers had settled.
+    #[arg(long)]
+    give_up_unreachable: bool,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let height = kestrel_server::salvage(&args.settings.load()?)?.map(|header| header.height);
-    let text = match height {
+    let saved = kestrel_server::salvage(&args.settings.load()?, args.give_up_unreachable)?;
+    let height = saved.map(|header| header.height);
+    let mut text = match height {
         Some(height) => format!("Saved a snapshot at height {height}. Start the replica again."),
         None => "The history leads no further than the snapshots do, so nothing was saved.".into(),
     };
+    if args.give_up_unreachable {
+        text +=
+            " Any blocks that its log cannot reach are given up, and kept in the files `cut-*`.";
+    }
     show(json, &json!({ "snapshot": height }), text)
 }

@@ -172,6 +172,15 @@ impl<'a> FinalState<'a> {
         spans.final_rows(spans.slots().at_or_below(client), covers).next().is_some()
     }
 
+    /// This client if it is not retired, or else the next of its member's that is not. There always is
+    /// one, since the rules join adjacent spans and refuse one that covers every number.
+    pub fn unretired_near(&self, client: ClientId) -> ClientId {
+        let (spans, covers) = (&self.state.retirements, |span: &RetirementRow| span.covers(client));
+        let span = spans.final_rows(spans.slots().at_or_below(client), covers).next();
+        let beside = span.map(|it| it.last.checked_add(1).unwrap_or_else(|| it.first - 1));
+        ClientId { number: beside.unwrap_or(client.number), ..client }
+    }
+
     /// Whether a client that is not retired has used a sequence number.
     pub fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
         let ranges = &self.state.ranges;

@@ -7,9 +7,12 @@
 //!   wins over a log that does not pass through it;
 //! - the log gives up no block until a snapshot above it is durable, so a log that begins above
 //!   every sound snapshot shows that the disk has lost something;
-//! - the history may lack anything that the log still holds;
+//! - the history may lack anything that the log still holds, and may hold final blocks beyond it;
 //! - the log's timeline is durable before any block is taken in it, so it admits all that this replica
 //!   has written anywhere.
+//!
+//! Any file may have been copied in by mistake, so nothing is changed until all are known to be of this
+//! cluster and timeline.
 //!
 //! The build that boots may itself be faulty. So whatever passes its checksums is left as it is until
 //! this build has reproduced what the disk certifies, and a start that fails can simply be repeated
@@ -20,16 +23,15 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Life, Log, LogContents, Logged, Nonce, Owner,
-    left_out,
+    Disk, FOREIGN_DATA, History, HistoryReader, Life, Lineage, Log, LogContents, Logged, Nonce,
+    Owner, left_out,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{
-    BlockId, FinalBlock, Finality, Header, Height, Promise, Provenance, Record, Verifier,
-};
+use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
+    archived::continuation,
     divergence::Reporter,
     replay::replay,
     snapshots::{Flaw, SnapshotStore, restore},
@@ -50,6 +52,7 @@ pub fn boot<D: Disk>(
 ) -> Result<Node<D>, Fatal> {
     let (reporter, mut store) =
         (Reporter::new(disk.clone(), &options), SnapshotStore::open(disk.clone())?);
+    let genesis = || require_own_genesis(genesis()?, &options);
     // To an older release a snapshot under newer rules looks damaged, and would be set aside.
     let supported_rules = config.supported_rules;
     for header in store.kept().map(|file| file.summary().anchor.header()) {
@@ -65,15 +68,16 @@ pub fn boot<D: Disk>(
     let life = life(&config, &options, newest);
     let scanned = Log::scan(&disk, &life)?;
     require_one_timeline(scanned.contents(), &store)?;
+    let newest = newest.or(founding.as_ref());
+    let (cluster, timeline) = (options.cluster, &scanned.contents().timeline);
+    let own_height = newest.map(|it| it.height);
+    Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)?;
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
-    let newest = newest.or(founding.as_ref().filter(|it| it.cluster == options.cluster));
-    let lineage = Some((options.cluster, &scanned.contents().timeline));
-    let mut history = History::open_at(disk.clone(), options.history, newest, lineage)?;
+    let mut history = History::open_at(disk.clone(), options.history, newest)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
-    let archived = reader.header(reader.newest()).ok();
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -82,42 +86,19 @@ pub fn boot<D: Disk>(
         load(&mut store, &mut contents, &reader, &options, (&*verifier, &reporter), genesis)?;
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
-    if start.cluster != options.cluster {
-        let (found, expected) = (start.cluster.0, options.cluster.0);
-        let message = format!("the genesis belongs to cluster {found}, and not to {expected}");
-        return Err(Fatal::Unusable(message));
-    }
-    // Only the blocks from before a restore name another cluster.
-    let newest = archived.filter(|it| it.height >= start.height);
-    newest.map_or(Ok(()), |header| require_own(&header, &options, "the history"))?;
     start.require_rules(supported_rules)?;
-    let is_cut_off = begins_above(&contents, start.height);
-    let cut_off = contents.end().filter(|_| is_cut_off);
-    let last_block = newest
-        .map(|it| it.id())
-        .max(cut_off)
-        .max(contents.cut_off.last().map(|it| it.block.id))
-        .unwrap_or_default();
-    let mut blocks = if let Some(first) = contents.after(start.id()) {
-        contents.blocks.split_off(first)
+    let mut is_cut_off = begins_above(&contents, start.height);
+    if is_cut_off && options.give_up_stranded {
+        log.keep_copy()?;
+        log.went_back("its log was given up, for want of the snapshot that it follows")?;
+        is_cut_off = false;
+    }
+    let (blocks, has_all_that_joins) = if is_cut_off {
+        (Vec::new(), false)
     } else {
-        if !is_cut_off {
-            log.append(Record::Restart(start.id()));
-        }
-        Vec::new()
+        follow(&start, &mut log, &mut contents, &reader)
     };
-    if !is_cut_off && log.provenance() == Provenance::WentBack {
-        let end = blocks.last().map_or(start.id(), |last| last.block.id);
-        let beyond = contents.cut_off.drain(..).skip_while(|it| it.block.id != end).skip(1);
-        blocks.extend(beyond.inspect(|it| it.records().for_each(|record| log.append(record))));
-    }
-
-    if !is_cut_off && log.provenance() != Provenance::WentBack {
-        let end = blocks.last().map_or(start.id(), |last| last.block.id);
-        let unlogged = archived_after(&reader, end, config.tuning.window_blocks_max);
-        unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
-        blocks.extend(unlogged);
-    }
+    let end = blocks.last().map_or(start.id(), |last| last.block.id);
 
     history.skip_to(start);
     finality.iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
@@ -132,6 +113,16 @@ pub fn boot<D: Disk>(
         let finding = format!("the last certificate in its log does not verify: {why}");
         return Err(reporter.report(&finding, &certificate));
     }
+    // A sound log holds all that the replica has signed, so what lies behind a hole in the history is as
+    // good as torn off with it.
+    let last_archived = || reader.header(reader.newest()).map(|it| it.id()).unwrap_or_default();
+    let may_give_up = log.provenance() != Provenance::WentBack || options.give_up_stranded;
+    if may_give_up && has_all_that_joins && last_archived() > end {
+        history.set_aside_beyond(final_header, end)?;
+    }
+    let cut_off = contents.cut_off.last().filter(|_| !options.give_up_stranded);
+    let last_block = [cut_off.map(|it| it.block.id), contents.end().filter(|_| is_cut_off)];
+    let last_block = last_block.into_iter().flatten().fold(last_archived(), Ord::max);
     let headers = tail.iter().map_while(|logged| logged.header).collect();
     let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 
@@ -151,6 +142,9 @@ pub fn boot<D: Disk>(
     }
     // The boot marker must follow every write, also while the peers have yet to confirm it.
     if log.provenance() == Provenance::Witnessed { log.trust() } else { log.sync() }?;
+    if options.give_up_stranded {
+        log.give_up_cut_off()?;
+    }
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
@@ -179,28 +173,44 @@ pub fn boot<D: Disk>(
     })
 }
 
-/// The few blocks that the others made final, and that reached the history before the log had written
-/// them. Without those the disk would seem to hold blocks that no replica can reach.
-fn archived_after<D: Disk>(
+/// The blocks that follow `start`: those of the log, continued from the history and from what was cut off
+/// the log, whose next write takes them in. Also says whether none was left out for their size.
+fn follow<D: Disk>(
+    start: &Header,
+    log: &mut Log<D>,
+    contents: &mut LogContents,
     history: &HistoryReader<D>,
-    end: BlockId,
-    blocks_max: u64,
-) -> Vec<Logged> {
-    let follows =
-        end.height == Height(0) || history.header(end.height).is_ok_and(|it| it.id() == end);
-    if !follows || history.newest().above(end.height) > blocks_max {
-        return Vec::new();
-    }
-    let heights = (end.height.next().0..=history.newest().0).map(Height);
-    let logged = |FinalBlock { executed, certificate }| Logged {
-        block: executed.block.clone(),
-        header: Some(executed.header),
-        certificate,
+) -> (Vec<Logged>, bool) {
+    let mut blocks = if let Some(first) = contents.after(start.id()) {
+        contents.blocks.split_off(first)
+    } else {
+        log.append(Record::Restart(start.id()));
+        Vec::new()
     };
-    heights.map_while(|height| history.block(height).ok()).map(logged).collect()
+    let archived = continuation(history, start, &blocks);
+    let (is_whole, mut unlogged) = (archived.is_some(), archived.unwrap_or_default());
+    if let Some(first) = unlogged.first() {
+        blocks.retain(|it| it.block.id.height < first.block.id.height);
+    }
+    if log.provenance() == Provenance::WentBack {
+        let end = unlogged.last().or(blocks.last()).map_or(start.id(), |last| last.block.id);
+        unlogged
+            .extend(contents.cut_off.iter().skip_while(|it| it.block.id != end).skip(1).cloned());
+    }
+    unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
+    blocks.extend(unlogged);
+    (blocks, is_whole)
 }
 
-fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fatal> {
+pub(crate) fn require_own_genesis(genesis: Ledger, options: &Options) -> Result<Ledger, Fatal> {
+    let (found, expected) = (genesis.final_header().cluster.0, options.cluster.0);
+    if found == expected {
+        return Ok(genesis);
+    }
+    Err(Fatal::Unusable(format!("the genesis belongs to cluster {found}, and not to {expected}")))
+}
+
+pub(crate) fn require_own(header: &Header, options: &Options, what: &str) -> Result<(), Fatal> {
     if header.cluster == options.cluster {
         return Ok(());
     }

@@ -15,6 +15,7 @@
 //! the history has durably taken every block that the replica may have signed up to there.
 
 mod archive;
+mod archived;
 mod boot;
 mod divergence;
 mod execution;
@@ -155,4 +156,7 @@ pub struct Options {
     pub snapshots: SnapshotOptions,
     /// The history's segments and retention.
     pub history: HistoryOptions,
+    /// Has the boot set aside every block on the disk that the log cannot reach. That is the operator's
+    /// decision, since a disk that has lost something may hold their last copy.
+    pub give_up_stranded: bool,
 }

@@ -4,11 +4,12 @@
 //! is done only at the operator's command, when no peer has those blocks.
 
 use kestrel_ledger::Ledger;
-use kestrel_store::{Disk, History, history::StoredBlock, snapshot};
+use kestrel_store::{Disk, History, Lineage, Log, history::StoredBlock, snapshot};
 use kestrel_types::{Finality, Header, RulesSet, Verifier};
 
 use crate::{
     Fatal, Options,
+    boot::{require_own, require_own_genesis},
     snapshots::{SnapshotStore, restore, save_snapshot},
 };
 
@@ -27,7 +28,10 @@ pub fn salvage<D: Disk>(
     let store = SnapshotStore::open(disk.clone())?;
     let mut sound = store.kept().rev().map(|file| restore(file, options.ledger_at_boot));
     let newest = sound.find_map(|restored| restored.map(Result::ok).transpose()).transpose()?;
-    let mut ledger = newest.map_or_else(genesis, Ok)?;
+    let mut ledger = newest.map_or_else(|| require_own_genesis(genesis()?, options), Ok)?;
+    require_own(ledger.final_header(), options, "a snapshot")?;
+    let (timeline, own_height) = (&Log::timeline(disk)?, Some(ledger.final_header().height));
+    Lineage { cluster: options.cluster, timeline, verifier, own_height }.check(disk)?;
 
     let history = History::open(disk.clone(), options.history)?.reader();
     let heights = ledger.final_header().height.next().0..u64::MAX;

@@ -11,7 +11,7 @@ use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::Event;
 use kestrel_store::{Disk, RealDisk};
 
-use crate::{Config, switchboard::Switchboard};
+use crate::{Config, restored, switchboard::Switchboard};
 
 /// The file in a replica's own directory that holds the hash of the bootstrap key, in hex.
 pub const BOOTSTRAP_HASH_FILE: &str = "bootstrap.hash";
@@ -23,6 +23,8 @@ pub(crate) struct Bootstrap {
     hash_path: PathBuf,
     key_hash: blake3::Hash,
     disk_id: Vec<u8>,
+    /// Such a disk can be rebuilt from peers, but cannot be one of the cluster's first.
+    lacks_history: bool,
 }
 
 impl Bootstrap {
@@ -41,7 +43,8 @@ impl Bootstrap {
                 id
             }
         };
-        Ok(Some(Self { hash_path, key_hash, disk_id }))
+        let lacks_history = restored::lacks_history(config, data);
+        Ok(Some(Self { hash_path, key_hash, disk_id, lacks_history }))
     }
 }
 
@@ -65,7 +68,9 @@ pub(crate) fn answer(
 ) -> Result<pb::BootstrapResponse, Problem> {
     let status = board.status.borrow().clone();
     let mut response = pb::BootstrapResponse { serving: status.serving, ..Default::default() };
-    if let Some(bootstrap) = board.bootstrap.as_ref().filter(|_| !status.bootstrapped) {
+    if let Some(bootstrap) =
+        board.bootstrap.as_ref().filter(|it| !status.bootstrapped && !it.lacks_history)
+    {
         if blake3::hash(request.key.as_bytes()) != bootstrap.key_hash {
             let detail = "that is not this cluster's bootstrap key";
             return Err(Problem::new(ProblemCode::Unauthenticated, detail));

@@ -13,7 +13,7 @@ use axum::Router;
 use kestrel_admission::AdmissionControl;
 use kestrel_node::{Node, Options, Schedule};
 use kestrel_replica::Event;
-use kestrel_store::{HistoryOptions, RealDisk, Retention, snapshot::SnapshotFile};
+use kestrel_store::{HistoryOptions, RealDisk, Retention};
 use kestrel_types::{Incarnation, SigningKey};
 use tokio::{
     runtime,
@@ -65,7 +65,8 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
-    let (node, snapshot_files) = boot(config, signing_key, &disk, witness, epoch)?;
+    let (node, snapshot_files) =
+        boot(config, node_options(config), signing_key, &disk, witness, epoch)?;
     let bootstrap = Bootstrap::open(config, &disk)?;
 
     // Before anybody can see the replica, since until then a signal kills it without draining.
@@ -142,8 +143,9 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     Ok(())
 }
 
-/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`].
-pub fn salvage(config: &Config) -> Result<Option<kestrel_types::Header>, Failure> {
+/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
+/// it then sets aside the blocks that are out of reach all the same.
+pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
     let (disk, options) = (RealDisk::new(&config.data_dir)?, node_options(config));
     if std::fs::metadata(disk.path())?.uid() != rustix::process::geteuid().as_raw() {
         let message =
@@ -152,7 +154,16 @@ pub fn salvage(config: &Config) -> Result<Option<kestrel_types::Header>, Failure
     }
     let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
-    Ok(kestrel_node::salvage(&disk, &options, &config.keys(), genesis)?)
+    let saved = kestrel_node::salvage(&disk, &options, &config.keys(), genesis)?;
+    if give_up {
+        // Only a boot can tell what the log reaches.
+        let witness = host::open_witness_dir(&config.witness_dir())?;
+        let _lock = DirectoryLock::take(witness.path())?;
+        let (options, key) =
+            (Options { give_up_stranded: true, ..options }, config.read_signing_key()?);
+        boot(config, options, key, &disk, witness, Epoch(Instant::now()))?;
+    }
+    Ok(saved)
 }
 
 /// Bootstraps the only replica of a new cluster with no ports, and returns its API once it serves. That is
@@ -160,7 +171,8 @@ pub fn salvage(config: &Config) -> Result<Option<kestrel_types::Header>, Failure
 pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let (epoch, data) = (Epoch(Instant::now()), RealDisk::new(&config.data_dir)?);
     let witness = host::open_witness_dir(&config.witness_dir())?;
-    let (node, files) = boot(config, config.read_signing_key()?, &data, witness, epoch)?;
+    let (node, files) =
+        boot(config, node_options(config), config.read_signing_key()?, &data, witness, epoch)?;
     let (board, gateway) = connect(config, &node, files, None, Arc::new(config.read_tls()?), epoch);
     threads::start(node, &board);
     board.tell_replica(Event::Bootstrap);
@@ -214,6 +226,7 @@ fn pool(name: &str, threads: usize, blocking_max: usize) -> io::Result<runtime::
 
 fn boot(
     config: &Config,
+    options: Options,
     signing_key: SigningKey,
     data: &RealDisk,
     witness: RealDisk,
@@ -221,10 +234,8 @@ fn boot(
 ) -> Result<(Node<RealDisk>, SnapshotFiles), Failure> {
     let (home, name) = config.genesis_file()?;
     let cluster = config.cluster;
-    // Booting says what is wrong with a genesis that cannot be read.
-    let is_restored =
-        || matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if genesis.height().0 > 0);
-    restored::adopt(&restored::restored_history_dir(&config.home, cluster), data, is_restored)?;
+    let from = restored::restored_history_dir(&config.home, cluster);
+    restored::adopt(&from, data, || restored::is_restored(config))?;
     let replica = kestrel_replica::Config {
         id: config.id,
         incarnation: Incarnation(rand::random()),
@@ -234,7 +245,6 @@ fn boot(
         supported_rules: config.supported_rules(),
         tuning: config.tuning(),
     };
-    let options = node_options(config);
     let ledger_options = options.ledger_at_boot;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, ledger_options)?.0);
     let node = kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())?;

@@ -10,8 +10,10 @@ use std::{
 };
 
 use kestrel_node::Fatal;
-use kestrel_store::{Disk, FOREIGN_DATA, RealDisk};
+use kestrel_store::{Disk, FOREIGN_DATA, RealDisk, snapshot::SnapshotFile};
 use kestrel_types::ClusterId;
+
+use crate::Config;
 
 /// Names each file of the history, with its size.
 const LIST: &str = "files";
@@ -19,6 +21,19 @@ const LIST: &str = "files";
 /// Where a replica whose settings are in `home` looks for the history that its cluster inherits.
 pub fn restored_history_dir(home: &Path, cluster: ClusterId) -> PathBuf {
     home.join(format!("restored-history-{:.12}", cluster.0))
+}
+
+/// Whether the cluster was founded on a backup. Booting says what is wrong with a genesis that cannot be read.
+pub(crate) fn is_restored(config: &Config) -> bool {
+    config.genesis_file().is_ok_and(|(home, name)| {
+        matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if genesis.height().0 > 0)
+    })
+}
+
+/// Whether the cluster inherits a history, and this data directory was never given it.
+pub(crate) fn lacks_history(config: &Config, data: &RealDisk) -> bool {
+    let from = restored_history_dir(&config.home, config.cluster);
+    !data.path().join(from.file_name().unwrap_or_default()).exists() && is_restored(config)
 }
 
 /// Finishes the history on this disk with a list of its files, by which a start knows that all have come.

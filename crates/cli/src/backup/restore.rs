@@ -123,12 +123,13 @@ fn replace_operator_keys(ledger: &mut Ledger) -> Result<(FinalBlock, MemberKey)>
     let id = ids.find(|id| keys.iter().all(|it| it.id != *id)).expect("not every id is taken");
     let new = MemberKey { identity: Identity { member, key: id }, secret: rand::random() };
 
-    let clients = iter::repeat_with(|| ClientId { member, number: rand::random() });
-    let client = clients.take(1 << 20).find(|it| !ledger.final_state().is_retired(*it));
-    let client = client.context("all of the operator's clients are retired")?;
+    // The operator may have retired all but a few clients, and may still be using those. So the numbers
+    // lie far from any that it has used or will use.
+    let client = ledger.final_state().unretired_near(ClientId { member, number: rand::random() });
+    let first_seq = rand::random_range(1 << 47..1 << 48);
     let add = (old[0], Admin::AddKey { member, key: id, hash: new.hash() });
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
-    let batches = iter::once(add).chain(revoke).zip(1..).map(|((key, admin), seq)| {
+    let batches = iter::once(add).chain(revoke).zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
         Batch { client, key, requests: vec![request] }
     });

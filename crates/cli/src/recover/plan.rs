@@ -100,8 +100,8 @@ impl Plan {
             "the disks of {} hold blocks that no replica can reach, so nothing was changed. Stop \
              those replicas, and put back any snapshots that they lack. If those are gone, or the \
              log is damaged, run `kestrel salvage --config replica.toml` on each. Start them, and \
-             run this again. To give those blocks up instead, rename those data directories. Blocks that salvage \
-             does not reach either are in the files `cut-log-*`: moving those away gives up no others",
+             run this again. To give those blocks up instead, and no others, add \
+             --give-up-unreachable to that command: it still keeps all that it can reach",
             name_replicas(&stranded)
         );
         Ok(Self::Branch { best: best.replica, timeline: branch(best)? })

@@ -60,9 +60,11 @@ async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<(
 /// Three replicas, of which the last has stopped, and so will be the only one to keep its disk.
 async fn with_a_survivor_behind() -> Result<Cluster> {
     let cluster = launch(3).await?;
-    let paid = client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
-    // The other two may have made it final by themselves.
-    cluster.status_until(ReplicaId(2), |it| it.replica.durable >= paid.place.height).await?;
+    // While a follower is paused, no block is final until the survivor has synced and signed it.
+    let follower = ReplicaId(u8::from(cluster.leader().await? == ReplicaId(0)));
+    cluster.pause(follower);
+    _ = client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
+    cluster.resume(follower);
     cluster.kill(ReplicaId(2));
     Ok(cluster)
 }

@@ -1,5 +1,6 @@
 //! A release whose results differ from replica to replica, so that nothing is certified.
 
+use anyhow::Context;
 use tokio::time::timeout;
 
 use super::{
@@ -30,10 +31,24 @@ async fn status_blames_no_disk_for_a_dispute() -> Result<()> {
     sleep(Duration::from_secs(8)).await;
     let said = text(&kestrel(&cluster.dir(), "status --dir .")?);
     let is_explained = said.contains("healthy") || said.contains("release");
-    // On a busy machine a sync may really be slow, and is then reported with the time that it took.
-    let is_blamed = |line: &str| line.contains("disk") && !line.contains(" ms to sync a block");
-    ensure!(is_explained && !said.lines().any(is_blamed), "{said}");
+    ensure!(is_explained, "{said}");
+    // On a busy machine a sync may really be slow. Only the log worker's own timing can show that.
+    for line in said.lines().filter(|line| line.contains("disk")) {
+        let (id, ms) = slow_sync(line).with_context(|| said.clone())?;
+        let metrics = cluster.admin_get(id, "/metrics").await?.1;
+        let spent =
+            metrics.lines().find_map(|it| it.strip_prefix(LOG_SECONDS)?.parse::<f64>().ok());
+        ensure!(spent.is_some_and(|seconds| 1e3 * seconds >= ms), "{said}\n{metrics}");
+    }
     Ok(())
+}
+
+const LOG_SECONDS: &str = "kestrel_worker_round_seconds_sum{worker=\"log\"} ";
+
+/// The replica and the milliseconds, if the line says that its syncs are slow.
+fn slow_sync(line: &str) -> Option<(ReplicaId, f64)> {
+    let (id, ms) = line.split_once("Replica ")?.1.split_once(" takes ")?;
+    Some((ReplicaId(id.parse().ok()?), ms.split_once(" ms to sync a block")?.0.parse().ok()?))
 }
 
 #[tokio::test]

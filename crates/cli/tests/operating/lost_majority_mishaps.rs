@@ -47,6 +47,10 @@ pub(super) async fn received_if_served(cluster: &Cluster, id: ReplicaId) -> Opti
 /// The survivor misses the last payments. One of the others then loses its disk, and the other a
 /// sector in the middle of its log. Returns the cluster, and all that was acknowledged.
 async fn with_a_damaged_log_whose_history_is_the_longest() -> Result<(Cluster, i64)> {
+    with_damage_to("$(ls log-* | head -1)").await
+}
+
+async fn with_damage_to(files: &str) -> Result<(Cluster, i64)> {
     let cluster = launch(3).await?;
     let mut paid = pay_singly(&cluster, 20, 1).await?;
     assert_eq!(received(&cluster, SURVIVOR).await?, paid);
@@ -56,8 +60,8 @@ async fn with_a_damaged_log_whose_history_is_the_longest() -> Result<(Cluster, i
     // A start syncs the history.
     restart_in_turn(&cluster, [SECOND]).await?;
     cluster.kill(SECOND);
-    let damage = "printf damage | dd of=$(ls log-* | head -1) bs=1 seek=2000 conv=notrunc";
-    sh(&cluster.data_dir(SECOND), damage)?;
+    let damage = "printf damage | dd of=$file bs=1 seek=2000 conv=notrunc";
+    sh(&cluster.data_dir(SECOND), &format!("for file in {files}; do {damage}; done"))?;
     cluster.wipe(FIRST)?;
     restart(&cluster).await?;
     status_says(&cluster, "It refuses to serve").await;
@@ -76,11 +80,32 @@ async fn certified_blocks_in_a_damaged_disks_history_are_kept() -> Result<()> {
 
 #[tokio::test]
 async fn no_replica_shows_blocks_of_the_timeline_that_was_given_up() -> Result<()> {
-    let (cluster, _) = with_a_damaged_log_whose_history_is_the_longest().await?;
+    give_up_blocks(async |cluster| lose_disks(cluster, &[SECOND]).await).await
+}
+
+#[tokio::test]
+async fn unreachable_blocks_are_given_up_without_their_disk() -> Result<()> {
+    give_up_blocks(async |cluster| {
+        cluster.kill(SECOND);
+        let mut salvage = cluster.command("salvage", SECOND)?;
+        for _ in 0..2 {
+            let said = salvage.output()?;
+            ensure!(said.status.success(), "{}", text(&said));
+            salvage.arg("--give-up-unreachable");
+        }
+        ensure!(!fingerprints(&cluster.data_dir(SECOND), &["cut-history-"])?.is_empty());
+        restart(cluster).await
+    })
+    .await
+}
+
+/// The history is damaged too, near its beginning, so nothing reaches the blocks that the survivor missed.
+async fn give_up_blocks(give_up: impl AsyncFnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    let (cluster, _) = with_damage_to("$(ls log-* | head -1) history-*.blocks").await?;
     let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.ordered;
     let (is_done, said) = recover(&cluster, &format!(" --continue-from {end}"))?;
     ensure!(!is_done && said.contains("To give those blocks up instead"), "{said}");
-    lose_disks(&cluster, &[SECOND]).await?;
+    give_up(&cluster).await?;
     recover_as_advised(&cluster).await?;
     pay_singly(&cluster, 100, 7).await?;
     cluster.whole().await?;

@@ -319,6 +319,38 @@ fn no_file_of_another_timeline_is_used_or_changed() {
     }
 }
 
+/// Wherever the other cluster's file lies, sealed or not, and although retention is due.
+#[test]
+fn a_start_or_a_salvage_that_finds_another_clusters_history_changes_nothing() {
+    let mut own = Host::new(0);
+    own.options.history.segment_blocks_max = 4;
+    own.trusted().settle(1..=35).unwrap();
+    own.options.history.retention.bytes_max = Some(1);
+    for (first, segment_blocks_max) in [1, 12, 50].into_iter().flat_map(|at| [(at, 2), (at, 99)]) {
+        let (host, other) = (own.fork(), Host::new(0));
+        let options = kestrel_store::HistoryOptions { segment_blocks_max, ..Default::default() };
+        let mut history = History::open(other.disk.clone(), options).unwrap();
+        for height in first..first + 3 {
+            let header = Header { cluster: ClusterId::default(), ..header(height) };
+            let certificate = Some(Certificate { signatures: Vec::new(), ..certify(&header) });
+            history.append(&FinalBlock { certificate, ..FinalBlock::founding(header) }).unwrap();
+        }
+        while history.seal_slice().unwrap() {}
+        for name in other.files("history-0000000000.") {
+            host.disk.replace(&name, &other.disk.read(&name).unwrap().unwrap()).unwrap();
+        }
+        let read = |name: String| (host.disk.read(&name).unwrap(), name);
+        let files = || Vec::from_iter(host.files("").into_iter().map(read));
+        let before = files();
+        let salvage =
+            kestrel_node::salvage(&host.disk, &host.options, &Credulous, || Ok(genesis()));
+        for error in [host.try_boot().err(), salvage.err()] {
+            assert!(error.is_some_and(|it| it.to_string().contains("another cluster")), "{first}");
+        }
+        assert!(files() == before, "{first} {segment_blocks_max}");
+    }
+}
+
 #[test]
 fn any_one_kind_of_file_shows_that_a_disk_is_another_clusters() {
     for kept in ["log-", "snapshot-", "history-"] {

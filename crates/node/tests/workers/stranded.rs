@@ -51,3 +51,39 @@ fn blocks_that_only_the_history_has_replace_a_stale_end_of_the_log() {
     history.sync().unwrap();
     assert_eq!(host.boot().status().stranded, None);
 }
+
+fn giving_up(host: &Host) -> Host {
+    let mut host = host.clone();
+    host.options.give_up_stranded = true;
+    host
+}
+
+/// The log is gone, and the history has a hole above the newest snapshot.
+#[test]
+fn blocks_behind_a_hole_stay_named_on_a_disk_that_went_back_until_they_are_given_up() {
+    let host = Host::settled(0, 24);
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    (26..=30).try_for_each(|at| history.append(chain(at))).and_then(|()| history.sync()).unwrap();
+    host.files("log-").iter().for_each(|name| host.disk.remove(name).unwrap());
+    assert_eq!(stranded_after_a_salvage(&host), Some(header(30).id()));
+
+    giving_up(&host).boot();
+    assert_eq!(host.files("cut-history-"), ["cut-history-26-30-term-2"]);
+    host.branch_at(24);
+    let rig = host.boot();
+    assert_eq!((rig.status().stranded, rig.status().final_header), (None, header(24)));
+    assert_eq!((rig.node.history.newest(), rig.node.history.gaps()), (Height(24), Vec::new()));
+}
+
+#[test]
+fn a_log_that_no_snapshot_leads_to_is_given_up_and_kept() {
+    let host = Host::settled(0, 47);
+    let lost = [host.files("snapshot-"), host.files("history-0")].concat();
+    lost.iter().for_each(|name| host.disk.remove(name).unwrap());
+    assert_eq!(stranded_after_a_salvage(&host), Some(header(47).id()));
+    let segments = host.files("log-").len();
+    giving_up(&host).boot();
+    let status = host.boot().status();
+    assert_eq!((status.stranded, status.provenance), (None, Provenance::WentBack));
+    assert!(host.files("cut-log-").len() >= segments);
+}

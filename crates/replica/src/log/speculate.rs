@@ -52,6 +52,8 @@ struct Slot {
     dispatched_at: Duration,
     /// The speculative result, and the write that holds its header. The block was written before.
     result: Option<(Arc<Executed>, WriteId)>,
+    /// Whether a dispute held its header back. The time until it is synced then says nothing of the disk.
+    was_withheld: bool,
 }
 
 impl Chain {
@@ -195,7 +197,13 @@ impl Chain {
         assert_eq!(block.id.height, self.end().height.next(), "the log has no gaps");
         assert!(block.id.term >= self.end().term, "terms never fall along the log");
         self.bytes += block.bytes.len();
-        self.slots.push_back(Slot { block, arrived_at: now, dispatched_at: now, result: None });
+        self.slots.push_back(Slot {
+            block,
+            arrived_at: now,
+            dispatched_at: now,
+            result: None,
+            was_withheld: false,
+        });
         self.grown_at = now;
     }
 
@@ -256,17 +264,21 @@ impl Chain {
     /// Has the headers written that were withheld, from this height on.
     pub(super) fn write_headers(&mut self, from: Height, mut write: impl FnMut(Header) -> WriteId) {
         let slots = self.slots.iter_mut().filter(|slot| slot.block.id.height >= from);
-        for (executed, id) in slots.filter_map(|slot| slot.result.as_mut()) {
-            *id = write(executed.header);
+        for Slot { result, was_withheld, .. } in slots {
+            if let Some((executed, id)) = result {
+                (*id, *was_withheld) = (write(executed.header), true);
+            }
         }
     }
 
     pub(super) fn on_synced(&mut self, synced: WriteId, now: Duration) {
-        while let Some(Slot { result: Some((_, write)), arrived_at, .. }) =
+        while let Some(Slot { result: Some((_, write)), arrived_at, was_withheld, .. }) =
             self.slot(self.durable.next())
             && *write <= synced
         {
-            self.latencies.durable.add(now - *arrived_at);
+            if !was_withheld {
+                self.latencies.durable.add(now - *arrived_at);
+            }
             self.durable = self.durable.next();
         }
     }
@@ -298,6 +310,24 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_time_for_which_a_header_was_withheld_does_not_count_as_a_sync() {
+        for (is_withheld, is_counted) in [(false, true), (true, false)] {
+            let header = Header { height: Height(1), ..Header::default() };
+            let (block, now) =
+                (kestrel_types::FinalBlock::founding(header).executed, Duration::ZERO);
+            let blocks = vec![block.block.clone()];
+            let mut chain = Chain::new(Header::default(), blocks, RulesSet::KNOWN, now);
+            chain.on_executed(block, WriteId(1), now);
+            if is_withheld {
+                chain.write_headers(Height(1), |_| WriteId(2));
+            }
+            chain.on_synced(WriteId(2), Duration::from_secs(8));
+            assert_eq!(chain.durable(), Height(1));
+            assert_eq!(chain.latencies.durable.get() > Duration::ZERO, is_counted);
+        }
+    }
 
     #[test]
     fn an_idle_chain_stops_reporting_the_latency_of_its_last_blocks() {

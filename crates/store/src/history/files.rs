@@ -9,7 +9,7 @@
 //! └───────────────────────────┴─────────────────┘
 //! ```
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -39,8 +39,13 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
 pub(super) struct Serial(pub(super) u64);
 
 impl Serial {
+    /// Those that have a file on this disk.
+    pub(super) fn all(disk: &impl Disk) -> io::Result<BTreeSet<Self>> {
+        Ok(disk.list()?.iter().filter_map(|name| Self::of_file(name)).collect())
+    }
+
     /// The serial in a file's name.
-    pub(super) fn of_file(name: &str) -> Option<Self> {
+    fn of_file(name: &str) -> Option<Self> {
         name.strip_prefix("history-")?.split_once('.')?.0.parse().ok().map(Self)
     }
 

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use kestrel_types::{BlockId, ClusterId, Header, Height, Term, Timeline, Timestamp, codec};
+use kestrel_types::{ClusterId, Header, Height, Term, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -22,7 +22,7 @@ const BLOCK_SALT: u64 = u64::from_le_bytes(*b"history1");
 pub(super) struct Origin {
     /// The start of the cluster's id. The head of an index has no room for all of it.
     cluster: [u8; 8],
-    term: Term,
+    pub(super) term: Term,
 }
 
 impl Origin {
@@ -30,16 +30,10 @@ impl Origin {
         Self { cluster: header.cluster.0.0.as_chunks().0[0], term: header.term }
     }
 
-    /// Whether the block at this height was made by this cluster, but outside this timeline. The
-    /// blocks from before a restore are of another cluster, which had timelines of its own.
-    pub(super) fn is_left_out(self, height: Height, (cluster, timeline): Lineage<'_>) -> bool {
+    pub(super) fn is_of(self, cluster: ClusterId) -> bool {
         cluster.0.0.starts_with(&self.cluster)
-            && !timeline.admits(BlockId { term: self.term, height })
     }
 }
-
-/// Whose history it is.
-pub(super) type Lineage<'a> = (ClusterId, &'a Timeline);
 
 /// Which blocks a segment holds. It is never empty.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

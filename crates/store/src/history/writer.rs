@@ -1,12 +1,12 @@
 //! Opening the history, adding to it, and keeping it sound and within bounds.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
 };
 
-use kestrel_types::{ClusterId, Executed, FinalBlock, Header, RulesSet, Timeline};
+use kestrel_types::{BlockId, Executed, FinalBlock, Header, RulesSet};
 
 use super::{
     HistoryOptions, HistoryReader, StoredBlock,
@@ -17,14 +17,11 @@ use super::{
     mentions::BLOCKS_MAX,
     merge::{self, Failure, Merge},
     retention::open_floor,
-    segment::{self, Lineage, Origin, Placement, Summary},
+    segment::{self, Origin, Placement, Summary},
     shared::Shared,
     skip::{CHILDREN_MAX, SkipIndex},
 };
-use crate::{
-    Disk, File,
-    version::{left_out, unreadable},
-};
+use crate::{Disk, File, version::unreadable};
 
 /// One segment for new blocks and one for filling a gap.
 const GROWING_MAX: usize = 2;
@@ -71,22 +68,20 @@ pub struct History<D: Disk> {
 
 impl<D: Disk> History<D> {
     /// Opens the history on this disk, or starts one. Whatever is torn or damaged becomes a gap.
+    /// Files that may be another's must first pass [`Lineage::check`](super::Lineage::check).
     pub fn open(disk: D, options: HistoryOptions) -> io::Result<Self> {
-        Self::open_at(disk, options, None, None)
+        Self::open_at(disk, options, None)
     }
 
     /// As [`History::open`], but first deletes what was past retention at this snapshot. That takes
-    /// no free space, so it is the way out of a full disk. It refuses any file that holds blocks of
-    /// this cluster which this timeline does not admit, and leaves that file as it is.
+    /// no free space, so it is the way out of a full disk.
     pub fn open_at(
         disk: D,
         options: HistoryOptions,
         snapshot: Option<&Header>,
-        lineage: Option<(ClusterId, &Timeline)>,
     ) -> io::Result<Self> {
         let (floor, floor_file) = open_floor(&disk)?;
-        let serials: BTreeSet<_> =
-            disk.list()?.iter().filter_map(|name| Serial::of_file(name)).collect();
+        let serials = Serial::all(&disk)?;
         let mut history = Self {
             floor_file,
             tails: Tails::open(&disk)?,
@@ -102,7 +97,7 @@ impl<D: Disk> History<D> {
         history.shared.catalog.write().floor = floor;
         let mut unsealed = Vec::new();
         for serial in serials {
-            match history.open_index(serial, lineage) {
+            match history.open_index(serial) {
                 Ok(()) => {}
                 Err(error) if is_damage(&error) => unsealed.push(serial),
                 Err(error) => return Err(error),
@@ -110,7 +105,7 @@ impl<D: Disk> History<D> {
         }
         // Salvaging may need space, and only afterwards do the unsealed segments count in the size.
         snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
-        unsealed.into_iter().try_for_each(|serial| history.salvage(serial, lineage))?;
+        unsealed.into_iter().try_for_each(|serial| history.salvage(serial))?;
         snapshot.map_or(Ok(()), |snapshot| history.expire_all(snapshot))?;
         Ok(history)
     }
@@ -258,33 +253,52 @@ impl<D: Disk> History<D> {
         self.is_planned = false;
         self.forget_unsealed(serial);
         if self.shared.catalog.write().remove(serial) {
-            self.salvage(serial, None)?;
+            self.salvage(serial)?;
         } else if !self.shared.catalog.write().skips.remove(|it| it.serial == serial).is_empty() {
             self.remove_files(serial)?;
         }
         Ok(true)
     }
 
+    /// Stops using the segments above `last_final` that lead beyond `end`, the last block that the
+    /// replica can reach. Their blocks are kept in files named `cut-history-*`.
+    pub fn set_aside_beyond(&mut self, last_final: Header, end: BlockId) -> io::Result<()> {
+        // A segment that is known to be damaged may lie on both sides of what can be reached.
+        while self.repair()? {}
+        let is_beyond = |origin: Origin, height| {
+            height > last_final.height && BlockId { term: origin.term, height } > end
+        };
+        let mut catalog = self.shared.catalog.write();
+        let skips = catalog.skips.remove(|skip| is_beyond(skip.last_origin, skip.last()));
+        let above = catalog.segments_from(last_final.height).map(|it| it.summary);
+        let segments = Vec::from_iter(
+            above.filter(|it| it.first > last_final.height && is_beyond(it.last_origin, it.last)),
+        );
+        segments.iter().for_each(|it| _ = catalog.remove(it.serial));
+        catalog.tip = Some(last_final);
+        drop(catalog);
+        self.sync()?;
+        skips.into_iter().try_for_each(|serial| self.remove_files(serial))?;
+        for Summary { serial, first, last, last_origin, .. } in segments {
+            tracing::warn!(%first, %last, "setting aside blocks that the log cannot reach");
+            self.forget_unsealed(serial);
+            let name = format!("cut-history-{first}-{last}-term-{}", last_origin.term);
+            self.shared.disk.rename(&serial.blocks_file(), &name)?;
+            self.remove_files(serial)?;
+        }
+        Ok(())
+    }
+
     /// Lists a sealed segment or a skip index in the catalog, or removes it if it is of no use.
-    fn open_index(&mut self, serial: Serial, lineage: Option<Lineage<'_>>) -> io::Result<()> {
+    fn open_index(&mut self, serial: Serial) -> io::Result<()> {
         let index = IndexFile::open(&self.shared.disk, serial)?;
         let index_bytes = index.file.size()?;
         let (summary, tables) = match index.head()? {
             Head::Segment(summary, tables) => (summary, tables),
-            Head::Skip(skip)
-                if lineage.is_some_and(|it| {
-                    skip.is_well_formed() && skip.last_origin.is_left_out(skip.last(), it)
-                }) =>
-            {
-                return Err(left_out(&serial.index_file()));
-            }
             Head::Skip(skip) => return self.adopt(SkipIndex { serial, ..skip }, index_bytes),
         };
         if !summary.describes(&self.shared.disk.open(&serial.blocks_file())?)? {
             return Err(damaged());
-        }
-        if lineage.is_some_and(|it| summary.last_origin.is_left_out(summary.last, it)) {
-            return Err(left_out(&serial.blocks_file()));
         }
         if !self.shared.catalog.read().lacks(summary.first, summary.last) {
             // Salvaging it keeps any block that no other segment holds.
@@ -297,7 +311,7 @@ impl<D: Disk> History<D> {
 
     /// Reads through a segment that the catalog does not list. The sound blocks at the start of its
     /// file stay there, and those that follow a bad one are appended anew.
-    fn salvage(&mut self, old: Serial, lineage: Option<Lineage<'_>>) -> io::Result<()> {
+    fn salvage(&mut self, old: Serial) -> io::Result<()> {
         let (disk, serial) = (self.shared.disk.clone(), self.take_serial());
         let bytes = disk.read(&old.blocks_file())?.unwrap_or_default();
         if segment::fails_every_checksum(&bytes) {
@@ -307,9 +321,6 @@ impl<D: Disk> History<D> {
         for header in segment::scan(&bytes).flatten().map(|(block, _)| block.header) {
             // Blocks under newer rules would not decode, and be dropped as if they were damaged.
             header.require_rules(RulesSet::KNOWN).map_err(io::Error::other)?;
-            if lineage.is_some_and(|it| Origin::of(&header).is_left_out(header.height, it)) {
-                return Err(left_out(&old.blocks_file()));
-            }
         }
         let mut blocks = segment::scan(&bytes)
             .map(|frame| frame.and_then(|(block, at)| Some((block.decode()?, at))))

@@ -113,6 +113,11 @@ impl<D: Disk> Log<D> {
         recovery::scan(disk, life).map(ScannedLog)
     }
 
+    /// The timeline that a disk has last entered, as far as that can be told without reading its log.
+    pub fn timeline(disk: &D) -> io::Result<Timeline> {
+        Ok(TIMELINE_FORMAT.read(disk, TIMELINE)?.unwrap_or_default())
+    }
+
     /// The half that writes.
     pub fn open_scanned(
         ScannedLog(mut scan): ScannedLog,
@@ -160,7 +165,7 @@ impl<D: Disk> Log<D> {
         };
         log.push(&Entry::Stamp(stamp));
         // Either copy may be the stale one: the log's after damage, and the other after a crash.
-        let copy: Timeline = TIMELINE_FORMAT.read(&log.disk, TIMELINE)?.unwrap_or_default();
+        let copy = Self::timeline(&log.disk)?;
         if copy != contents.timeline || log.carried.timeline != contents.timeline {
             log.append(Record::Timeline(contents.timeline.clone()));
         }
@@ -177,6 +182,20 @@ impl<D: Disk> Log<D> {
         self.disk.replace(WENT_BACK, reason.as_bytes())?;
         self.provenance = Provenance::WentBack;
         self.witness.delete()
+    }
+
+    /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.
+    pub fn keep_copy(&self) -> io::Result<()> {
+        self.segments.iter().try_for_each(|Segment { name, .. }| {
+            let copy = recovery::unused_name(&self.disk, format!("cut-{name}"))?;
+            self.disk.replace(&copy, &self.disk.read(name)?.unwrap_or_default())
+        })
+    }
+
+    /// Durably empties [`LogContents::cut_off`]. The segments that held those blocks stay.
+    pub fn give_up_cut_off(&self) -> io::Result<()> {
+        self.disk.remove(recovery::CUT_END)?;
+        self.disk.sync()
     }
 
     /// Syncs, and forgets that the disk has lost anything.

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Holds the records of [`LogContents::cut_off`].
-const CUT_END: &str = "cut-log-end";
+pub(super) const CUT_END: &str = "cut-log-end";
 const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 1 };
 
 /// No log comes near this many writes, so counting them cannot overflow.
@@ -196,7 +196,7 @@ impl Scan {
 }
 
 /// A log that starts afresh uses the same names again, and a second cut must not replace the first.
-fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
+pub(super) fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
     let (taken, numbered) = (disk.list()?, (2u64..).map(|count| format!("{name}.{count}")));
     let unused = [name.clone()].into_iter().chain(numbered).find(|it| !taken.contains(it));
     Ok(unused.expect("a directory has only so many files"))

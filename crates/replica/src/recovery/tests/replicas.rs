@@ -286,6 +286,38 @@ fn a_replica_asks_for_no_block_of_a_timeline_that_is_not_on_its_disk_yet() {
     assert_eq!(cluster.statuses()[0].timeline, timeline);
 }
 
+/// The workers write what peers send them without waiting for the log.
+#[test]
+fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
+    let timeline = branch(9, 0);
+    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let went_on =
+        Recovered { timeline: timeline.clone(), promise, provenance: Witnessed, ..disk_with(9) };
+    let mut cluster = Cluster::new([disk_with(2), went_on.clone(), went_on]);
+    cluster.run(2 * SECOND);
+    cluster.machines[0].sync_time = SECOND;
+    cluster.tell(0, order(&timeline));
+    let [to, from] = [0, 1]
+        .map(|id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(u64::from(id) + 1) });
+    let route = Route { from, to, timeline: timeline.first_term };
+    for (wait, expected) in [(SECOND / 2, 0), (3 * SECOND, 2)] {
+        cluster.run(wait);
+        for message in [Message::Archive(Default::default()), Message::Snapshot(Default::default())]
+        {
+            cluster.tell(0, Event::Message(route.carry(message)));
+        }
+        let clock = cluster.clock();
+        let passed_on = cluster.machines[0].replica.poll(clock).into_iter().filter(|it| {
+            matches!(
+                it,
+                Command::Archive(ArchiveJob::Message(..))
+                    | Command::Snapshot(SnapshotJob::Message(..))
+            )
+        });
+        assert_eq!(passed_on.count(), expected, "after {wait:?}");
+    }
+}
+
 /// A settled cluster's two followers, of which only the candidate runs from now on.
 struct Election {
     cluster: Cluster,
