@@ -47,10 +47,10 @@ pub(super) async fn received_if_served(cluster: &Cluster, id: ReplicaId) -> Opti
 /// The survivor misses the last payments. One of the others then loses its disk, and the other a
 /// sector in the middle of its log. Returns the cluster, and all that was acknowledged.
 async fn with_a_damaged_log_whose_history_is_the_longest() -> Result<(Cluster, i64)> {
-    with_damage_to("$(ls log-* | head -1)").await
+    with_damage("printf damage | dd of=$(ls log-* | head -1) bs=1 seek=2000 conv=notrunc").await
 }
 
-async fn with_damage_to(files: &str) -> Result<(Cluster, i64)> {
+async fn with_damage(script: &str) -> Result<(Cluster, i64)> {
     let cluster = launch(3).await?;
     let mut paid = pay_singly(&cluster, 20, 1).await?;
     assert_eq!(received(&cluster, SURVIVOR).await?, paid);
@@ -60,8 +60,7 @@ async fn with_damage_to(files: &str) -> Result<(Cluster, i64)> {
     // A start syncs the history.
     restart_in_turn(&cluster, [SECOND]).await?;
     cluster.kill(SECOND);
-    let damage = "printf damage | dd of=$file bs=1 seek=2000 conv=notrunc";
-    sh(&cluster.data_dir(SECOND), &format!("for file in {files}; do {damage}; done"))?;
+    sh(&cluster.data_dir(SECOND), script)?;
     cluster.wipe(FIRST)?;
     restart(&cluster).await?;
     status_says(&cluster, "It refuses to serve").await;
@@ -99,9 +98,11 @@ async fn unreachable_blocks_are_given_up_without_their_disk() -> Result<()> {
     .await
 }
 
-/// The history is damaged too, near its beginning, so nothing reaches the blocks that the survivor missed.
+/// The log is cut short, and the history has a hole among the blocks that the survivor missed.
 async fn give_up_blocks(give_up: impl AsyncFnOnce(&Cluster) -> Result<()>) -> Result<()> {
-    let (cluster, _) = with_damage_to("$(ls log-* | head -1) history-*.blocks").await?;
+    let damage = "truncate -s 2000 log-*; file=$(ls -S history-*.blocks | head -1); \
+                  printf damage | dd of=$file bs=1 seek=$(($(wc -c <$file) * 2 / 3)) conv=notrunc";
+    let (cluster, _) = with_damage(damage).await?;
     let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.ordered;
     let (is_done, said) = recover(&cluster, &format!(" --continue-from {end}"))?;
     ensure!(!is_done && said.contains("To give those blocks up instead"), "{said}");

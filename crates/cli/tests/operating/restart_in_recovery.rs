@@ -74,9 +74,12 @@ async fn a_replica_that_is_killed_while_it_copies_the_best_log_starts_again() ->
     started?;
 
     restart(&cluster).await?;
-    if recover(&cluster, "")?.1.contains("Otherwise run") {
-        recover_as_advised(&cluster).await?;
+    // The other empty replica still copies under the first order, and may finish at any moment.
+    let (mut is_done, mut said) = recover(&cluster, "")?;
+    if let Some((_, advised)) = said.trim_end().rsplit_once("kestrel recover --dir .") {
+        (is_done, said) = recover(&cluster, advised)?;
     }
+    ensure!(is_done, "{said}");
     assert_eq!(received(&cluster, FIRST).await?, paid);
     Ok(())
 }

@@ -87,3 +87,14 @@ fn a_log_that_no_snapshot_leads_to_is_given_up_and_kept() {
     assert_eq!((status.stranded, status.provenance), (None, Provenance::WentBack));
     assert!(host.files("cut-log-").len() >= segments);
 }
+
+#[test]
+fn what_was_cut_off_the_log_and_joins_nothing_is_given_up() {
+    let host = Host::settled(0, 9);
+    host.files("history-0").iter().for_each(|name| host.disk.remove(name).unwrap());
+    host.disk.remove(&host.files("log-")[1]).unwrap();
+    assert_eq!(stranded_after_a_salvage(&host), Some(header(9).id()));
+    giving_up(&host).boot();
+    assert_eq!(host.boot().status().stranded, None);
+    assert!(!host.files("cut-log-0").is_empty());
+}
