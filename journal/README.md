@@ -111,7 +111,7 @@ prototypes that came before the first commit.
 | [A third review of recovery](third-recovery-review.md) | What `recover` tells members, retention that differs between replicas, and full disks. |
 | [A fifth review of recovery](fifth-recovery-review.md) | Files that were left out of a recovery spread from one replica to the others. |
 | [A sixth review of recovery](sixth-recovery-review.md) | Files of a later timeline that was given up still spread, and the runbook for a restore has gaps. |
-| [A seventh review of recovery](seventh-recovery-review.md) | The old cluster's history can replace a restored cluster's own, and a power cut can strand blocks that no salvage reaches. |
+| [A seventh review of recovery](seventh-recovery-review.md) | The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history. |
 | [Telling timelines apart](timelines.md) | Each timeline has its own range of terms and lists its branch points, so every block and certificate shows whether it belongs. |
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [A required core](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |

@@ -227,8 +227,13 @@ bounded, a refusal of any other member fails the test too.
 | `status_blames_no_disk_for_a_dispute` allows the line that reports how long a sync took | It failed once on a busy machine, where a sync had really taken 327 ms | Any other mention of a disk still fails it, "Does its disk hang?" too, which was the defect | The old one was too wide. **The new one is somewhat looser:** the line that it allows ends "Is its disk failing?", and its figure runs from a block's arrival, so it includes execution and any time for which a dispute withheld the header. It does not show that a sync took 327 ms. The original defect still fails it. It should allow that line only for the replica that is in no dispute |
 | `with_a_survivor_behind` waits until the survivor has synced the first payment before it kills that replica | Its tests count on that payment. On a starved machine the two others had made it final alone, and it was then rightly void: once in 300 runs | The same faults and demands. Four other runs of those 300 showed a defect, which is [fixed](kept-tails.md#blocks-that-only-the-history-has) | The old one was wrong, **but the new wait does not wait for a sync.** `durable` rises to the final height when a block becomes final, and that replica has just answered. With its syncs slowed to 5 s, the payment and the wait were over in 54 ms. The demands are the same, and the race is only narrower. Cutting off another replica during that payment would force the survivor to sign it |
 | `a_snapshot_that_outruns_the_log_costs_none_of_the_logs_blocks` ends at height 12, and not 10 | A start now takes the two blocks above the snapshot from the history | It demands two blocks more | The old figure was right for the old start. 12 is more, but no longer showed that a snapshot had outrun the log, which is the test's subject. It now demands that snapshot too, and passes |
-| The overload check measures at its first time again. Transfers due within 200 ms of the lead's first return may take 100 ms more, and all others have the old limit | The review above | The 100 ms are what the placement takes a move to cost, and were chosen before the first run. Of overloads 0 to 839, 29 have a return in that time. The same two fail as before, 302 and 605 | Not yet reviewed |
-| The oracle demands that a pre-vote comes from a trusted replica, that its term survives a restart, and that a majority has reached the term before any ballot's. The model lets an early vote be for any such term, and keeps it while its candidate's term rises. A scenario demands that the lead stays without replica 1 | [A review of the election](succession.md#what-a-review-found) | They only add demands and states. No seed's schedule moves | Not yet reviewed |
-| `a_lost_leader_is_succeeded_in_two_hops…` takes the network's floor at every site, and not only at the lost leader's | It failed on 11 seeds of 20 on `oceans.csv`, where its limit of 243 ms was below the 249 that the network takes at site 6 | The allowances are the same, and so are the limits on the other two networks. **On `oceans.csv` the limit is 26 ms higher** | Not yet reviewed |
-| The unit tests of admission give rates that are a fifth lower | The budget is half a second's worth of it, and not 0.4 s | The budget, and so every figure that they demand, is the same | Not yet reviewed |
-| `LastCopy` is drawn where the tuning lets it end | `two_hundred_seeds_reach_every_rare_path` missed it again | That test is unchanged | Not yet reviewed |
+| The overload check measures at its first time again. Transfers due within 200 ms of the lead's first return may take 100 ms more, and all others have the old limit | The review above | The 100 ms are what the placement takes a move to cost, and were chosen before the first run. Of overloads 0 to 839, 29 have a return in that time. The same two fail as before, 302 and 605 | A second engineer: better than the form before it, but **not as strict as the first.** Up to 400 of the 500 ms may get the allowance, and any return earns it, also in an overload that had no fault, where the lead should not have moved. Outside those 29 overloads it is the first check. Overloads 302 and 605 are open failures, which `.ci/run` does not draw |
+| The oracle demands that a pre-vote comes from a trusted replica, that its term survives a restart, and that a majority has reached the term before any ballot's. The model lets an early vote be for any such term, and keeps it while its candidate's term rises. A scenario demands that the lead stays without replica 1 | [A review of the election](succession.md#what-a-review-found) | They only add demands and states. No seed's schedule moves | A second engineer: the oracle and the scenario only add. **The model also loses states,** which this row denies: a candidate that is ahead of the majority can no longer get an early vote. That is an assumption, and the oracle checks a weaker one, since it counts the terms of disks that are gone where the model counts present ones. So a vote that rests on the pre-vote of a disk since wiped passes the oracle, and is no step of the model at that moment |
+| `a_lost_leader_is_succeeded_in_two_hops…` takes the network's floor at every site, and not only at the lost leader's | It failed on 11 seeds of 20 on `oceans.csv`, where its limit of 243 ms was below the 249 that the network takes at site 6 | The allowances are the same, and so are the limits on the other two networks. **On `oceans.csv` the limit is 26 ms higher** | A second engineer: the old limit was wrong, since no system could meet it. **The new one is not as strict.** It holds the worst site's stall to the worst site's floor, so on `oceans.csv` the lost leader's own members may now wait 26 ms longer unseen. Each site should be held to its own floor. The floor is also that of whichever successor won, so a poor choice raises its own limit. The figures were not measured again |
+| The unit tests of admission give rates that are a fifth lower | The budget is half a second's worth of it, and not 0.4 s | The budget, and so every figure that they demand, is the same | A second engineer: as strict. 80,000 and 40,000 a second for 0.5 s are the old budgets, and they pin the new constant exactly. The row omits that the same commit dropped the cap of eight windows, which no test noticed. It never binds with the default tuning |
+| `LastCopy` is drawn where the tuning lets it end | `two_hundred_seeds_reach_every_rare_path` missed it again | That test is unchanged | A second engineer: the assertion is unchanged, but **its workload changed after it failed,** and more than this row says. The swarm is now drawn earlier, so every seed has another scenario, and a pass may be luck again. The plot is drawn in about 29% of seeds, where it was 20%, but never with the default tuning, where its first steps were faults too. Aiming it is right. It should have had dice of its own |
+| The reviewer's four changes: two assertions in the backstop's test, the words of a revoked key's refusal, the snapshot in `a_snapshot_that_outruns_the_log…`, and `begin_to_recover` without stranded blocks | The verdicts above | Three add a demand, and the fourth undoes a change | A second engineer: all four are as strict or stricter. The backstop's last assertion expects the same counts as the one before it, and means something only because 66 connections are opened in between. The refusal's words do not tell a revoked key from an unknown one, which the server hides on purpose. `begin_to_recover` has only its deadline for a disk with stranded blocks, which is right |
+| `with_a_survivor_behind` pauses a follower during the first payment, and no longer waits for `durable` | The verdict above | No block is then final without the survivor's signature, which follows its sync. The later faults and the demands are the same | Not yet reviewed |
+| `status_blames_no_disk_for_a_dispute` allows a line about a slow sync only if that replica's log worker has really spent that long writing, by its own metric | The verdict above. Withheld time did count as a sync, and no longer does | Any other mention of a disk fails it, as at first. A unit test pins the withheld time | Not yet reviewed |
+| `no_replica_shows_blocks_of_the_timeline_that_was_given_up` cuts the log short and damages the history, where it damaged the log | A start now reaches the blocks behind a damaged log, so there were none to give up. `certified_blocks_in_a_damaged_disks_history_are_kept` keeps the old damage | The same demands. A second test makes them after `--give-up-unreachable` | Not yet reviewed |
+| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` looks at `recover` once, and then runs what it prints | It looked twice, and failed when the other empty replica finished its copy in between, so that there was rightly nothing to recover | The same faults and balance. The command must now succeed in either case. It may say that nothing is left to recover, where it had to say that the cluster serves again | Not yet reviewed |

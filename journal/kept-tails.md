@@ -38,4 +38,4 @@ other headers stores those, and they are never proven. The audit's schedule runs
 
 The others can make a block final before this replica's log has written it, and the history does not wait for the log. A replica that was killed just then seemed to hold blocks that nobody could
 reach, and `kestrel recover` sent the operator to `salvage` for an intact disk. A test showed that in 4 of 300 runs on a starved machine. Making the history wait would hold up repeats and reads behind every sync.
-So a start now copies such blocks into the log, if they follow its end and are no more than a window.
+So a start now copies such blocks into the log, if they follow its end and are no more than a window. [A later review](seventh-recovery-review.md#the-fixes) made that general.

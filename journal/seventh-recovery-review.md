@@ -1,8 +1,8 @@
 # A seventh review of recovery
 
 It attacked [the timelines](timelines.md), the start's copying of [blocks that only the history has](kept-tails.md#blocks-that-only-the-history-has), `recover`, `restore` and `backup`,
-and how they meet [the new election](succession.md). Each finding has a failing test, in `crates/cli/tests/operating/after_restore.rs` or `crates/node/tests/workers/stranded.rs`.
-None changes a balance. The first cannot be undone, so this review is not the last.
+and how they meet [the new election](succession.md). Each finding came with a failing test, in `crates/cli/tests/operating/after_restore.rs` or `crates/node/tests/workers/stranded.rs`.
+None changes a balance. The first cannot be undone, so this review is not the last. All are [fixed](#the-fixes).
 
 | Finding | It needs | Harm | Cause | Test |
 |---|---|---|---|---|
@@ -17,7 +17,7 @@ None changes a balance. The first cannot be undone, so this review is not the la
 The first two rows have one cause. The three about stranded blocks are one class, and `recover` lacks a way to give up
 only the blocks that cannot be reached.
 
-Until these are fixed, three statements are false:
+Until they were fixed, three statements were false:
 
 - `docs/operating.md`: a replica that finds files of another cluster "uses none of them".
 - `docs/guarantees.md`, promise 1: an outcome and its receipt survive. Putting files back is not among its exceptions.
@@ -33,4 +33,33 @@ What held, by reading unless a test is named:
 - **Backups of two timelines** are refused together, whether they overlap or adjoin.
 - **The operator's keys after a restore.** The revoked one is refused as revoked (`an_operator_whose_key_was_replaced_…`), and the last one cannot be revoked by repeating old commands.
 
-Seen, and not tested: `docs/operating.md` does not say to start a new series of backups after a recovery. If the last backup went beyond the kept height, each increment to it fails as "not sound".
+Seen, and not tested: if the last backup went beyond the kept height, each increment to it fails as "not sound". `docs/backup.md` now says what to do.
+
+## The fixes
+
+**Check first, then change.** `Lineage::check` reads the history's files and changes nothing, and both a start and a salvage call it before they open the history. Opening no longer
+knows about timelines. Another cluster's block passes only if it lies below all of this cluster's, and if its file bears this cluster's signatures, as `restore` leaves them.
+
+| Option | |
+|---|---|
+| Pass the height of the restore | A start that has a snapshot reads no genesis. And the old disks' blocks below that height would still displace the same blocks under the new signatures, and so spoil their receipts |
+| Check a certificate in every file | Four signatures and a read of 32 MiB for each, and a year has a million files |
+| **Check one in each unsealed or overlapping file, and in the highest that is inherited** | Chosen. A start reads each index's head and each unsealed file twice, and a restored cluster's reads one more file. That was not measured |
+
+**Continue the log from the history.** A start takes the history's blocks wherever their chain joins the log above its last certificate, on any disk, and in place of a stale end.
+It takes up to 256 MiB, since it holds them in memory. So `salvage` stays, for a disk that has lost its snapshots, and so does `stranded`.
+
+What lies behind a hole cannot be executed, and cannot stay either, since the next timeline would put other blocks at those heights. A replica whose log is sound never signed it, so the start renames those
+files to `cut-history-*`. On a disk that has lost something they may be a last copy. There `recover` names them, and `salvage --give-up-unreachable` gives up those alone, with what was cut off the log and
+a log that no snapshot leads to.
+
+**The rest.** `restore` takes a client beside a retired span, with numbers far from any in use. A disk that was never given the restored history can be rebuilt, but not bootstrapped. And
+`status` no longer counts the time for which a dispute withheld a header as a sync.
+
+## What is left
+
+- `history-manifest` and `history-floor-*` name no owner. If those of another disk are copied in with no file of blocks, or are left behind, a higher floor makes the replica drop its own oldest blocks.
+- A sealed file of the old cluster that lies below the restore, fills a gap exactly, and is not the highest, is taken. Its blocks may be the right ones, but their receipts bear the old signatures.
+- A file of another cluster with no certificate at all is judged by its heights alone.
+- The two cases in [timelines](timelines.md).
+- A sound log's disk no longer tells `recover` of the blocks behind a hole. The command then says only that the lost disks may have certified later ones.

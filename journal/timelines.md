@@ -26,7 +26,7 @@ A snapshot is judged by its certificate's term, because a deposed leader's block
 | A certificate | before it makes anything final |
 | Blocks that fill a gap, and a backup's increments | by the chain of headers, as before |
 
-A start checks before it changes the file, and names it, so taking it out again is enough.
+A start checks all files before it changes any, and names the one that it refuses, so taking it out again is enough.
 
 An honest disk always passes, by three rules:
 
