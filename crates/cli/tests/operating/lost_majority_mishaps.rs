@@ -98,9 +98,9 @@ async fn unreachable_blocks_are_given_up_without_their_disk() -> Result<()> {
     .await
 }
 
-/// The log is cut short, and the history has a hole among the blocks that the survivor missed.
+/// The log is gone, and the history has a hole among the blocks that the survivor missed.
 async fn give_up_blocks(give_up: impl AsyncFnOnce(&Cluster) -> Result<()>) -> Result<()> {
-    let damage = "truncate -s 2000 log-*; file=$(ls -S history-*.blocks | head -1); \
+    let damage = "rm log-*; file=$(ls -S history-*.blocks | head -1); \
                   printf damage | dd of=$file bs=1 seek=$(($(wc -c <$file) * 2 / 3)) conv=notrunc";
     let (cluster, _) = with_damage(damage).await?;
     let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.ordered;
