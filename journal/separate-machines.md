@@ -240,3 +240,29 @@ The simulator's three:
 - **1062462** was real, and has since been [fixed](bugs.md): a follower never got back in. With a snapshot gap of 0 and 2 KiB of retained blocks, it always fetches a
   snapshot and never pulls, and the leader has dropped the next block by then. The majority goes on. The defaults are 16,384
   blocks and 24 MiB.
+
+## With the two-hop election, and against a bare probe
+
+The release binaries of `e7833cc`, on seven 4-core VMs and seven for the load, with packets of 1,500 bytes, at 60,000/s. Every transfer was answered, none wrongly. The [probe](../experiments/bare-probe/probe.py) sent 200
+datagrams a second over the same three hops and majority, in the same seconds. It writes and signs nothing, and does not count what it loses.
+
+| Loss between sites | Worst site's median | Its p99 | Its p99.9 | The probe's median | The probe's p99 |
+|---|--:|--:|--:|--:|--:|
+| None, 40 s | 122.9 ms | **136.2** | 144.6 | 117.2 | 124.3 |
+| 0.1%, 30 s | 126.5 | 144.6 | 155.0 | 117.6 | 127.5 |
+| 1%, 30 s | 128.7 | 149.0 | 160.7 | 118.7 | 131.3 |
+
+**The p99 is 12 ms above the probe's, where the target is 5**, and at the other sites 12 to 20. Half of that is in the median already. Loss costs 8 and 13 ms, against a target of 15.
+
+| The leader | Longest stall at its own site, ms | At any other |
+|---|---|---|
+| is killed | 272, 251, 241 | 232, 179, 165 |
+| is paused | 270, 304, 262 | 205, 222, 195 |
+| is cut off from everybody, and loses power | 250, 235, **429** | 183, 157, 253 |
+| is paused at 1% loss, and then killed | 346, 388; 358 | 346, **437**; 284 |
+
+The 429 ms is not explained. The lead was back at site 3 between 2 and 4 s after that replica had returned, in all six runs of the first two rows.
+
+**Strangers and the kernel's memory.** A [review](hard-bounds-review.md) asked whether unread input could put TCP under memory pressure on a machine of 4 GiB. We gave two replicas that machine's `tcp_mem`, and had a stranger
+keep 2,500 connections open to each, sending 260 KB on every one. TCP's memory reached 135 MiB, and pressure would have begun at 245. Nothing stopped, but at 1% loss the worst site's p99 rose from 149 to 209 ms. A faster
+attacker might get further: ours was one Python process for each replica.
