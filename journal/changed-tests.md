@@ -237,3 +237,4 @@ bounded, a refusal of any other member fails the test too.
 | `status_blames_no_disk_for_a_dispute` allows a line about a slow sync only if that replica's log worker has really spent that long writing, by its own metric | The verdict above. Withheld time did count as a sync, and no longer does | Any other mention of a disk fails it, as at first. A unit test pins the withheld time | Not yet reviewed |
 | `no_replica_shows_blocks_of_the_timeline_that_was_given_up` removes the log and damages the history, where it damaged the log | A start now reaches the blocks behind a damaged log, so there were none to give up. `certified_blocks_in_a_damaged_disks_history_are_kept` keeps the old damage | The same demands. A second test makes them after `--give-up-unreachable`. The first form cut the log short, and failed 9 runs of 20: that disk could not tell that it had gone back, so the cluster never refused to serve. Two such disks of three are beyond the promises | Not yet reviewed |
 | `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` looks at `recover` once, and then runs what it prints | It looked twice, and failed when the other empty replica finished its copy in between, so that there was rightly nothing to recover | The same faults and balance. The command must now succeed in either case. It may say that nothing is left to recover, where it had to say that the cluster serves again | Not yet reviewed |
+| Three repairs after the verdicts above. The overload check allows for a handover only after a fault. `a_lost_leader_is_succeeded…` gives each site its first limit, unless that site's own floor is higher. `LastCopy` is drawn with any tuning again, as well as more often where it can end | Each was judged not as strict | All three only tighten or add | Not yet reviewed |

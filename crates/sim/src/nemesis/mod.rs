@@ -64,9 +64,9 @@ impl Mischief {
         // Undoing a guess is this system's own risk, and little else leaves much to undo.
         swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
         // These need several steps to go their way, so few attempts get to their ends.
-        let long_plots = [Self::FigureEight, Self::StaleTail];
+        let long_plots = [Self::FigureEight, Self::StaleTail, Self::LastCopy];
         swarm.extend(long_plots.into_iter().filter(|_| dice.chance(0.2)));
-        // This one ends only where a replica that is a little behind takes a snapshot.
+        // The last ends only where a replica that is a little behind takes a snapshot.
         let skips_soon = tuning.snapshot_gap_blocks <= 16 && tuning.retained_blocks_max <= 32;
         swarm.extend([Self::LastCopy; 2].into_iter().filter(|_| skips_soon && dice.chance(0.6)));
         swarm

@@ -131,8 +131,9 @@ impl Overload {
             seen = cluster.notices.len();
             self.press(cluster, cluster.now - start);
         });
-        let is_held_up =
-            |it: &Payment| returned_at.is_some_and(|at| it.due_at.abs_diff(at) < IN_FLIGHT);
+        let is_held_up = |it: &Payment| {
+            self.fault.and(returned_at).is_some_and(|at| it.due_at.abs_diff(at) < IN_FLIGHT)
+        };
         for (held_up, allowance) in [(false, Duration::ZERO), (true, HANDOVER)] {
             let chosen = |it: &Payment| later.contains(&it.due_at) && is_held_up(it) == held_up;
             if cluster.payments.iter().any(chosen) {

@@ -26,6 +26,11 @@ fn warm(delays: Delays) -> Cluster {
 
 /// Runs the load for `time`, and returns the longest that any site went without an answer.
 fn stall_within(cluster: &mut Cluster, time: Duration) -> Duration {
+    stalls_within(cluster, time).into_iter().max().unwrap()
+}
+
+/// The same, by site.
+fn stalls_within(cluster: &mut Cluster, time: Duration) -> Vec<Duration> {
     let since = cluster.now;
     cluster.run(time, |it| it.offer(RATE));
     let stall_at = |site| {
@@ -36,7 +41,7 @@ fn stall_within(cluster: &mut Cluster, time: Duration) -> Duration {
         times.sort_unstable();
         times.windows(2).map(|pair| pair[1] - pair[0]).max()
     };
-    (0..7).filter_map(stall_at).max().unwrap()
+    (0..7).map(|site| stall_at(site).unwrap()).collect()
 }
 
 fn terms_since(cluster: &Cluster, before: Term) -> u64 {
@@ -67,10 +72,10 @@ fn floor(
     up.iter().map(through).min().unwrap().1
 }
 
-/// The longest that the network alone leaves a site without answers. The lost leader's own members wait
+/// The longest that the network alone leaves `site` or the lost leader's without answers. The lost leader's own members wait
 /// for the news of the loss, the pre-votes, the votes, and a block's way to them. Any other site still gets
 /// the answers that were under way, but sends to the successor only once it has voted.
-fn stall_floor(delays: &Delays, lost: usize, successor: usize) -> Duration {
+fn stall_floor(delays: &Delays, lost: usize, successor: usize, site: usize) -> Duration {
     let (way, all) = (|from, to| delays.one_way(from, to), Vec::from_iter(0..7));
     let up = Vec::from_iter((0..7).filter(|it| *it != lost));
     let votes_at = |voter| majority(&up, |it| way(lost, it) + way(it, voter));
@@ -81,7 +86,7 @@ fn stall_floor(delays: &Delays, lost: usize, successor: usize) -> Duration {
             - majority(&all, |it| way(lost, it) + way(it, site))
     };
     let own = won_at + floor(delays, &up, (lost, successor), false);
-    up.iter().map(elsewhere).fold(own, Duration::max)
+    up.iter().filter(|it| **it == site).map(elsewhere).fold(own, Duration::max)
 }
 
 #[test]
@@ -96,10 +101,13 @@ fn a_lost_leader_is_succeeded_in_two_hops_and_a_killed_one_without_a_timeout() {
         } else {
             cluster.pause(lost, 5000 * MS)
         }
-        let stall = stall_within(&mut cluster, 900 * MS);
-        let floor = stall_floor(&delays, lost, cluster.leader((lost + 1) % 7).unwrap());
-        println!("{stall:?}, where the network takes {floor:?}");
-        assert!(stall <= floor + WORK + SUSPICION * u32::from(!is_killed));
+        let stalls = stalls_within(&mut cluster, 900 * MS);
+        let successor = cluster.leader((lost + 1) % 7).unwrap();
+        for (site, stall) in stalls.into_iter().enumerate() {
+            let floor = stall_floor(&delays, lost, successor, site);
+            println!("site {site}: {stall:?}, where the network takes {floor:?}");
+            assert!(stall <= floor + WORK + SUSPICION * u32::from(!is_killed));
+        }
         assert_eq!(terms_since(&cluster, term), 1);
     }
 }
