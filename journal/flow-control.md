@@ -66,6 +66,8 @@ That is five mechanisms for fourteen. The constants fell much less: not at all i
 
 ## On real cores
 
+The cause that this section suspects was the wrong one, and its setting is no longer needed: see [the streaming executor](streaming-executor.md).
+
 **The step is far slower than before, and this is not fixed yet.** The simulation had said 250 ms. These are short runs of `docs/figures/brief` on one 32-core VM, on `c32e0ba` and `c983fd6`.
 In most of them the host withheld a quarter of a core to a core. The old design was not run beside them, so its figures are the first round's. Every answer was right.
 

@@ -243,7 +243,7 @@ The simulator's three:
 
 ## With the two-hop election, and against a bare probe
 
-The release binaries of `e7833cc`, on seven 4-core VMs and seven for the load, with packets of 1,500 bytes, at 60,000/s. Every transfer was answered, none wrongly. The [probe](../experiments/bare-probe/probe.py) sent 200
+Release binaries of `daf6a29`, with a patch for spreading blocks that was switched off, on seven 4-core VMs and seven for the load, with packets of 1,500 bytes, at 60,000/s. Every transfer was answered, none wrongly. The [probe](../experiments/bare-probe/probe.py) sent 200
 datagrams a second over the same three hops and majority, in the same seconds. It writes and signs nothing, and does not count what it loses.
 
 | Loss between sites | Worst site's median | Its p99 | Its p99.9 | The probe's median | The probe's p99 |

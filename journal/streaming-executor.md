@@ -76,7 +76,10 @@ More blocks in flight, or no rule for stragglers, cured nothing, and cost the ot
 
 No fixed size is right for both loads. They differ in who fills the blocks. In the step it is the members who gain from a cheaper block, and in a flood it is a few members' backlog, while the others only
 lose. **So the quantum is 16 ms, and falls towards 8 with the share of the last block that an earlier block had passed over.** That is one rule about block size more, where we had meant to have fewer. It
-needs no count of members, and no new constant but the half. [Performance](../docs/performance.md) has its figures.
+needs no count of members, and no new constant but the half.
+
+Beside the flood it gave 174 to 206 ms, and on a quiet host the step took 180 to 189. **But three of five steps took over a second when the host withheld 4 to 11%**, which the fixed 16 ms had never done. Those steps
+lasted 15 s and not 6, and ran with the new admission layer, so we do not know yet whether this rule is to blame.
 
 ## Reading before replying
 

@@ -43,7 +43,8 @@ In the timed simulation with the real client, `cargo test --test scenarios failo
 | `oceans.csv` | 249 | 234 to 253 | 287 to 313 |
 | `continent.csv` | 78 | 90 | 141 |
 
-The other six sites stall for 115 to 145 ms when the leader is killed. A planned handover stalls a site for 94 ms, where it took 117. A leader that pauses for under 60 ms keeps its place. One that comes back during
+On real processes at peak a killed leader stalls its site for 246 to 256 ms, and a paused one for 311 to 347. At 3,000 a second it was 223 when killed, so the backlog explains over half of the difference. At 1% loss
+it is 550 to 570, which we have not traced. In the simulation the other six sites stall for 115 to 145 ms when the leader is killed. A planned handover stalls a site for 94 ms, where it took 117. A leader that pauses for under 60 ms keeps its place. One that comes back during
 the election may split it, which costs up to 250 ms at one site and about 130 at the others.
 
 **The target of 200 ms cannot be met by this design**, since the network alone takes 202. Site 1 as the successor would give 187. We did not choose by that: the lead would then move once more, for 3 ms, and
