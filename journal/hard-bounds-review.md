@@ -139,7 +139,7 @@ strangers 0.6, and one member about 0.45, so the backstop does not act. Every ot
 **One question is open: the kernel's receive buffers.** A stranger that sends past its 48 KiB is no longer read, and the kernel keeps the rest. Each of 200 such connections
 held 126 KiB there, and still did 4 s later. The 2,048 that the client port allows would hold 252 MiB, for about 200 Mbit/s of traffic, and those that wait for a handshake can add to it.
 By default Linux puts all TCP under memory pressure at a 16th of the machine's memory, and drops segments at half as much again: 256 and 384 MiB of 4 GiB. That would slow open connections and the replicas' links.
-We did not show it, because `net.ipv4.tcp_mem` belongs to the whole machine, and ours had 126 GiB. It needs a run on a machine of 4 GiB, and no guide names that setting.
+We did not show it, because `net.ipv4.tcp_mem` belongs to the whole machine, and ours had 126 GiB. A [later run](separate-machines.md#with-the-two-hop-election-and-against-a-bare-probe) with that machine's limits reached 135 MiB, and no pressure. No guide names that setting.
 
 SECURITY.md is true as far as we could check. It says that the backstop does not count these buffers, but its promise of service rests on that question. Two small things:
 

@@ -263,6 +263,11 @@ datagrams a second over the same three hops and majority, in the same seconds. I
 
 The 429 ms is not explained. The lead was back at site 3 between 2 and 4 s after that replica had returned, in all six runs of the first two rows.
 
+**Half an hour** at 1% loss, with up to 10 ms of jitter on all that a replica sends, had no election and no handover. The worst site's p99 was 176 ms and the probe's 159, and the longest wait 862.
+
+**On seven 8-core VMs** with large packets, and load that starts at its full rate, 1,000,000/s had a p99 of 281 ms in the machines' first run, of 15 s, and then 178 and 174 in runs of 20 s. At 1,500,000/s the medians
+stayed under 190 ms, but the p99 was 5 to 8 s. The leader's host withheld 1.5 cores in that run, and it was not repeated.
+
 **Strangers and the kernel's memory.** A [review](hard-bounds-review.md) asked whether unread input could put TCP under memory pressure on a machine of 4 GiB. We gave two replicas that machine's `tcp_mem`, and had a stranger
 keep 2,500 connections open to each, sending 260 KB on every one. TCP's memory reached 135 MiB, and pressure would have begun at 245. Nothing stopped, but at 1% loss the worst site's p99 rose from 149 to 209 ms. A faster
 attacker might get further: ours was one Python process for each replica.
