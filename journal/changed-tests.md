@@ -233,8 +233,8 @@ bounded, a refusal of any other member fails the test too.
 | The unit tests of admission give rates that are a fifth lower | The budget is half a second's worth of it, and not 0.4 s | The budget, and so every figure that they demand, is the same | A second engineer: as strict. 80,000 and 40,000 a second for 0.5 s are the old budgets, and they pin the new constant exactly. The row omits that the same commit dropped the cap of eight windows, which no test noticed. It never binds with the default tuning |
 | `LastCopy` is drawn where the tuning lets it end | `two_hundred_seeds_reach_every_rare_path` missed it again | That test is unchanged | A second engineer: the assertion is unchanged, but **its workload changed after it failed,** and more than this row says. The swarm is now drawn earlier, so every seed has another scenario, and a pass may be luck again. The plot is drawn in about 29% of seeds, where it was 20%, but never with the default tuning, where its first steps were faults too. Aiming it is right. It should have had dice of its own |
 | The reviewer's four changes: two assertions in the backstop's test, the words of a revoked key's refusal, the snapshot in `a_snapshot_that_outruns_the_log…`, and `begin_to_recover` without stranded blocks | The verdicts above | Three add a demand, and the fourth undoes a change | A second engineer: all four are as strict or stricter. The backstop's last assertion expects the same counts as the one before it, and means something only because 66 connections are opened in between. The refusal's words do not tell a revoked key from an unknown one, which the server hides on purpose. `begin_to_recover` has only its deadline for a disk with stranded blocks, which is right |
-| `with_a_survivor_behind` pauses a follower during the first payment, and no longer waits for `durable` | The verdict above | No block is then final without the survivor's signature, which follows its sync. The later faults and the demands are the same | Not yet reviewed |
-| `status_blames_no_disk_for_a_dispute` allows a line about a slow sync only if that replica's log worker has really spent that long writing, by its own metric | The verdict above. Withheld time did count as a sync, and no longer does | Any other mention of a disk fails it, as at first. A unit test pins the withheld time | Not yet reviewed |
-| `no_replica_shows_blocks_of_the_timeline_that_was_given_up` removes the log and damages the history, where it damaged the log | A start now reaches the blocks behind a damaged log, so there were none to give up. `certified_blocks_in_a_damaged_disks_history_are_kept` keeps the old damage | The same demands. A second test makes them after `--give-up-unreachable`. The first form cut the log short, and failed 9 runs of 20: that disk could not tell that it had gone back, so the cluster never refused to serve. Two such disks of three are beyond the promises | Not yet reviewed |
-| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` looks at `recover` once, and then runs what it prints | It looked twice, and failed when the other empty replica finished its copy in between, so that there was rightly nothing to recover | The same faults and balance. The command must now succeed in either case. It may say that nothing is left to recover, where it had to say that the cluster serves again | Not yet reviewed |
-| Three repairs after the verdicts above. The overload check allows for a handover only after a fault. `a_lost_leader_is_succeeded…` gives each site its first limit, unless that site's own floor is higher. `LastCopy` is drawn with any tuning again, as well as more often where it can end | Each was judged not as strict | All three only tighten or add | Not yet reviewed |
+| `with_a_survivor_behind` pauses a follower during the first payment, and no longer waits for `durable` | The verdict above | No block is then final without the survivor's signature, which follows its sync. The later faults and the demands are the same | A second engineer, by reading: the old test was wrong, since `durable` rose without a sync. The new one is as strict. Whoever leads, the paused replica is neither the leader nor the survivor, so the certificate needs the survivor's signature, and no demand moved |
+| `status_blames_no_disk_for_a_dispute` allows a line about a slow sync only if that replica's log worker has really spent that long writing, by its own metric | The verdict above. Withheld time did count as a sync, and no longer does | Any other mention of a disk fails it, as at first. A unit test pins the withheld time | A second engineer, by reading: the first test was wrong to forbid a true report of a slow sync. The new one is stricter than the second, and "Does its disk hang?" still fails it, but it is **looser than it need be.** The metric is the sum of all the log's rounds since the start, and the line gives the time of one block, so many quick syncs can excuse a false report, also at a replica in dispute |
+| `no_replica_shows_blocks_of_the_timeline_that_was_given_up` removes the log and damages the history, where it damaged the log | A start now reaches the blocks behind a damaged log, so there were none to give up. `certified_blocks_in_a_damaged_disks_history_are_kept` keeps the old damage | The same demands. A second test makes them after `--give-up-unreachable`. The first form cut the log short, and failed 9 runs of 20: that disk could not tell that it had gone back, so the cluster never refused to serve. Two such disks of three are beyond the promises | A second engineer, by reading: the old damage no longer strands a block, so the old test had become wrong. The new one is as strict, and the second test is stronger, since the blocks that were given up stay on its disk. The first form did ask more than is promised, but **its fault was replaced after it failed, and what it found is not fixed:** a log that is cut short cleanly can pass for sound, which [the review](seventh-recovery-review.md) lists as a limit |
+| `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` looks at `recover` once, and then runs what it prints | It looked twice, and failed when the other empty replica finished its copy in between, so that there was rightly nothing to recover | The same faults and balance. The command must now succeed in either case. It may say that nothing is left to recover, where it had to say that the cluster serves again | A second engineer, by reading: the old test was wrong, since it raced with the other copy. The new one has the same faults and balance, and no longer ignores an error at the first look, but is **not quite as strict.** It takes any successful exit, where it should demand "serves again" or "nothing to recover", and it no longer demands that a look which advises also fails and says "Nothing was changed" |
+| Three repairs after the verdicts above. The overload check allows for a handover only after a fault. `a_lost_leader_is_succeeded…` gives each site its first limit, unless that site's own floor is higher. `LastCopy` is drawn with any tuning again, as well as more often where it can end | Each was judged not as strict | All three only tighten or add | A second engineer, by reading: the forms before were too loose, and the two checks are now tighter, though **neither is as strict as its first form:** any fault, even a follower's, earns the handover's allowance, and a poor successor still raises its own floor. `LastCopy` has its lost tunings back, but **that does not only add.** It takes one more draw from the shared dice, so the seeds have other scenarios again, and a pass of the 200 does not show that the earlier ones pass |
