@@ -416,3 +416,125 @@ async fn a_member_within_its_budgets_cannot_make_the_backstop_close_others() -> 
     assert_eq!(closed_beside(&cluster, hog).await?, 0);
     Ok(())
 }
+
+/// What `h2` keeps of streams and frames after their calls have ended.
+mod leftovers {
+    use super::*;
+
+    const RST_STREAM: u8 = 3;
+    const WINDOW_UPDATE: u8 = 8;
+    const CANCEL: [u8; 4] = [0, 0, 0, 8];
+    /// Several times what one connection may leave with `h2`.
+    const STREAMS: u32 = 200_000;
+    const BURST: u32 = 500;
+
+    fn get(stream: u32, path: &[u8], more: &[u8]) -> Vec<u8> {
+        let block = [b"\x82\x87", &header(":path", path)[..], more].concat();
+        frame(HEADERS, END_HEADERS | END_STREAM, stream, &block)
+    }
+
+    fn open_windows() -> Vec<u8> {
+        let streams = frame(SETTINGS, 0, 0, &[0, 4, 1, 0, 0, 0]);
+        [streams, frame(WINDOW_UPDATE, 0, 0, &[64, 0, 0, 0])].concat()
+    }
+
+    async fn assert_closed_for_memory(cluster: &Cluster) -> Result<()> {
+        kestrel_lab::cluster::eventually(|| async {
+            let (_, metrics) = cluster.admin_get(ID, "/metrics").await.ok()?;
+            metrics.contains("holds_too_much_memory").then_some(())
+        })
+        .await
+        .expect("the connection was closed for another reason");
+        Ok(())
+    }
+
+    /// `h2` keeps a cancelled stream for as long as it is queued for room in the connection's window.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_connection_that_cancels_calls_behind_a_closed_window_is_closed() -> Result<()> {
+        let _turn = ONE_AT_A_TIME.lock().await;
+        let cluster = Cluster::launch(spec()).await?;
+        let mut line = connect_as(&cluster, HOME, 1).await?;
+        // The document is longer than the window, and so uses it up.
+        line.write_all(&get(3, b"/openapi.json", b"")).await?;
+        response(&mut line, 3).await?;
+        let flood = async {
+            for first in (2..STREAMS).step_by(BURST as usize) {
+                let streams = || (first..first + BURST).map(|nth| 2 * nth + 1);
+                let calls = streams().flat_map(|stream| get(stream, b"/v1/ping", b""));
+                line.write_all(&Vec::from_iter(calls)).await?;
+                response(&mut line, 2 * (first + BURST) - 1).await?;
+                let resets = streams().flat_map(|stream| frame(RST_STREAM, 0, stream, &CANCEL));
+                line.write_all(&Vec::from_iter(resets)).await?;
+            }
+            anyhow::Ok(())
+        };
+        assert!(flood.await.is_err(), "the replica takes {} MiB", resident_mib(&cluster));
+        assert_closed_for_memory(&cluster).await
+    }
+
+    /// `h2` answers headers that are too long by itself, so the replica never sees those streams.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_connection_that_leaves_refusals_of_long_headers_unread_is_closed() -> Result<()> {
+        let _turn = ONE_AT_A_TIME.lock().await;
+        let cluster = Cluster::launch(spec()).await?;
+        let mut line = connect_as(&cluster, HOME, 1).await?;
+        line.write_all(&open_windows()).await?;
+        let documents = (1..=10).flat_map(|nth| get(2 * nth + 1, b"/openapi.json", b""));
+        line.write_all(&Vec::from_iter(documents)).await?;
+        let flood = async {
+            for first in (11..STREAMS).step_by(BURST as usize) {
+                let cancelled = (first..first + BURST).map(|nth| 2 * nth + 1).map(|stream| {
+                    [get(stream, b"/", &[0x90; 140]), frame(RST_STREAM, 0, stream, &CANCEL)]
+                });
+                line.write_all(&Vec::from_iter(cancelled.flatten().flatten())).await?;
+            }
+            // The kernel may still hold much of that.
+            call(&mut line, 4 * STREAMS + 1, &ping(&cluster, Some(1))).await
+        };
+        assert!(flood.await.is_err(), "the replica takes {} MiB", resident_mib(&cluster));
+        assert_closed_for_memory(&cluster).await
+    }
+
+    /// Has 120 streams answer pings that are not read, and cancels them.
+    async fn queue_pongs(cluster: &Cluster) -> Result<Line> {
+        let key = format!("Bearer {}", cluster.key(MemberId(1))?.reveal());
+        let path = header(":path", b"/kestrel.v1.Ledger/Submit");
+        let submit = [b"\x83\x87".into(), path, header("authorization", key.as_bytes())].concat();
+        let on_each = |kind, flags, payload: &[u8]| {
+            Vec::from_iter((1..=120).flat_map(|nth| frame(kind, flags, 2 * nth + 1, payload)))
+        };
+        let mut line = connect_as(cluster, HOME, 1).await?;
+        line.write_all(&[open_windows(), on_each(HEADERS, END_HEADERS, &submit)].concat()).await?;
+        for _ in 0..1000 {
+            line.write_all(&on_each(DATA, 0, &[0; 5])).await?;
+            // Pings that arrive together get one pong.
+            sleep(Duration::from_millis(2)).await;
+        }
+        line.write_all(&on_each(RST_STREAM, 0, &CANCEL)).await?;
+        call(&mut line, 1001, &ping(cluster, Some(1))).await?;
+        Ok(line)
+    }
+
+    /// `h2`'s table of frames keeps its largest size for as long as the connection lasts.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_idle_connection_is_charged_for_the_most_frames_that_it_has_queued() -> Result<()> {
+        let _turn = ONE_AT_A_TIME.lock().await;
+        let cluster = Cluster::launch(spec()).await?;
+        let (before, mut idle) = (resident_mib(&cluster), JoinSet::new());
+        let member = cluster.direct(ID, &cluster.key(MemberId(1))?)?;
+        loop {
+            if let Ok(mut line) = queue_pongs(&cluster).await {
+                idle.spawn(async move { response(&mut line, 0).await });
+            }
+            let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
+            let read = member.balance(kestrel_types::AccountId(10), None).await;
+            if metrics.contains("holds_too_much_memory")
+                || read.is_err_and(|refusal| refusal.message().contains("all the memory"))
+            {
+                return Ok(());
+            }
+            let grown = resident_mib(&cluster).saturating_sub(before);
+            assert!(grown < 400, "{} idle connections keep {grown} MiB uncharged", idle.len());
+        }
+    }
+}

@@ -4,7 +4,10 @@
 //! connections, and if the growth stays, those of the heaviest member.
 //!
 //! Growth that stays may also be the ledger's own, or what the allocator keeps of the strangers'. So one
-//! step costs one member at most, and never a light one. `SECURITY.md` says what that leaves uncaught.
+//! step costs one member at most, and never a light one.
+//!
+//! But an unseen cost has no weight, so its cause may be any member. Once the growth has used up a
+//! margin beyond the limit, each step that stays closes the connections of all.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +24,10 @@ const STEPS: usize = 64;
 const CONNECTION_BYTES: usize = 256 << 10;
 /// A member that weighs less is left alone.
 const HEAVY_BYTES: usize = MEMBER_BYTES.refuse_above / 8;
+/// The margin is the limit divided by this. With the default limit it ends at 84% of the machine.
+const MARGINS: usize = 8;
+/// Room for what the allocator keeps after a flood of strangers, however low the limit is.
+const MARGIN_BYTES_MIN: usize = 128 << 20;
 const REASON: &str = "replica_out_of_memory";
 
 /// Has the allocator return its free memory to the kernel, so that only what is in use is measured.
@@ -49,13 +56,18 @@ async fn watch(
     at_peer_port: &Slots,
     measure: impl Fn(usize) -> usize,
 ) {
-    let mut ceiling = limit;
+    // A ledger that is over the limit from the start is no caller's doing.
+    let margin_end =
+        limit.max(measure(limit)).saturating_add(MARGIN_BYTES_MIN.max(limit / MARGINS));
+    // Growth past `ceiling` takes the first steps, and what stays above `last_ceiling` the last.
+    let (mut ceiling, mut last_ceiling) = (limit, margin_end);
     loop {
         sleep(INTERVAL).await;
         let bytes = measure(ceiling);
         if bytes <= limit {
             ceiling = limit;
         }
+        last_ceiling = last_ceiling.min(margin_end.max(bytes + limit / STEPS));
         if bytes <= ceiling {
             continue;
         }
@@ -68,14 +80,29 @@ async fn watch(
             && let Some((member, connections)) = heaviest(budgets)
         {
             tracing::warn!(event, mib, limit_mib, "closing the connections of member {member}");
-            // For a second, or what it took again at once would count towards the next ceiling.
-            for _ in 0..100 {
-                connections.evict_all(REASON);
-                sleep(INTERVAL / 10).await;
-            }
+            keep_closing(|| connections.evict_all(REASON)).await;
+        }
+        if measure(last_ceiling) > last_ceiling {
+            tracing::warn!(event, mib, limit_mib, "closing the connections of all members");
+            keep_closing(|| close_all(budgets, at_peer_port)).await;
+            last_ceiling = margin_end.max(measure(limit) + limit / STEPS);
         }
         ceiling = limit.max(measure(limit) + limit / STEPS);
     }
+}
+
+/// For a second, or what was taken again at once would count towards the next ceiling.
+async fn keep_closing(close: impl Fn()) {
+    for _ in 0..100 {
+        close();
+        sleep(INTERVAL / 10).await;
+    }
+}
+
+fn close_all(budgets: &Budgets, at_peer_port: &Slots) {
+    at_peer_port.evict_all(REASON);
+    budgets.strangers.connections.evict_all(REASON);
+    budgets.members.lock().values().for_each(|it| it.memory.connections.evict_all(REASON));
 }
 
 fn heaviest(budgets: &Budgets) -> Option<(MemberId, Slots)> {
@@ -129,5 +156,35 @@ mod tests {
         assert_eq!(left_after(LIMIT, 9000).await, [0, 0, 63, 64, 0]);
         assert_eq!(left_after(LIMIT + 1, 9000).await, [0, 0, 63, 0, 0], "the limit holds again");
         assert_eq!(left_after(9 * LIMIT, 9000).await, [0, 0, 63, 0, 0], "a light member stays");
+    }
+
+    /// The culprit has one connection, beside a heavy member that always comes back.
+    #[tokio::test(start_paused = true)]
+    async fn growth_that_goes_on_past_the_margin_closes_even_the_lightest_member() {
+        const LIMIT: usize = 4 << 30;
+        const BOUND: usize = LIMIT + LIMIT / MARGINS + 2 * LIMIT / STEPS;
+        let (strangers, cpu) = (Slots::new(9, 9), Arc::new(CpuBudget::new(1.0, Duration::ZERO)));
+        let capacity = Capacity { members_connections: 9, settling_threads: 1 };
+        let budgets = Budgets::new(capacity, strangers.clone(), cpu);
+        let [culprit, heavy] = [1, 2].map(|id| budgets.of(MemberId(id)).memory.connections.clone());
+        let open = |slots: &Slots| slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+
+        let (unseen, mut held, mut closed) = (Cell::new(0), Vec::new(), 0);
+        let measure = |_| LIMIT / 2 + unseen.get() + (heavy.len() << 20);
+        let mut backstop = Box::pin(watch(LIMIT, &budgets, &strangers, measure));
+        held.push(open(&culprit));
+        for _ in 0..10_000 {
+            if culprit.len() == 0 {
+                assert!(LIMIT / 2 + unseen.replace(0) > LIMIT, "closed within the limit");
+                _ = timeout(Duration::from_secs(2), &mut backstop).await;
+                held.push(open(&culprit));
+                closed += 1;
+            }
+            held.extend((heavy.len()..100).map(|_| open(&heavy)));
+            unseen.set(unseen.get() + (1 << 20));
+            _ = timeout(INTERVAL, &mut backstop).await;
+            assert!(LIMIT / 2 + unseen.get() <= BOUND, "{} MiB are unseen", unseen.get() >> 20);
+        }
+        assert_eq!(closed, 3);
     }
 }

@@ -166,6 +166,10 @@ impl Drop for Meter {
 }
 
 impl Lease {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// See [`Meter::lease`].
     pub(crate) fn resize(&mut self, bytes: usize) {
         let meter = &self.meter;
