@@ -1,7 +1,8 @@
 //! Receipts, proofs, statements and feeds.
 
 use kestrel_api::{json::decode, pb};
-use kestrel_types::{Balance, BalanceProof, Receipt};
+use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_types::{Balance, BalanceProof, Receipt, ReplicaId};
 use serde_json::{Value, json};
 
 use crate::{caller::*, launch};
@@ -151,4 +152,76 @@ async fn a_feed_that_is_far_behind_catches_up_and_goes_on_live() {
         payer.pay(BLOCKS + 1, 10, 20, 1).await;
     }
     assert_eq!(seqs, (1..=BLOCKS + 1).collect::<Vec<_>>(), "repeats are left out");
+}
+
+#[tokio::test]
+async fn a_statement_that_ends_past_retention_or_before_it_begins_shows_no_balance() {
+    let spec = Spec::with_accounts(1, &[(10, 1, 1000), (20, 2, 0), (30, 3, 1 << 40), (31, 3, 0)]);
+    let spec = spec.set("storage.retention_mib=1").set("storage.snapshot_interval_blocks=50");
+    let cluster = Cluster::launch(Spec { is_unlimited: true, ..spec }).await.unwrap();
+    let [payer, filler] = [1, 3].map(|member| Caller::new(&cluster, 0, member));
+    let statement =
+        async |period: String| payer.get(&format!("/v1/accounts/10/statement?{period}")).await;
+    let first = number(&payer.pay(1, 10, 20, 1).await["height"]);
+    let second = number(&payer.pay(2, 10, 20, 700).await["height"]);
+    assert_eq!(statement(format!("to_height={first}")).await.ok()["closing_balance"], "999");
+    let inverted = statement(format!("from_height={}&to_height={first}", second + 1)).await;
+    let unreached = statement(format!("from_height={}", second + 1_000_000)).await;
+
+    let leg = json!({ "from": "30", "to": "31", "amount": "1", "reference": "x".repeat(64) });
+    let link =
+        |seq: u64| json!({ "seq": seq.to_string(), "linked": { "transfers": vec![&leg; 16] } });
+    let mut batches = (0..2000).map(|nth| Value::from_iter((200 * nth..200 * nth + 200).map(link)));
+    while payer.get("/v1/clients/1/requests/2").await.status == 200 {
+        let requests = batches.next().expect("retention took nothing");
+        filler.post("/v1/batches", json!({ "client": "1", "requests": requests })).await.ok();
+    }
+    let expired = statement(format!("to_height={first}")).await;
+    for (reply, code) in [(expired, "too_old"), (inverted, "invalid"), (unreached, "invalid")] {
+        assert_eq!(reply.json()["code"], code, "{reply:?}");
+    }
+    assert_eq!(statement(String::new()).await.ok()["closing_balance"], "299");
+}
+
+/// A replica that has reached the token is cut off from what follows, and must not call a page whole.
+#[tokio::test]
+async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
+    let accounts = Vec::from_iter((1..=16_384).map(|account| (account, 1, 1000)));
+    let cluster = Cluster::launch(Spec::with_accounts(3, &accounts)).await.unwrap();
+    let leader = cluster.leader().await.unwrap().0;
+    let behind = ReplicaId((leader + 1) % 3);
+    let [operator, payer] = [0, 1].map(|member| Caller::new(&cluster, leader, member));
+    let [lagging_operator, lagging] = [0, 1].map(|member| Caller::new(&cluster, behind.0, member));
+    let token = number(&lagging.get("/v1/accounts/10").await.ok()["height"]);
+    lagging_operator.get("/v1/accounts/10").await.ok();
+    cluster.network().partition(&[behind]);
+
+    payer.pay(1, 10, 20, 1).await;
+    let last = number(&payer.pay(2, 10, 20, 1).await["height"]);
+    let open = json!({ "open_account": { "account": "99999", "owner": "1", "currency": "EUR" } });
+    assert_eq!(operator.operate(1, json!({ "admin": open })).await["verdict"], "settled");
+    let statement = format!("/v1/accounts/10/statement?token={token}");
+    let whole = payer.get("/v1/accounts/10/statement").await.ok();
+    let time = number(&whole["entries"][1]["time_us"]);
+    let reads = [
+        (&lagging, format!("{statement}&cursor.height={last}"), "entries", 1),
+        (&lagging, format!("{statement}&from_height={last}"), "entries", 1),
+        (&lagging, format!("{statement}&to_height={last}"), "entries", 2),
+        (&lagging, format!("{statement}&from_time_us={time}"), "entries", 1),
+        (&lagging, format!("{statement}&to_time_us={}", time + 1), "entries", 2),
+        (
+            &lagging_operator,
+            format!("/v1/operator/balances?token={token}&cursor=16384"),
+            "accounts",
+            1,
+        ),
+    ];
+    let ask = reads.iter().map(|(caller, path, ..)| caller.send("GET", path, Vec::new()));
+    for (reply, (_, path, ..)) in futures_util::future::join_all(ask).await.iter().zip(&reads) {
+        assert_eq!(reply.status, 503, "{path}: {}", reply.text);
+    }
+    cluster.network().heal();
+    for (caller, path, field, count) in reads {
+        assert_eq!(caller.get(&path).await.ok()[field].as_array().unwrap().len(), count, "{path}");
+    }
 }

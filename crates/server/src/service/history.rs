@@ -1,15 +1,15 @@
 //! Reads of the final history. Each first looks at the state, which decides what the caller may
 //! see, and then goes to the disk on one of a few threads.
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
 use kestrel_store::{
     RealDisk,
     history::{HistoryReader, StatementEntry, StatementQuery, Unavailable},
 };
 use kestrel_types::{
-    AccountId, Answer, ClientId, Effect, Executed, Height, MemberId, MemberKey, Operation, Outcome,
-    Place, Receipt, Request, Seq, Timestamp, Transfer,
+    AccountId, Answer, ClientId, Effect, Executed, Header, Height, MemberId, MemberKey, Operation,
+    Outcome, Place, Receipt, Request, Seq, Timestamp, Transfer,
 };
 
 use super::{Quota, Service, access::View, not_found, retired, retryable, turned_away};
@@ -165,8 +165,13 @@ impl Service {
         key: &MemberKey,
         request: pb::GetStatementRequest,
     ) -> Result<pb::GetStatementResponse, Problem> {
-        let look = move |view: View<'_>| Ok((view.account(request.account)?, view.height()));
-        let (account, height) = self.view(key, request.token, look).await?;
+        let look = move |view: View<'_>| Ok((view.account(request.account)?, *view.state.header()));
+        let mut seen = self.view(key, request.token, look).await;
+        // Others may have more of the period than this replica, and the last page may be theirs.
+        if request.token.is_some() && seen.as_ref().is_ok_and(|(_, at)| goes_beyond(&request, at)) {
+            seen = self.view(key, None, look).await;
+        }
+        let (account, Header { height, .. }) = seen?;
         let limit = match request.limit {
             0 => STATEMENT_ENTRIES,
             limit => limit.min(STATEMENT_ENTRIES_MAX),
@@ -174,9 +179,13 @@ impl Service {
         let read = move |history: &History| {
             let (from, through) = period(history, &request, height)?;
             let (known, limit) = ((height, account.balance), limit as usize);
-            history.statement(&StatementQuery { account: account.id, from, through, limit, known })
+            let query = StatementQuery { account: account.id, from, through, limit, known };
+            // No one balance would be right for both ends of such a period.
+            let is_inverted = from > Place { height: through.next(), index: 0 };
+            (!is_inverted).then(|| history.statement(&query)).transpose()
         };
-        let page = self.look_up(key, height, read).await?;
+        let inverted = Invalid("the period begins after its end, or after the newest block");
+        let page = self.look_up(key, height, read).await?.ok_or(inverted)?;
         Ok(pb::GetStatementResponse {
             currency: account.currency.to_string(),
             opening_balance: page.opening.0,
@@ -208,20 +217,29 @@ fn accounts_named(operation: &Operation) -> Vec<AccountId> {
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
 }
 
+/// Whether a statement's cursor or any of its bounds refers to a block after `header`.
+fn goes_beyond(request: &pb::GetStatementRequest, header: &Header) -> bool {
+    let heights = [request.cursor.map(|it| it.height), request.from_height, request.to_height];
+    heights.into_iter().max().flatten() > Some(header.height.0)
+        || request.from_time_us.max(request.to_time_us) > Some(header.time.0)
+}
+
 /// The first place and the last height that satisfy all of a statement's bounds.
 fn period(
     history: &History,
     request: &pb::GetStatementRequest,
     newest: Height,
 ) -> Result<(Place, Height), Unavailable> {
-    let at = |time: Option<u64>| time.map(|time| history.height_at(Timestamp(time))).transpose();
+    // The history may have grown past `newest` since the state was looked at.
+    let first_at = |time| Ok(history.height_at(Timestamp(time))?.min(newest.next()));
+    let at = |time: Option<u64>| time.map(first_at).transpose();
     let first = request.from_height.map(Height).max(at(request.from_time_us)?);
     let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(Place::from));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
-    Ok((
-        from.unwrap_or(Place { height: history.oldest_anywhere(), index: 0 }),
-        ends.into_iter().flatten().fold(newest, Height::min),
-    ))
+    let through = ends.into_iter().flatten().fold(newest, Height::min);
+    // A period that ends past retention must fail as too old, and not start at a later balance.
+    let earliest = history.oldest_anywhere().min(through.next());
+    Ok((from.unwrap_or(Place { height: earliest, index: 0 }), through))
 }
 
 fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {

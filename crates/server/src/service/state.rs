@@ -1,6 +1,6 @@
 //! Reads of the final state.
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_types::{Account, AccountId, ClientId, HoldId, MemberKey};
 
 use super::{Service, access::View, not_found, retryable};
@@ -127,17 +127,24 @@ impl Service {
         key: &MemberKey,
         request: pb::ListBalancesRequest,
     ) -> Result<pb::ListBalancesResponse, Problem> {
-        self.view(key, request.token, move |view| {
+        let look = move |view: View<'_>| {
             view.caller.must_be_operator()?;
-            let count = view.state.account_count();
-            let first = usize::try_from(request.cursor).map_or(count, |first| first.min(count));
+            let (count, first) = (view.state.account_count(), request.cursor as usize);
+            if first >= count.max(1) {
+                return Ok(None);
+            }
             let end = count.min(first + BALANCES_PER_PAGE);
             let page =
                 view.state.accounts(first).take(end - first).map(|one| (one.id.0, one.balance.0));
             let (accounts, balances) = page.unzip();
             let next = (end < count).then_some(end as u64);
-            Ok(pb::ListBalancesResponse { accounts, balances, next, height: view.height().0 })
-        })
-        .await
+            Ok(Some(pb::ListBalancesResponse { accounts, balances, next, height: view.height().0 }))
+        };
+        let mut page = self.view(key, request.token, look).await?;
+        // The cursor may come from a replica that has seen more accounts opened.
+        if page.is_none() && request.token.is_some() {
+            page = self.view(key, None, look).await?;
+        }
+        Ok(page.ok_or(Invalid("the cursor is beyond the last account"))?)
     }
 }
