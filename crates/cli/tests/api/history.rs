@@ -225,3 +225,20 @@ async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
         assert_eq!(caller.get(&path).await.ok()[field].as_array().unwrap().len(), count, "{path}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_replica_whose_disk_hangs_does_not_serve_an_empty_feed() {
+    let cluster = Cluster::init(Spec::with_accounts(3, &[(10, 1, 1 << 40), (20, 2, 0)])).unwrap();
+    cluster.wire_power().unwrap();
+    cluster.start_all().unwrap();
+    let leader = cluster.ready().await.unwrap();
+    let hung = ReplicaId((leader.0 + 1) % 3);
+    let (payer, payee) = (Caller::new(&cluster, leader.0, 1), Caller::new(&cluster, hung.0, 2));
+    payee.balance(20).await;
+    cluster.hang_disk(hung).unwrap();
+    let height = number(&payer.pay(1, 10, 20, 1).await["height"]) as u64;
+    cluster.status_until(hung, |it| it.replica.final_height().0 >= height).await.unwrap();
+    let page = payee.send("GET", &format!("/v1/feed?cursor.height={height}"), Vec::new()).await;
+    assert_eq!((page.status, &page.json()["code"]), (503, &json!("stalled")), "{page:?}");
+}

@@ -3,6 +3,7 @@
  * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
  * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
  * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
+ * While it holds `hung`, no write at an offset begins.
  * While it holds `slow`, a symbolic link, each sync takes as many milliseconds longer as its text says.
  *
  * For each directory that has been synced, names/INODE holds a link to each file that it had then,
@@ -78,6 +79,9 @@ static void note_write(int descriptor, off64_t offset) {
 }
 
 ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
+    while (faccessat(notes, "hung", F_OK, 0) == 0) {
+        usleep(1000);
+    }
     note_write(descriptor, offset);
     return real_pwrite64(descriptor, bytes, count, offset);
 }

@@ -147,6 +147,11 @@ impl Cluster {
         Ok(fs::write(self.machine(id).notes().join("stuck"), [])?)
     }
 
+    /// No write to this replica's log or history ends until its power is cut.
+    pub fn hang_disk(&self, id: ReplicaId) -> Result<()> {
+        Ok(fs::write(self.machine(id).notes().join("hung"), [])?)
+    }
+
     /// Reboots a replica, and [takes back](Machine::cut_power) what it had not synced.
     pub fn cut_power(&self, id: ReplicaId, kept: impl FnMut(u64) -> u64) -> Result<Lost> {
         if self.pid(id).is_none() {

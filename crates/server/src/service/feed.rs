@@ -79,6 +79,7 @@ impl Feed {
     /// Waits for the next page.
     pub(crate) async fn page(&mut self) -> Result<pb::FeedPage, Problem> {
         let deadline = Instant::now() + SILENCE_MAX;
+        let final_height = self.service.gateway.current_status().final_header.height;
         let mut entries = Vec::new();
         let at_once = std::mem::take(&mut self.owes_cursor);
         while !at_once && entries.is_empty() && Instant::now() < deadline {
@@ -94,6 +95,12 @@ impl Feed {
         }
         if entries.is_empty() && !self.service.lookout.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        // An empty page says that nothing has happened, which a history that stands still cannot know.
+        let is_behind = *self.cleared.borrow() < final_height && self.next.height <= final_height;
+        if entries.is_empty() && !at_once && is_behind {
+            let detail = "this replica's history has fallen behind the ledger: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
         if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
