@@ -242,3 +242,27 @@ async fn a_replica_whose_disk_hangs_does_not_serve_an_empty_feed() {
     let page = payee.send("GET", &format!("/v1/feed?cursor.height={height}"), Vec::new()).await;
     assert_eq!((page.status, &page.json()["code"]), (503, &json!("stalled")), "{page:?}");
 }
+
+#[tokio::test]
+async fn feeds_whose_readers_pause_hold_up_no_other_read_of_their_member() {
+    let cluster = launch(1).await;
+    let payer = Caller::new(&cluster, 0, 1);
+    let issue = json!({ "issue": { "account": "10", "amount": "9000000" } });
+    Caller::new(&cluster, 0, 0).operate(1, json!({ "admin": issue })).await;
+    for first in (0..20_000).step_by(1000) {
+        let pay = |seq: u64| json!({ "seq": seq.to_string(), "transfer": transfer(10, 20, 1) });
+        let requests: Value = (first..first + 1000).map(pay).collect();
+        payer.post("/v1/batches", json!({ "client": "1", "requests": requests })).await.ok();
+    }
+    let slow = Caller::with_window(&cluster, 0, 2, Some(1024));
+    let feeds = (0..24).map(|_| slow.feed(Some(pb::Cursor::default())));
+    let _paused = futures_util::future::join_all(feeds).await;
+
+    let payee = Caller::new(&cluster, 0, 2);
+    let reads = async {
+        for _ in 0..50 {
+            payee.get("/v1/accounts/20/statement").await.ok();
+        }
+    };
+    tokio::time::timeout(kestrel_lab::cluster::PATIENCE, reads).await.expect("a read hangs");
+}

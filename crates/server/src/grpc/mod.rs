@@ -188,6 +188,10 @@ serve! {
     async fn feed(&self, request: Request<pb::FeedRequest>) -> Reply<Self::FeedStream> {
         let (key, request) = open(request)?;
         let pages = stream::try_unfold(self.0.feed(&key, request).await?, |mut feed| async {
+            // tonic asks for the next page before it hands over the last, which may then wait for its
+            // reader. A page that had begun would not be polled meanwhile, and would keep its
+            // member's turn at the history. So tonic is first made to hand over what it has.
+            tokio::task::yield_now().await;
             Ok(Some((feed.page().await?, feed)))
         });
         Ok(Response::new(pages.boxed()))
