@@ -183,7 +183,10 @@ impl Client {
         let response =
             self.call(request, |to, it| async { ledger(to).get_client(it).await }).await?;
         self.observe(response.height);
-        Ok(Seq(response.next_seq))
+        match response.next_seq {
+            0 => Err(Error::Invalid("this client has used the highest sequence number".into())),
+            next => Ok(Seq(next)),
+        }
     }
 
     /// The header, and so the state digest, at a final height or the newest. Every header but that

@@ -160,7 +160,8 @@ class Client:
         request = ledger_pb2.GetClientRequest(client=client)
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)
-        return reply.next_seq
+        # Zero stands for the one number that does not fit into the field.
+        return reply.next_seq or 2**64
 
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""

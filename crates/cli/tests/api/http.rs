@@ -44,3 +44,28 @@ async fn without_a_majority_a_read_is_retryable_and_the_status_still_answers() {
     assert_eq!(operator.get("/v1/operator/status").await.ok()["serving"], false);
     assert_eq!(member.get("/v1/ping").await.ok()["serving"], false);
 }
+
+#[tokio::test]
+async fn the_header_of_the_genesis_is_the_parent_of_the_first_and_has_no_proof() {
+    let cluster = launch(1).await;
+    let member = Caller::new(&cluster, 0, 1);
+    member.pay(1, 10, 20, 1).await;
+    let [genesis, first] = [0, 1].map(|height| format!("/v1/header?height={height}"));
+    let (genesis, first) = (member.get(&genesis).await.ok(), member.get(&first).await.ok());
+    let header = |reply: &serde_json::Value| {
+        let header = kestrel_api::json::decode::<kestrel_api::pb::Header>(&reply["header"]);
+        kestrel_types::Header::try_from(header.unwrap()).unwrap()
+    };
+    assert_eq!(header(&genesis).hash(), header(&first).parent);
+    assert!(genesis.get("finality").is_none());
+}
+
+#[tokio::test]
+async fn no_next_number_is_offered_above_the_highest() {
+    let cluster = launch(1).await;
+    let member = Caller::new(&cluster, 0, 1);
+    assert_eq!(member.pay(u64::MAX, 10, 20, 1).await["verdict"], "settled");
+    assert_eq!(member.get("/v1/clients/1").await.ok()["next_seq"], "0");
+    let client = cluster.client(kestrel_types::MemberId(1)).unwrap();
+    assert!(matches!(client.next_seq(1).await, Err(kestrel_client::Error::Invalid(_))));
+}

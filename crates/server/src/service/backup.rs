@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 use kestrel_api::{Problem, pb};
 use kestrel_node::SnapshotReader;
 use kestrel_store::{RealDisk, history::Unavailable, snapshot::SnapshotFile};
-use kestrel_types::{Height, MemberKey, codec};
+use kestrel_types::{Header, Height, MemberKey, codec};
 
 use super::{Service, access::View, not_found};
 
@@ -30,6 +30,11 @@ impl SnapshotFiles {
             return Ok(Some(file));
         }
         Ok(SnapshotFile::open(&self.genesis.0, &self.genesis.1)?.map(Arc::new))
+    }
+
+    pub(super) fn genesis_header(&self) -> Result<Header, Unavailable> {
+        let file = sound(SnapshotFile::open(&self.genesis.0, &self.genesis.1))?;
+        Ok(*file.summary().anchor.header())
     }
 }
 

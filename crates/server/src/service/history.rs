@@ -114,7 +114,17 @@ impl Service {
         let look = |view: View<'_>| Ok((*view.state.header(), view.finality.cloned()));
         let (mut header, mut finality) = self.view(key, request.height, look).await?;
         if let Some(height) = request.height.map(Height).filter(|it| *it != header.height) {
-            let read = move |it: &History| Ok((it.header(height)?, it.finality(height).ok()));
+            let files = self.gateway.snapshot_files().clone();
+            let read = move |it: &History| match it.header(height) {
+                Ok(header) => Ok((header, it.finality(height).ok())),
+                // The genesis is no block, and so is not in the history.
+                Err(expired @ Unavailable::Expired { .. }) => match files.genesis_header() {
+                    Ok(genesis) if genesis.height == height => Ok((genesis, None)),
+                    Err(unreadable) if height == Height(0) => Err(unreadable),
+                    _ => Err(expired),
+                },
+                Err(why) => Err(why),
+            };
             (header, finality) = self.look_up(key, height, read).await?;
         }
         let finality = finality.as_ref().map(Into::into);

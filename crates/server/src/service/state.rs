@@ -116,7 +116,7 @@ impl Service {
             let used: Vec<_> = (view.state.used(client, USED_RANGES_MAX).iter())
                 .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
                 .collect();
-            let next_seq = used.last().map_or(1, |range| range.last.saturating_add(1));
+            let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
             Ok(pb::GetClientResponse { next_seq, used, height: view.height().0 })
         })
         .await
