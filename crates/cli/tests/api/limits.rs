@@ -176,3 +176,33 @@ async fn a_member_that_is_over_its_rate_gets_in_when_it_was_told_to_come_back() 
     tokio::time::sleep(std::time::Duration::from_millis(wait_ms)).await;
     assert_eq!(pay(&bank, 2, 1, 10).await.ok()["verdict"], "settled");
 }
+
+#[tokio::test]
+async fn a_suspended_members_reads_add_next_to_no_blocks_and_stay_linearizable() {
+    const READS: i64 = 100;
+    let cluster = launch(3).await;
+    let leader = cluster.ready().await.unwrap();
+    let follower = cluster.ids().find(|id| *id != leader).unwrap();
+    Operator::new(&cluster).command("set_limits", json!({ "suspended": true })).await;
+    let (reader, payer) =
+        (Caller::new(&cluster, follower.0, 1), Caller::new(&cluster, leader.0, 2));
+    let height = async || number(&reader.get("/v1/accounts/10").await.ok()["height"]);
+
+    let (began, before) = (Instant::now(), height().await);
+    for _ in 0..READS {
+        height().await;
+    }
+    // An election on a busy machine adds a block too.
+    let (added, allowed) = (height().await - before, began.elapsed().as_secs() as i64 + 10);
+    assert!(added <= allowed, "{READS} reads added {added} blocks");
+
+    for paid in 1..=20 {
+        payer.pay(paid as u64, 20, 10, 1).await;
+        assert_eq!(reader.balance(10).await, 1000 + paid);
+    }
+    cluster.network().partition(&[follower]);
+    payer.pay(21, 20, 10, 1).await;
+    assert_eq!(reader.send("GET", "/v1/accounts/10", Vec::new()).await.status, 503);
+    cluster.network().heal();
+    assert_eq!(reader.balance(10).await, 1021);
+}

@@ -102,6 +102,8 @@ pub(crate) struct MemberBudget {
     pub(crate) receipts: Budget,
     /// Its looks at the state. Blocks wait behind these, and other members behind their answers.
     pub(crate) looks: Budget,
+    /// Of its reads that wait for the heartbeats, only the oldest polls.
+    pub(crate) polls: Budget,
     memory: Memory,
 }
 
@@ -145,6 +147,7 @@ impl Budgets {
             scans: Budget::of_items(scans),
             receipts: Budget::of_items(8),
             looks: Budget::of_items(16),
+            polls: Budget::of_items(1),
             memory: Memory::new(bytes, Slots::new(MEMBER_CONNECTIONS_MAX, 0)),
         };
         self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use kestrel_api::{Invalid, Problem, ProblemCode};
 use kestrel_ledger::FinalState;
-use kestrel_replica::Freshness;
+use kestrel_replica::{Freshness, Retry, Standing};
 use kestrel_types::{Finality, Height, MemberId, MemberKey};
+use tokio::time::sleep;
 
 use super::{Service, lookout::Revocation, turned_away};
 
@@ -21,6 +22,12 @@ const KEY_CHECK_AGE_MAX: Duration = Duration::from_secs(10);
 /// Blocks wait while the execution worker looks at the state, so its time counts this many times in
 /// a member's budget for reads. That leaves one member a tenth of the worker.
 const LOOK_WEIGHT: u32 = 5;
+
+/// A read that waits for the heartbeats fails once no block has become final for this long, as one
+/// that waits for a barrier does, and in any case after the second figure.
+const STANDSTILL_MAX: Duration = Duration::from_secs(2);
+const HEARTBEATS_WAIT_MAX: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Whether a check against a state that was current at this moment still counts.
 pub(super) fn is_recent(current_at: Instant) -> bool {
@@ -126,17 +133,54 @@ impl Service {
         let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
         match token.map(Height) {
             Some(token) if may_answer_alone && self.is_near(token) => self.reach(token).await?,
-            // A token that no replica gave would wait for ever. A barrier tells which it is, and
-            // brings any revocation that the replica has missed.
+            // A token that no replica gave would wait for ever. Catching up tells which it is,
+            // and brings any revocation that the replica has missed.
             token => {
-                let newest =
-                    self.gateway.read(Freshness::Linearizable).await.map_err(turned_away)?;
+                let newest = self.catch_up(key.identity.member).await.map_err(turned_away)?;
                 if token > Some(newest) {
                     return Err(Invalid("no replica has reached that height").into());
                 }
             }
         }
         self.inspect(key, look).await
+    }
+
+    /// Waits until the final state and the history include all that was acknowledged before now, and
+    /// says how far they reach.
+    ///
+    /// A barrier is the quickest way, but adds to the history. A member that cannot pay for one waits
+    /// until the heartbeats show the same, which writes nothing.
+    async fn catch_up(&self, member: MemberId) -> Result<Height, Retry> {
+        let gateway = &self.gateway;
+        let asked = gateway.monotonic();
+        if gateway.admission().admit_barrier(asked, member) {
+            return gateway.read(Freshness::Linearizable).await;
+        }
+        let (mut height, mut moved_at) = (gateway.current_status().final_header.height, asked);
+        let turn = self.budgets.of(member).polls.charge(0).await;
+        let freshness = loop {
+            let (status, now) = (gateway.current_status(), gateway.monotonic());
+            match status.standing {
+                Standing::Active => {}
+                Standing::Draining => return Err(Retry::Draining),
+                Standing::Suspect | Standing::CatchingUp => return Err(Retry::CatchingUp),
+            }
+            if status.final_header.height > height {
+                (height, moved_at) = (status.final_header.height, now);
+            }
+            if status.current_at > Some(asked) && !gateway.admission().is_stale(now) {
+                break Freshness::AtLeast(height);
+            }
+            if now >= (moved_at + STANDSTILL_MAX).min(asked + HEARTBEATS_WAIT_MAX) {
+                return Err(Retry::Stalled);
+            }
+            if gateway.admission().admit_free_barrier(now) {
+                break Freshness::Linearizable;
+            }
+            sleep(POLL_INTERVAL).await;
+        };
+        drop(turn);
+        gateway.read(freshness).await
     }
 
     /// Checks `key` against a recent state, and returns when that state was current.
