@@ -1,7 +1,7 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
 use kestrel_replica::Standing;
-use kestrel_types::{Provenance, ReplicaId, quorum};
+use kestrel_types::{Provenance, ReplicaId, Term, quorum};
 use serde::Serialize;
 
 use crate::{Report, host::NO_BOOT_MARKER, usage::Late};
@@ -66,10 +66,7 @@ impl Diagnosis {
             _ => {
                 let (why, way_out) = cluster.stall();
                 advice.insert(0, way_out);
-                let is_safe = cluster.those(has_lost_its_disk).len() < quorum(replicas)
-                    && cluster.strays().is_empty();
-                let assurance = if is_safe { " Nothing acknowledged is lost." } else { "" };
-                (Health::Stalled, why + assurance)
+                (Health::Stalled, why + cluster.assurance())
             }
         };
         Self { health, summary, advice }
@@ -124,6 +121,22 @@ impl Cluster<'_> {
         let size = |report: &&Report| self.those(|it| it.timeline == report.timeline).len();
         let common = self.reached().max_by_key(size).map(|report| report.timeline);
         self.those(|report| Some(report.timeline) != common)
+    }
+
+    /// What can be said of acknowledged transfers in a stall. Each is on a majority of the disks, so
+    /// only a majority that is known to be current shows that none is lost. A replica that is
+    /// suspect or cannot be reached shows nothing, and a recovery may have given some up.
+    fn assurance(&self) -> &'static str {
+        let needed = quorum(self.0.len());
+        if self.reached().any(|report| report.timeline != Term::default()) {
+            ""
+        } else if self.those(|report| report.standing != Standing::Suspect).len() >= needed {
+            " Nothing acknowledged is lost."
+        } else if self.those(has_lost_its_disk).len() < needed {
+            " What was acknowledged is safe, unless a majority of the disks are lost or out of date."
+        } else {
+            ""
+        }
     }
 
     /// The replicas that a roll call waits for in vain: those that are down, those whose disk

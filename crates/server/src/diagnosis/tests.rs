@@ -1,4 +1,4 @@
-use kestrel_types::{Height, Term};
+use kestrel_types::Height;
 
 use super::*;
 
@@ -114,4 +114,13 @@ fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
 fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
     let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
     assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
+}
+
+#[test]
+fn nothing_is_said_to_be_lost_or_safe_on_the_word_of_disks_that_were_not_seen() {
+    let assures = |sketch| Diagnosis::of(&cluster(sketch)).summary.contains("Nothing acknowledged");
+    for sketch in ["WWW-RRR", "FFF----", "FFFWWW-", "RRRRRRR", "TTTTTTT"] {
+        assert!(!assures(sketch), "{sketch}");
+    }
+    assert!(assures("FFFF---") && assures("HHFLHHF"));
 }
