@@ -89,7 +89,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         "started"
     );
     let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, tls.clone(), epoch);
-    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
+    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry));
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;

@@ -259,6 +259,31 @@ async fn a_full_witness_dir_does_not_stop_a_replica_or_advise_deleting_history()
     restarted
 }
 
+/// Here the start finds no old marker, whose page it could free.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_starts_on_a_full_witness_dir_and_can_be_vouched_for_once_it_has_room()
+-> Result<()> {
+    if !enter_namespace()? {
+        return Ok(());
+    }
+    let (cluster, id, memory) = (launch(3).await?, ReplicaId(1), tempfile::tempdir()?);
+    mount("size=1m,mode=700", memory.path())?;
+    fill_up(memory.path())?;
+    cluster.set(id, &format!("witness_dir={}", memory.path().display()));
+    let start_and_vouch = async {
+        restart_in_turn(&cluster, [id]).await?;
+        fs::remove_file(memory.path().join("ballast"))?;
+        let vouch = || async {
+            cluster.command("vouch", id).ok()?.output().ok().filter(|it| it.status.success())
+        };
+        ensure!(eventually(vouch).await.is_some(), "the token was never written");
+        Ok(())
+    };
+    let vouched = start_and_vouch.await;
+    run("umount", &["--lazy"], &[memory.path()])?;
+    vouched
+}
+
 /// A restored cluster has its whole history from the start, and no snapshot but its genesis.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapshot() -> Result<()> {

@@ -17,9 +17,9 @@ mod hosts;
 mod traffic;
 
 use std::{
-    io,
     path::PathBuf,
     sync::Arc,
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -57,6 +57,18 @@ pub fn token_path(config: &Config) -> PathBuf {
     config.witness_dir().join("admin.token")
 }
 
+/// Anybody on the machine can fill the token's directory, and only a vouch needs the file. So the
+/// replica goes on without it, and writes it once there is room.
+fn save_token(path: PathBuf, token: String) {
+    let Err(error) = write_secret(&path, &token) else { return };
+    tracing::warn!(%error, "cannot write to `witness_dir`: `kestrel vouch` needs room there");
+    thread::spawn(move || {
+        while write_secret(&path, &token).is_err() {
+            thread::sleep(REPORT_INTERVAL);
+        }
+    });
+}
+
 pub(crate) struct Admin {
     board: Arc<Switchboard>,
     gateway: Gateway,
@@ -73,9 +85,10 @@ impl Admin {
         board: Arc<Switchboard>,
         gateway: Gateway,
         certificate_expiry: SystemTime,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let token = hex::encode(rand::random::<[u8; 32]>());
-        write_secret(&token_path(config), &token)?;
+        let hash = blake3::hash(token.as_bytes());
+        save_token(token_path(config), token);
         let mut registry = Registry::with_prefix("kestrel");
         board.metrics.register(&mut registry);
         registry.register_collector(Box::new(Gauges {
@@ -84,14 +97,14 @@ impl Admin {
             data_dir: config.data_dir.clone(),
             certificate_expiry,
         }));
-        Ok(Self {
+        Self {
             board,
             gateway,
             registry,
-            token: blake3::hash(token.as_bytes()),
+            token: hash,
             hosts: Hosts::new(config),
             keeps_boot_marker: host::keeps_boot_marker(config),
-        })
+        }
     }
 
     pub(crate) async fn serve(self: Arc<Self>, listener: Listener, api: Router) {
