@@ -18,7 +18,8 @@ Strangers are charged too. A connection for which `h2` holds over 32,768 streams
 
 The backstop has a last step. Once the replica stays an eighth above its limit (and at least 128 MiB), it closes all connections of
 members and strangers for a second, and again at each further 64th. It closes all at once, because closing the heaviest first would free
-enough each time to let a light culprit go on growing.
+enough each time to let a light culprit go on growing. After a crowd of strangers the margin is up to 512 MiB, because the allocator keeps much of
+their memory: with 128 MiB, a flood at the peer port had all members closed, and `strangers_at_the_peer_port_cannot_make_the_backstop_close_members` failed.
 
 ## Test
 

@@ -511,6 +511,8 @@ mod leftovers {
             sleep(Duration::from_millis(2)).await;
         }
         line.write_all(&on_each(RST_STREAM, 0, &CANCEL)).await?;
+        // What was queued must be read before the replica gives up on its own ping.
+        socket2::SockRef::from(line.get_ref().0).set_recv_buffer_size(1 << 20)?;
         call(&mut line, 1001, &ping(cluster, Some(1))).await?;
         Ok(line)
     }
@@ -534,7 +536,7 @@ mod leftovers {
                 return Ok(());
             }
             let grown = resident_mib(&cluster).saturating_sub(before);
-            assert!(grown < 400, "{} idle connections keep {grown} MiB uncharged", idle.len());
+            assert!(grown < 256, "{} idle connections keep {grown} MiB uncharged", idle.len());
         }
     }
 }

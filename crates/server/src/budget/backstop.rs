@@ -9,7 +9,7 @@
 //! But an unseen cost has no weight, so its cause may be any member. Once the growth has used up a
 //! margin beyond the limit, each step that stays closes the connections of all.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kestrel_types::MemberId;
 use tokio::time::sleep;
@@ -26,8 +26,10 @@ const CONNECTION_BYTES: usize = 256 << 10;
 const HEAVY_BYTES: usize = MEMBER_BYTES.refuse_above / 8;
 /// The margin is the limit divided by this. With the default limit it ends at 84% of the machine.
 const MARGINS: usize = 8;
-/// Room for what the allocator keeps after a flood of strangers, however low the limit is.
-const MARGIN_BYTES_MIN: usize = 128 << 20;
+/// However low the limit is, the margin has room for what the allocator keeps of closed connections:
+/// of a member's that were within its budget, or else of the largest crowd of strangers so far.
+const MARGIN_BYTES: RangeInclusive<usize> = 128 << 20..=512 << 20;
+const MARGIN_BYTES_PER_STRANGER: usize = 1 << 20;
 const REASON: &str = "replica_out_of_memory";
 
 /// Has the allocator return its free memory to the kernel, so that only what is in use is measured.
@@ -57,17 +59,18 @@ async fn watch(
     measure: impl Fn(usize) -> usize,
 ) {
     // A ledger that is over the limit from the start is no caller's doing.
-    let margin_end =
-        limit.max(measure(limit)).saturating_add(MARGIN_BYTES_MIN.max(limit / MARGINS));
-    // Growth past `ceiling` takes the first steps, and what stays above `last_ceiling` the last.
-    let (mut ceiling, mut last_ceiling) = (limit, margin_end);
+    let (margin_start, mut strangers_max) = (limit.max(measure(limit)), 0);
+    // Growth past `ceiling` takes the first steps. What stays above both the margin and `last_ceiling`
+    // takes the last.
+    let (mut ceiling, mut last_ceiling) = (limit, 0);
     loop {
         sleep(INTERVAL).await;
         let bytes = measure(ceiling);
         if bytes <= limit {
             ceiling = limit;
         }
-        last_ceiling = last_ceiling.min(margin_end.max(bytes + limit / STEPS));
+        last_ceiling = last_ceiling.min(bytes + limit / STEPS);
+        strangers_max = strangers_max.max(budgets.strangers.connections.len() + at_peer_port.len());
         if bytes <= ceiling {
             continue;
         }
@@ -82,13 +85,19 @@ async fn watch(
             tracing::warn!(event, mib, limit_mib, "closing the connections of member {member}");
             keep_closing(|| connections.evict_all(REASON)).await;
         }
-        if measure(last_ceiling) > last_ceiling {
+        let bound = last_ceiling.max(margin_start.saturating_add(margin(limit, strangers_max)));
+        if measure(bound) > bound {
             tracing::warn!(event, mib, limit_mib, "closing the connections of all members");
             keep_closing(|| close_all(budgets, at_peer_port)).await;
-            last_ceiling = margin_end.max(measure(limit) + limit / STEPS);
+            last_ceiling = measure(limit) + limit / STEPS;
         }
         ceiling = limit.max(measure(limit) + limit / STEPS);
     }
+}
+
+fn margin(limit: usize, strangers_max: usize) -> usize {
+    let (least, most) = MARGIN_BYTES.into_inner();
+    (strangers_max * MARGIN_BYTES_PER_STRANGER).clamp(least, most).max(limit / MARGINS)
 }
 
 /// For a second, or what was taken again at once would count towards the next ceiling.
