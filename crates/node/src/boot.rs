@@ -23,8 +23,8 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Life, Lineage, Log, LogContents, Logged, Nonce,
-    Owner, left_out,
+    Disk, FOREIGN_DATA, History, HistoryReader, Keeper, Life, Lineage, Log, LogContents, Logged,
+    Nonce, Owner, Salt, left_out,
     snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
@@ -72,8 +72,9 @@ pub fn boot<D: Disk>(
     let (cluster, timeline) = (options.cluster, &scanned.contents().timeline);
     let own_height = newest.map(|it| it.height);
     Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)?;
+    let keeper = keeper(&config, &options);
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
-    let mut history = History::open_at(disk.clone(), options.history, newest)?;
+    let mut history = History::open_at(disk.clone(), options.history, keeper, newest)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
@@ -96,7 +97,7 @@ pub fn boot<D: Disk>(
     let (blocks, has_all_that_joins) = if is_cut_off {
         (Vec::new(), false)
     } else {
-        follow(&start, &mut log, &mut contents, &reader)
+        follow(&start, &mut log, &mut contents, &reader, &*verifier)
     };
     let end = blocks.last().map_or(start.id(), |last| last.block.id);
 
@@ -180,6 +181,7 @@ fn follow<D: Disk>(
     log: &mut Log<D>,
     contents: &mut LogContents,
     history: &HistoryReader<D>,
+    verifier: &dyn Verifier,
 ) -> (Vec<Logged>, bool) {
     let mut blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
@@ -187,7 +189,7 @@ fn follow<D: Disk>(
         log.append(Record::Restart(start.id()));
         Vec::new()
     };
-    let archived = continuation(history, start, &blocks);
+    let archived = continuation(history, start, &blocks, log.provenance(), verifier);
     let (is_whole, mut unlogged) = (archived.is_some(), archived.unwrap_or_default());
     if let Some(first) = unlogged.first() {
         blocks.retain(|it| it.block.id.height < first.block.id.height);
@@ -245,6 +247,11 @@ fn life(config: &Config, options: &Options, snapshot: Option<&Header>) -> Life {
         boot_id: options.boot_id.clone(),
         nonce: Nonce(u128::from_le_bytes(nonce.as_bytes().as_chunks().0[0])),
     }
+}
+
+fn keeper(config: &Config, options: &Options) -> Keeper {
+    let key = blake3::derive_key("kestrel history salt v1", &config.entropy);
+    Keeper { cluster: options.cluster, salt: Salt(key.as_chunks().0[0]) }
 }
 
 /// The state from which to replay the log.

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_ledger::Ledger;
-use kestrel_store::{History, HistoryOptions, SimDisk};
+use kestrel_store::{History, HistoryOptions, Keeper, Salt, SimDisk};
 use kestrel_types::{
     Batch, Block, BlockId, Certificate, Claim, ClientId, Executed, FinalBlock, Header, Height,
     Incarnation, Parcel, ReplicaId, Request, Seq, Term, Ticket, Timestamp, Verifier, codec, quorum,
@@ -63,7 +63,9 @@ impl Past {
             FinalBlock { executed: executed.clone(), certificate }
         });
         let mut blocks = endorsed.chain([FinalBlock::founding(founding)]);
-        let written = History::open(disk.clone(), HistoryOptions::default()).and_then(|mut it| {
+        let keeper = Keeper { cluster: CLUSTER, salt: Salt(*b"restored") };
+        let opened = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None);
+        let written = opened.and_then(|mut it| {
             it.give_up_through(self.floor)?;
             blocks.try_for_each(|block| it.append(&block))?;
             it.sync()

@@ -20,7 +20,7 @@ use crate::File;
 /// What a frame adds to its payload.
 pub const HEADER_BYTES: usize = 8;
 
-fn checksum(salt: u64, payload: &[u8]) -> u32 {
+pub(crate) fn checksum(salt: u64, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&salt.to_le_bytes());
     hasher.update(&(payload.len() as u64).to_le_bytes());

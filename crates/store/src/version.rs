@@ -59,13 +59,17 @@ impl Format {
         let (version, head) = rest.ok_or_else(|| unreadable(name))?;
         match u32::from_le_bytes(*version) {
             version if version == self.version => codec::decode(head).map_err(|_| unreadable(name)),
-            version => Err(unsupported(format!(
-                "{name} has format version {version}, and this build reads only version {}: run \
-                 the release that wrote it",
-                self.version
-            ))),
+            version => Err(other_version(name, version, self.version)),
         }
     }
+}
+
+/// The error for a file of an older or a newer format.
+pub(crate) fn other_version(name: &str, found: u32, known: u32) -> io::Error {
+    unsupported(format!(
+        "{name} has format version {found}, and this build reads only version {known}: run the \
+         release that wrote it"
+    ))
 }
 
 /// The error for a file that is sound, but not for this reader.

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, restored_history_dir, write_secret};
-use kestrel_store::{Disk, History, HistoryOptions, RealDisk};
+use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Digest, Effect, FinalBlock,
     Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
@@ -98,7 +98,8 @@ fn refound(
     cluster: ClusterId,
     keys: &[SigningKey],
 ) -> Result<(Ledger, MemberKey)> {
-    let mut history = History::open(disk.clone(), HistoryOptions::default())?;
+    let keeper = Keeper { cluster, salt: Salt(rand::random()) };
+    let mut history = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None)?;
     history.give_up_through(backup.manifest.first.previous())?;
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
         let certificates = blocks.par_iter_mut().filter_map(|block| block.certificate.as_mut());

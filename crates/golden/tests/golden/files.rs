@@ -15,7 +15,7 @@ use kestrel_api::{json, pb};
 use kestrel_ledger::Ledger;
 use kestrel_node::save_snapshot;
 use kestrel_store::{
-    Disk, History, HistoryOptions, Life, Log, LogOptions, Owner, SimDisk,
+    Disk, History, HistoryOptions, Keeper, Life, Log, LogOptions, Owner, Salt, SimDisk,
     backup::{BlockWriter, Manifest},
     history::StoredBlock,
     snapshot,
@@ -108,7 +108,8 @@ fn write_log(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
 /// One sealed segment with its index, and one that is still open.
 fn write_history(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
     let options = HistoryOptions { segment_blocks_max: 120, ..HistoryOptions::default() };
-    let mut history = History::open(disk.clone(), options)?;
+    let keeper = Keeper { cluster: CLUSTER, salt: Salt([0x5a; 8]) };
+    let mut history = History::open_at(disk.clone(), options, keeper, None)?;
     blocks.iter().try_for_each(|block| history.append(block))?;
     while history.seal_slice()? {}
     Ok(history.sync()?)

@@ -10,7 +10,7 @@ mod resolve;
 use std::{io, mem, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
-use kestrel_store::{Disk, History, HistoryReader};
+use kestrel_store::{Disk, History, HistoryReader, history::Unavailable};
 use kestrel_types::{Certificate, Height};
 
 use self::backfill::Backfill;
@@ -107,9 +107,20 @@ impl<D: Disk> ArchiveWorker<D> {
     fn blocks_after(&self, after: Height) -> FinalBlocks {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
-        let (mut bytes, mut highest, mut began) = (0, None, None);
-        for stored in self.reader.stored(after.0.saturating_add(1)..u64::MAX).map_while(Result::ok)
-        {
+        let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
+        for stored in self.reader.checked(after.0.saturating_add(1)..u64::MAX) {
+            let stored = match stored {
+                Ok(stored) => stored,
+                Err(Unavailable::Unreadable(why)) => {
+                    // If the chain breaks here, nothing proves the blocks since the last certificate.
+                    tracing::warn!(why, "cannot serve a block to a peer");
+                    let last = highest.as_ref().or(certificates.last());
+                    blocks
+                        .truncate(last.map_or(0, |it| it.claim.block.height.above(after)) as usize);
+                    break;
+                }
+                Err(_) => break,
+            };
             bytes += stored.size();
             blocks.push(stored.block());
             let span_us =

@@ -22,7 +22,7 @@ fn route(from: usize, to: usize) -> Route {
     Route { from: end(from), to: end(to), timeline: Default::default() }
 }
 
-struct Archive {
+pub(crate) struct Archive {
     disk: SimDisk,
     worker: ArchiveWorker<SimDisk>,
     reader: HistoryReader<SimDisk>,
@@ -31,7 +31,7 @@ struct Archive {
 
 impl Archive {
     /// One of three replicas, which is final at 99 and holds these blocks.
-    fn holding(heights: impl IntoIterator<Item = u64>) -> Self {
+    pub(crate) fn holding(heights: impl IntoIterator<Item = u64>) -> Self {
         Self::with(options(), heights)
     }
 
@@ -55,12 +55,12 @@ impl Archive {
         done
     }
 
-    fn send(&mut self, job: ArchiveJob) -> Vec<Envelope> {
+    pub(crate) fn send(&mut self, job: ArchiveJob) -> Vec<Envelope> {
         let sent = |work| if let Work::Send(envelope) = work { Some(envelope) } else { None };
         self.work(vec![ArchiveWork::Job(job)]).into_iter().filter_map(sent).collect()
     }
 
-    fn serve(&mut self, after: u64) -> FinalBlocks {
+    pub(crate) fn serve(&mut self, after: u64) -> FinalBlocks {
         match self.send(ArchiveJob::Serve(route(0, 1), Height(after))).remove(0).message {
             Message::FinalBlocks(blocks) => blocks,
             other => panic!("{other:?}"),

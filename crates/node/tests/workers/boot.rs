@@ -342,8 +342,7 @@ fn a_start_or_a_salvage_that_finds_another_clusters_history_changes_nothing() {
         let read = |name: String| (host.disk.read(&name).unwrap(), name);
         let files = || Vec::from_iter(host.files("").into_iter().map(read));
         let before = files();
-        let salvage =
-            kestrel_node::salvage(&host.disk, &host.options, &Credulous, || Ok(genesis()));
+        let salvage = host.salvage();
         for error in [host.try_boot().err(), salvage.err()] {
             assert!(error.is_some_and(|it| it.to_string().contains("another cluster")), "{first}");
         }

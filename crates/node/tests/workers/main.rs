@@ -5,6 +5,7 @@ mod boot;
 mod builds;
 mod execution;
 mod fetch;
+mod forged;
 mod layers;
 mod repeats;
 mod rig;

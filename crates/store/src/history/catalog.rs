@@ -8,7 +8,7 @@ use super::{
     Unavailable,
     files::Serial,
     index::Index,
-    segment::{Placement, Summary},
+    segment::{Placement, Salt, Summary},
     skip::Skips,
     table::Tables,
 };
@@ -41,8 +41,8 @@ pub(super) enum Stage {
 
 impl Segment {
     /// A segment of one block.
-    pub(super) fn new(serial: Serial, block: &Executed, at: Placement) -> Self {
-        let summary = Summary::starting_with(serial, &block.header);
+    pub(super) fn new(serial: Serial, salt: Salt, block: &Executed, at: Placement) -> Self {
+        let summary = Summary::starting_with(serial, salt, &block.header);
         let mut segment = Self { summary, stage: Stage::Unsealed(Box::default()) };
         segment.extend(block, at);
         segment
@@ -51,9 +51,8 @@ impl Segment {
     /// Takes in an adjoining block, whose frame has been added to the file.
     pub(super) fn extend(&mut self, block: &Executed, at: Placement) {
         let Stage::Unsealed(index) = &mut self.stage else { panic!("a sealed segment grew") };
-        let offset = self.summary.bytes;
         self.summary.extend(&block.header, at);
-        index.add(&self.summary, block, offset, at);
+        index.add(&self.summary, block, at);
     }
 
     /// Its index, unless it is sealed.

@@ -11,9 +11,10 @@
 
 use std::{collections::BTreeSet, io};
 
+use kestrel_types::codec;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Disk, File, frame};
+use crate::{Disk, File, frame, version::unreadable};
 
 /// How much is left unwritten in the operating system's cache. A sync of the log may have to wait
 /// for this much.
@@ -170,7 +171,8 @@ impl<F: File> IndexFile<F> {
 
     pub(super) fn head<T: DeserializeOwned>(&self) -> io::Result<T> {
         let bytes = self.file.read_vec(0, HEAD_BYTES as usize)?;
-        frame::decode(&bytes, self.serial.salt(0)).map(|(head, _)| head).ok_or_else(damaged)
+        let (head, _) = frame::split(&bytes, self.serial.salt(0)).ok_or_else(damaged)?;
+        codec::decode(head).map_err(|_| unreadable(&self.serial.index_file()))
     }
 
     /// A page's payload.

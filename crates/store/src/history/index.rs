@@ -4,14 +4,13 @@
 //! nothing that cannot be made again from the blocks.
 //!
 //! ```text
-//! ┌──────┬──────────────────────┬──────────────────┬───────────────┬───────────────────┐
-//! │ Head │ u32 for each block:  │ frame Piece, ... │ table of Runs │ table of Postings │
-//! │      │ where its frame is   │                  │               │                   │
-//! └──────┴──────────────────────┴──────────────────┴───────────────┴───────────────────┘
+//! ┌──────┬─────────────────────┬─────────────────────┬──────────────────┬──────────┬──────────┐
+//! │ Head │ u32 for each block: │ u32 for each block: │ frame Piece, ... │ table of │ table of │
+//! │      │ where its frame is  │ a checksum of that  │                  │ Runs     │ Postings │
+//! └──────┴─────────────────────┴─────────────────────┴──────────────────┴──────────┴──────────┘
 //! ```
 //!
-//! The blocks' offsets are little-endian. They need no checksum, because what they point to says
-//! which block it is.
+//! The blocks' offsets and their checksums are little-endian.
 
 use std::{collections::VecDeque, io, vec};
 
@@ -55,9 +54,14 @@ fn piece_salt(serial: Serial, place: u32) -> u64 {
     !serial.salt(place.into())
 }
 
+fn offset_checksum(serial: Serial, nth: u64, offset: [u8; 4]) -> [u8; 4] {
+    frame::checksum(serial.salt(nth), &offset).to_le_bytes()
+}
+
 impl Index {
-    /// Adds a block whose frame starts at `offset`. The summary has it at one end already.
-    pub(super) fn add(&mut self, summary: &Summary, block: &Executed, offset: u32, at: Placement) {
+    /// Adds a block. The summary has it at one end already.
+    pub(super) fn add(&mut self, summary: &Summary, block: &Executed, at: Placement) {
+        let offset = at.offset;
         if block.header.height == summary.last {
             self.offsets.push_back(offset);
         } else {
@@ -96,9 +100,11 @@ pub(super) fn read_offset(
     summary: &Summary,
     height: Height,
 ) -> io::Result<u32> {
-    let mut bytes = [0; 4];
-    index.file.read_at(HEAD_BYTES + 4 * height.above(summary.first), &mut bytes)?;
-    Ok(u32::from_le_bytes(bytes))
+    let (nth, mut offset, mut checksum) = (height.above(summary.first), [0; 4], [0; 4]);
+    index.file.read_at(HEAD_BYTES + 4 * nth, &mut offset)?;
+    index.file.read_at(HEAD_BYTES + 4 * (summary.blocks() + nth), &mut checksum)?;
+    let is_sound = checksum == offset_checksum(index.serial, nth, offset);
+    is_sound.then_some(u32::from_le_bytes(offset)).ok_or_else(damaged)
 }
 
 /// The piece of a sealed segment that a run names.
@@ -107,7 +113,7 @@ pub(super) fn read_piece(
     summary: &Summary,
     place: u32,
 ) -> io::Result<Piece> {
-    let offset = HEAD_BYTES + 4 * summary.blocks() + u64::from(place);
+    let offset = HEAD_BYTES + 8 * summary.blocks() + u64::from(place);
     let payload = frame::read(&index.file, offset, piece_salt(index.serial, place))?;
     payload.and_then(|payload| kestrel_types::codec::decode(&payload).ok()).ok_or_else(damaged)
 }
@@ -130,6 +136,9 @@ impl<F: File> IndexWriter<F> {
     ) -> io::Result<Self> {
         let mut draft = Draft::create(disk, serial)?;
         index.offsets.iter().for_each(|offset| draft.add_bytes(&offset.to_le_bytes()));
+        for (nth, offset) in (0..).zip(&index.offsets) {
+            draft.add_bytes(&offset_checksum(serial, nth, offset.to_le_bytes()));
+        }
         draft.add_bytes(&index.pieces);
         let (clients, (runs, postings)) = (index.runs.clients().into_iter(), Default::default());
         Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings })

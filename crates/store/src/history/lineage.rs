@@ -10,7 +10,8 @@ use kestrel_types::{BlockId, ClusterId, Height, Timeline, Verifier};
 use super::{
     files::{IndexFile, Serial, is_damage},
     index::Head,
-    segment::{self, Origin, Summary},
+    manifest::Manifest,
+    segment::{Origin, Salt, Scan, Summary},
 };
 use crate::{
     Disk,
@@ -41,6 +42,7 @@ impl Lineage<'_> {
     /// Fails with the name of a file that holds any other block. It changes nothing.
     pub fn check(&self, disk: &impl Disk) -> io::Result<()> {
         let (mut seen, mut sealed, mut to_read) = (Vec::new(), Vec::new(), Vec::new());
+        let salt = Manifest::salt(disk)?;
         for serial in Serial::all(disk)? {
             let (file, origin, height) = match sound_head(disk, serial)? {
                 Some(Head::Segment(summary, _)) => {
@@ -69,7 +71,7 @@ impl Lineage<'_> {
         }
         to_read.extend(sealed.iter().rfind(is_inherited).map(|it| it.serial));
         for serial in to_read {
-            seen.extend(self.read_through(disk, serial.blocks_file())?);
+            seen.extend(self.read_through(disk, serial.blocks_file(), salt)?);
         }
         self.judge(&seen)
     }
@@ -90,9 +92,15 @@ impl Lineage<'_> {
     }
 
     /// Lists a file's sound blocks, and checks who signed the last of them that is inherited.
-    fn read_through(&self, disk: &impl Disk, file: String) -> io::Result<Vec<Sighting>> {
-        let (bytes, mut seen, mut inherited) = (disk.read(&file)?, Vec::new(), None);
-        for (block, _) in segment::scan(&bytes.unwrap_or_default()).flatten() {
+    fn read_through(
+        &self,
+        disk: &impl Disk,
+        file: String,
+        salt: Option<Salt>,
+    ) -> io::Result<Vec<Sighting>> {
+        let (bytes, mut seen, mut inherited) =
+            (disk.read(&file)?.unwrap_or_default(), Vec::new(), None);
+        for (block, _) in Scan::of(&file, &bytes, salt)?.blocks().flatten() {
             let (origin, height) = (Origin::of(&block.header), block.header.height);
             inherited = block.certificate.filter(|_| !origin.is_of(self.cluster)).or(inherited);
             seen.push(Sighting { file: file.clone(), origin, height });

@@ -10,9 +10,9 @@
 //!              │  sealed   │  sealed   │         filled from   │  appended    │
 //!                                                peers
 //!
-//! history-manifest     frame (version, floor)
-//! history-floor-H      see `retention`             empty
-//! history-N.blocks     frame StoredBlock, ...      in the order in which they arrived
+//! history-manifest     see `manifest`
+//! history-floor-H      see `manifest`
+//! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
 //! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
@@ -30,6 +30,7 @@ mod fill;
 mod find;
 mod index;
 mod lineage;
+mod manifest;
 mod mentions;
 mod merge;
 mod piece;
@@ -37,6 +38,7 @@ mod reader;
 mod results;
 mod retention;
 mod runs;
+mod salvage;
 mod segment;
 mod shared;
 mod skip;
@@ -55,8 +57,10 @@ pub use fill::CopyProgress;
 pub use find::Finder;
 use kestrel_types::Height;
 pub use lineage::Lineage;
+pub use manifest::Keeper;
 pub use piece::Attempt;
 pub use reader::HistoryReader;
+pub use segment::Salt;
 pub use statement::{Movement, Statement, StatementEntry, StatementQuery};
 pub use stored::StoredBlock;
 pub use writer::History;

@@ -56,6 +56,34 @@ impl<D: Disk> HistoryReader<D> {
         heights.into_iter().map(move |height| visit.stored(Height(height)))
     }
 
+    /// As [`Self::stored`], for blocks that will enter a log or go to a peer. Each must match its own
+    /// header, and the block above it, if that is here, must name it as its parent.
+    pub fn checked(
+        &self,
+        heights: impl IntoIterator<Item = u64>,
+    ) -> impl Iterator<Item = Result<StoredBlock, Unavailable>> {
+        // In either direction, one of the last two blocks that were read is needed again.
+        let (mut visit, mut recent) = (self.visit(), Vec::<StoredBlock>::new());
+        heights.into_iter().map(Height).map(move |height| {
+            let mut read = |height| {
+                let found = recent.iter().find(|it| it.header.height == height);
+                found.cloned().map_or_else(|| visit.stored(height), Ok)
+            };
+            let (block, child) = (read(height)?, read(height.next()).ok());
+            let hash = block.header.hash();
+            if block.check(hash).is_none() {
+                return Err(visit.refute(height));
+            }
+            if child.as_ref().is_some_and(|child| child.header.parent != hash) {
+                return Err(Unavailable::Unreadable(format!(
+                    "block {height} of the history is not the parent of the block above it"
+                )));
+            }
+            recent = child.into_iter().chain([block.clone()]).collect();
+            Ok(block)
+        })
+    }
+
     /// The header at this height.
     pub fn header(&self, height: Height) -> Result<Header, Unavailable> {
         let tip = self.shared.catalog.read().tip.filter(|tip| tip.height == height);

@@ -1,8 +1,4 @@
 //! Giving up the oldest history.
-//!
-//! The *floor* must be durable before anything below it is deleted, or a crash would leave a gap that
-//! nobody can fill. But a full disk has no room to write it. So it is first recorded in the name of an
-//! empty file, which takes no space to change, and in the manifest only once the files are gone.
 
 use std::io;
 
@@ -14,32 +10,7 @@ use super::{
     files::Serial,
     segment::Summary,
 };
-use crate::{Disk, version::Format};
-
-const MANIFEST: &str = "history-manifest";
-/// The manifest's version is that of all the history's files.
-const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 1 };
-const FLOOR_PREFIX: &str = "history-floor-";
-
-fn floor_file(floor: Height) -> String {
-    format!("{FLOOR_PREFIX}{floor}")
-}
-
-/// The floor, and the name of the file that the next one is recorded by renaming.
-pub(super) fn open_floor(disk: &impl Disk) -> io::Result<(Height, String)> {
-    let written: Option<Height> = FORMAT.read(disk, MANIFEST)?;
-    let names = disk.list()?;
-    let floors = names.iter().filter_map(|name| name.strip_prefix(FLOOR_PREFIX)?.parse().ok());
-    let named = floors.max().map(Height);
-    let floor = written.max(named).unwrap_or_default();
-    if written.is_none() {
-        disk.replace(MANIFEST, &FORMAT.encode(&floor))?;
-    }
-    if named.is_none() {
-        disk.create(&floor_file(floor))?;
-    }
-    Ok((floor, floor_file(named.unwrap_or(floor))))
-}
+use crate::Disk;
 
 /// Blocks before this time are too old to keep.
 fn cutoff(retention: Retention, tip: &Header) -> Timestamp {
@@ -101,14 +72,12 @@ impl<D: Disk> History<D> {
 
     fn delete_below_floor(&mut self, serials: Vec<Serial>) -> io::Result<()> {
         let (disk, floor) = (self.shared.disk.clone(), self.shared.catalog.read().floor);
-        disk.rename(&self.floor_file, &floor_file(floor))?;
-        self.floor_file = floor_file(floor);
-        disk.sync()?;
+        self.manifest.rename_floor(&disk, floor)?;
         for serial in serials {
             self.forget_unsealed(serial);
             self.remove_files(serial)?;
         }
-        disk.replace(MANIFEST, &FORMAT.encode(&floor))
+        self.manifest.write(&disk, floor)
     }
 
     /// Where the history begins that peers may refer their clients to. It has no gap, and leaves out

@@ -3,8 +3,17 @@
 //! A segment grows at either end: upwards as blocks become final, downwards as a gap is filled.
 //! When it is full it is *sealed*: its index is written, and gets its name only when both files are
 //! synced. So a segment is either sealed and whole, or is read through when the history is opened.
+//!
+//! ```text
+//! file  = frame("KSTL-BLK", version, FileHead), block, block, ...
+//! block = frame(tag u64 LE, StoredBlock)      tag = salt + the frame's offset, which also salts it
+//! ```
+//!
+//! A reader that meets damage searches for the next sound frame, and so passes through bytes that members
+//! chose. The salt is secret so that they cannot put a frame there. The tag keeps that search linear, and
+//! makes the first block a second copy of the salt.
 
-use std::io;
+use std::{io, ops::Range};
 
 use kestrel_types::{ClusterId, Header, Height, Term, Timestamp, codec};
 use serde::{Deserialize, Serialize};
@@ -13,9 +22,61 @@ use super::{
     StoredBlock,
     files::{Serial, damaged},
 };
-use crate::{File, frame};
+use crate::{
+    File, frame,
+    version::{Format, other_version},
+};
 
-const BLOCK_SALT: u64 = u64::from_le_bytes(*b"history1");
+const FORMAT: Format = Format { kind: *b"KSTL-BLK", version: 2 };
+/// Version 1 had no head, and this salt for every frame.
+const VERSION_1_SALT: u64 = u64::from_le_bytes(*b"history1");
+/// Where the first block's frame starts.
+pub(super) const FILE_HEAD_BYTES: u32 = 60;
+const TAG_BYTES: usize = 8;
+
+/// Makes the frames of a file of blocks unforgeable. It must be random, and never leaves the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt(pub [u8; 8]);
+
+impl Salt {
+    fn tag(self, offset: usize) -> u64 {
+        u64::from_le_bytes(self.0).wrapping_add(offset as u64)
+    }
+
+    /// The encoded block in the frame at this offset of a file, if that frame is sound.
+    fn open(self, file: &[u8], offset: usize) -> Option<&[u8]> {
+        let tag = Some(self.tag(offset)).filter(|it| stated_tag(file, offset) == Some(*it))?;
+        frame::split(&file[offset..], tag)?.0.get(TAG_BYTES..)
+    }
+}
+
+fn stated_tag(file: &[u8], offset: usize) -> Option<u64> {
+    Some(u64::from_le_bytes(*file.get(offset + frame::HEADER_BYTES..)?.first_chunk()?))
+}
+
+/// How a file of blocks begins.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FileHead {
+    /// The cluster that wrote the file. A restore writes another's blocks.
+    pub(super) cluster: ClusterId,
+    pub(super) salt: Salt,
+}
+
+impl FileHead {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let bytes = FORMAT.encode(self);
+        assert_eq!(bytes.len(), FILE_HEAD_BYTES as usize);
+        bytes
+    }
+
+    /// The head at the front of `bytes`, unless it is damaged.
+    fn decode(name: &str, bytes: &[u8]) -> io::Result<Option<Self>> {
+        if frame::split(bytes, VERSION_1_SALT).is_some() {
+            return Err(other_version(name, 1, FORMAT.version));
+        }
+        frame::split(bytes, 0).map(|(payload, _)| FORMAT.decode(name, payload)).transpose()
+    }
+}
 
 /// Who made a block. That of a file's highest block shows which timeline the whole file is of.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,11 +109,12 @@ pub(super) struct Summary {
     last_frame: (u32, u32),
     /// The size of the file of blocks.
     pub(super) bytes: u32,
+    pub(super) salt: Salt,
 }
 
 impl Summary {
-    /// That of a segment whose file is still empty, and whose first block will have this header.
-    pub(super) fn starting_with(serial: Serial, header: &Header) -> Self {
+    /// That of a segment whose file has only its head, and whose first block will have this header.
+    pub(super) fn starting_with(serial: Serial, salt: Salt, header: &Header) -> Self {
         let (Header { height, time, .. }, last_origin) = (*header, Origin::of(header));
         Self {
             serial,
@@ -62,7 +124,8 @@ impl Summary {
             last_time: time,
             last_origin,
             last_frame: (0, 0),
-            bytes: 0,
+            bytes: FILE_HEAD_BYTES,
+            salt,
         }
     }
 
@@ -96,9 +159,10 @@ impl Summary {
     }
 }
 
-/// The shape of a block's frame.
+/// The place and the shape of a block's frame.
 #[derive(Clone, Copy)]
 pub(super) struct Placement {
+    pub(super) offset: u32,
     pub(super) length: u32,
     /// Where in the frame the block's own bytes start.
     pub(super) bytes_start: u32,
@@ -106,9 +170,10 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    fn of(block: &StoredBlock, whole: &[u8]) -> Self {
+    fn of(block: &StoredBlock, offset: u32, whole: &[u8]) -> Self {
         let (length, checksum) = (whole.len(), frame::stated_checksum(whole));
         Self {
+            offset,
             length: length as u32,
             bytes_start: (length - block.bytes_from_end()) as u32,
             checksum,
@@ -116,48 +181,90 @@ impl Placement {
     }
 }
 
-/// Replaces `bytes` with a block's frame.
-pub(super) fn encode_block(block: &StoredBlock, bytes: &mut Vec<u8>) -> Placement {
+/// Replaces `bytes` with the frame of a block that will lie at `offset`.
+pub(super) fn encode_block(
+    block: &StoredBlock,
+    salt: Salt,
+    offset: u32,
+    bytes: &mut Vec<u8>,
+) -> Placement {
+    let tag = salt.tag(offset as usize);
     bytes.clear();
-    frame::append(bytes, BLOCK_SALT, block);
-    Placement::of(block, bytes)
+    frame::append(bytes, tag, &(tag.to_le_bytes(), block));
+    Placement::of(block, offset, bytes)
 }
 
 /// The block of this height, whose frame should start at `offset`.
-pub(super) fn read_block(file: &impl File, offset: u32, height: Height) -> io::Result<StoredBlock> {
-    let payload = frame::read(file, offset.into(), BLOCK_SALT)?;
-    let block = payload.and_then(|payload| codec::decode::<StoredBlock>(&payload).ok());
-    block.filter(|block| block.header.height == height).ok_or_else(damaged)
+pub(super) fn read_block(
+    file: &impl File,
+    salt: Salt,
+    offset: u32,
+    height: Height,
+) -> io::Result<StoredBlock> {
+    let tag = salt.tag(offset as usize);
+    let payload = frame::read(file, offset.into(), tag)?.unwrap_or_default();
+    let block = payload.strip_prefix(&tag.to_le_bytes()).and_then(|it| codec::decode(it).ok());
+    block.filter(|block: &StoredBlock| block.header.height == height).ok_or_else(damaged)
 }
 
-/// For each frame of a file of blocks, its block if it is sound.
-pub(super) fn scan(bytes: &[u8]) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
-    frames(bytes).map(|whole| {
-        let (block, _) = frame::decode(whole, BLOCK_SALT)?;
-        let placement = Placement::of(&block, whole);
-        Some((block, placement))
-    })
+/// A file of blocks that has been searched for its sound frames.
+pub(super) struct Scan<'a> {
+    bytes: &'a [u8],
+    /// Unless it is damaged.
+    pub(super) head: Option<FileHead>,
+    frames: Vec<Range<usize>>,
 }
 
-/// Whether a frame passes its checksum, and yet this build cannot decode it.
-pub(super) fn has_unreadable_block(bytes: &[u8]) -> bool {
-    let mut sound = frames(bytes).filter_map(|whole| frame::split(whole, BLOCK_SALT));
-    sound.any(|(it, _)| codec::decode::<StoredBlock>(it).ok().and_then(|it| it.decode()).is_none())
-}
+impl<'a> Scan<'a> {
+    /// The salt is the head's, or else the first block's, or else the one that is `usual` on this disk.
+    pub(super) fn of(name: &str, bytes: &'a [u8], usual: Option<Salt>) -> io::Result<Self> {
+        let (head, mut offset) = (FileHead::decode(name, bytes)?, FILE_HEAD_BYTES as usize);
+        let of_first_block = stated_tag(bytes, offset)
+            .map(|tag| Salt(tag.wrapping_sub(offset as u64).to_le_bytes()))
+            .filter(|salt| salt.open(bytes, offset).is_some());
+        let salt = head.map(|head| head.salt).or(of_first_block).or(usual);
+        let mut frames = Vec::new();
+        while let Some(salt) = salt.filter(|_| offset < bytes.len()) {
+            let Some(block) = salt.open(bytes, offset) else {
+                offset += 1;
+                continue;
+            };
+            let end = offset + frame::HEADER_BYTES + TAG_BYTES + block.len();
+            frames.push(offset..end);
+            offset = end;
+        }
+        Ok(Self { bytes, head, frames })
+    }
 
-/// Whether the file is made of whole frames, several, of which none passes its checksum. Damage
-/// hardly ever looks like that, and a build that computes checksums differently always does.
-pub(super) fn fails_every_checksum(bytes: &[u8]) -> bool {
-    let fails = |whole: &[u8]| {
-        whole.len() > frame::HEADER_BYTES && frame::split(whole, BLOCK_SALT).is_none()
-    };
-    frames(bytes).all(fails) && frames(bytes).nth(1).is_some()
-}
+    /// For each sound frame, its block if this build can decode that.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
+        self.frames.iter().map(|frame| {
+            let whole = &self.bytes[frame.clone()];
+            let block = codec::decode(&whole[frame::HEADER_BYTES + TAG_BYTES..]).ok()?;
+            let placement = Placement::of(&block, frame.start as u32, whole);
+            Some((block, placement))
+        })
+    }
 
-/// An unsound frame is stepped over, in the hope that its length was spared.
-fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let length = u32::from_le_bytes(*bytes.first_chunk()?);
-        bytes.split_off(..frame::HEADER_BYTES + length as usize)
-    })
+    /// All of the file but its sound head and these frames, which are in order.
+    pub(super) fn bytes_besides(&self, frames: impl Iterator<Item = Placement>) -> Vec<u8> {
+        let (mut rest, mut from) = (Vec::new(), self.head.map_or(0, |_| FILE_HEAD_BYTES as usize));
+        for at in frames {
+            rest.extend(&self.bytes[from..at.offset as usize]);
+            from = (at.offset + at.length) as usize;
+        }
+        rest.extend(self.bytes.get(from..).unwrap_or_default());
+        rest
+    }
+
+    /// Whether the file is made of whole frames, several, of which none passes its checksum. Damage
+    /// hardly ever looks like that, and a build that computes checksums differently always does.
+    pub(super) fn fails_every_checksum(&self) -> bool {
+        let mut rest = self.bytes;
+        let lengths = Vec::from_iter(std::iter::from_fn(|| {
+            let length = u32::from_le_bytes(*rest.first_chunk()?) as usize;
+            rest.split_off(..frame::HEADER_BYTES + length).map(|_| length)
+        }));
+        self.head.is_none() && self.frames.is_empty() && lengths.len() > 1 && !lengths.contains(&0)
+    }
 }

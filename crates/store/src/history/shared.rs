@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
 
 use super::{CopyProgress, HistoryOptions, cache::Cache, catalog::Catalog, files::Serial};
@@ -12,13 +13,15 @@ pub(super) struct Shared<D> {
     pub(super) catalog: RwLock<Catalog>,
     /// Files in which a reader met something unsound, for the writer to repair.
     pub(super) damaged: Mutex<BTreeSet<Serial>>,
+    /// Blocks in those files that pass their checksums, and are false all the same.
+    pub(super) refuted: Mutex<BTreeSet<Height>>,
     pub(super) cache: RwLock<Cache>,
     pub(super) copy_progress: Mutex<CopyProgress>,
 }
 
 impl<D> Shared<D> {
     pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
-        let (catalog, damaged, cache, copy_progress) = Default::default();
-        Self { disk, options, catalog, damaged, cache, copy_progress }
+        let (catalog, damaged, refuted, cache, copy_progress) = Default::default();
+        Self { disk, options, catalog, damaged, refuted, cache, copy_progress }
     }
 }

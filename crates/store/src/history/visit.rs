@@ -227,9 +227,18 @@ impl<'a, D: Disk> Visit<'a, D> {
         let read = || {
             let from_file = || index::read_offset(self.files.index(serial)?, &summary, height);
             let offset = kept.unwrap_or_else(from_file)?;
-            segment::read_block(self.files.blocks(serial)?, offset, height)
+            segment::read_block(self.files.blocks(serial)?, summary.salt, offset, height)
         };
         read().map_err(|error| self.report(serial, height, &error))
+    }
+
+    /// Has the writer drop a block that passes its checksum, and does not match its own header.
+    pub(super) fn refute(&self, height: Height) -> Unavailable {
+        tracing::error!(%height, "a block of the history does not match its header");
+        let serial = self.shared.catalog.read().segment(height).map(|it| it.summary.serial);
+        self.shared.refuted.lock().insert(height);
+        self.shared.damaged.lock().extend(serial);
+        Unavailable::Missing(height)
     }
 
     fn report(&self, serial: Serial, height: Height, error: &io::Error) -> Unavailable {

@@ -17,6 +17,7 @@ use std::{collections::VecDeque, io};
 
 pub use contents::{LogContents, Logged};
 use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId, Timeline};
+pub(crate) use recovery::unused_name;
 use segment::{Carried, Entry, Head, Segment};
 use serde::{Deserialize, Serialize};
 pub use witness::Nonce;
@@ -187,7 +188,7 @@ impl<D: Disk> Log<D> {
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.
     pub fn keep_copy(&self) -> io::Result<()> {
         self.segments.iter().try_for_each(|Segment { name, .. }| {
-            let copy = recovery::unused_name(&self.disk, format!("cut-{name}"))?;
+            let copy = unused_name(&self.disk, format!("cut-{name}"))?;
             self.disk.replace(&copy, &self.disk.read(name)?.unwrap_or_default())
         })
     }

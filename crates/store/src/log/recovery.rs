@@ -196,7 +196,7 @@ impl Scan {
 }
 
 /// A log that starts afresh uses the same names again, and a second cut must not replace the first.
-pub(super) fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
+pub(crate) fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
     let (taken, numbered) = (disk.list()?, (2u64..).map(|count| format!("{name}.{count}")));
     let unused = [name.clone()].into_iter().chain(numbered).find(|it| !taken.contains(it));
     Ok(unused.expect("a directory has only so many files"))

@@ -227,7 +227,7 @@ impl Backfill {
 
 fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note {
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
-    for stored in reader.stored((wanted.start().0..=wanted.end().0).rev()) {
+    for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {
         match stored {
             Ok(stored) => {
                 bytes += stored.size();

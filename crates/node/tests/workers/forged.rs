@@ -1,0 +1,86 @@
+//! Blocks in the history's files that the cluster never ordered.
+
+use kestrel_store::{Disk, File, History, SimDisk, history::StoredBlock};
+use kestrel_types::*;
+
+use crate::rig::*;
+
+const BLOCKS: &str = "history-0000000000.blocks";
+
+/// Follows the chain's block 6, and agrees with its own header. A member can compute such a block.
+fn forged() -> FinalBlock {
+    let mut batch = chain(7).executed.body.batches[0].clone();
+    let theft = Transfer::new(AccountId(1), AccountId(2), Amount(900));
+    batch.requests[0].operation = Operation::Transfer(theft);
+    let blocks = (1..=6).map(|height| block(2, height)).chain([block_of(2, 7, [batch])]);
+    FinalBlock { executed: genesis().execute(&Vec::from_iter(blocks)).remove(6), certificate: None }
+}
+
+fn with_header(block: &FinalBlock, header: Header) -> FinalBlock {
+    FinalBlock {
+        executed: Executed { header, ..(*block.executed).clone() }.into(),
+        ..block.clone()
+    }
+}
+
+/// The member knows the format, every earlier block and where its own bytes will lie. Here it even has
+/// a signed certificate, and whatever hole it needs.
+#[test]
+fn a_frame_that_the_replica_did_not_make_is_no_block() {
+    let (host, members) = (Host::settled(2, 6), SimDisk::new());
+    let mut imitation = History::open(members.clone(), host.options.history).unwrap();
+    (1..=6).for_each(|height| imitation.append(chain(height)).unwrap());
+    let file = host.disk.open(BLOCKS).unwrap();
+    let end = file.size().unwrap();
+    assert_eq!(members.read(BLOCKS).unwrap().unwrap().len() as u64, end);
+    let certificate = Some(certify(&forged().executed.header));
+    imitation.append(&FinalBlock { certificate, ..forged() }).unwrap();
+    file.write_at(end, &members.read(BLOCKS).unwrap().unwrap()[end as usize..]).unwrap();
+
+    let rig = host.boot();
+    assert_eq!((rig.status().ordered, rig.node.history.newest()), (Height(6), Height(6)));
+}
+
+/// Each of these passes its checksum, as if its maker knew the salt.
+#[test]
+fn a_block_that_no_certificate_proves_does_not_enter_the_log() {
+    let unsigned = Certificate { signatures: Vec::new(), ..certify(&forged().executed.header) };
+    let orphan = Header { parent: Digest([9; 32]), ..forged().executed.header };
+    for (nth, blocks) in [
+        vec![forged()],
+        vec![FinalBlock { certificate: Some(unsigned), ..forged() }],
+        vec![FinalBlock { certificate: Some(certify(&orphan)), ..with_header(&forged(), orphan) }],
+        vec![forged(), chain(8).clone(), chain(9).clone()],
+        vec![with_header(&forged(), header(7)), chain(8).clone(), chain(9).clone()],
+    ]
+    .iter()
+    .enumerate()
+    {
+        let host = Host::settled(2, 6);
+        let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+        blocks.iter().try_for_each(|it| history.append(it)).and_then(|()| history.sync()).unwrap();
+
+        let mut rig = host.boot();
+        assert_eq!((rig.status().ordered, rig.status().stranded), (Height(6), None), "{nth}");
+        rig.settle(rig.status().final_header.height.0 + 1..=12).unwrap();
+        assert_eq!(rig.node.history.block(Height(7)).as_ref(), Ok(chain(7)), "{nth}");
+    }
+}
+
+#[test]
+fn a_false_block_goes_to_no_peer() {
+    for false_block in [forged(), with_header(&forged(), header(7))] {
+        let mut archive = crate::archive::Archive::holding((1..=6).chain(8..=99));
+        archive.send(kestrel_replica::ArchiveJob::Append([false_block].into()));
+        assert_eq!(archive.serve(3).blocks, [4, 5, 6].map(|height| block(2, height)));
+    }
+}
+
+#[test]
+fn an_archive_takes_no_false_block_from_a_peer() {
+    for false_block in [forged(), with_header(&forged(), header(7))] {
+        let mut history = History::open(SimDisk::new(), Default::default()).unwrap();
+        history.append(chain(8)).unwrap();
+        assert_eq!(history.fill(&[StoredBlock::new(&false_block)]).unwrap(), 0);
+    }
+}
