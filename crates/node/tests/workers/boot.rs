@@ -68,6 +68,30 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
     }
 }
 
+/// One sync fails, in the log, the history or a snapshot, and the replica is started again without a reboot.
+#[test]
+fn a_failed_sync_anywhere_loses_nothing_at_a_later_power_cut() {
+    for last in (3..=33).step_by(3) {
+        for fails_in_boot in [false, true] {
+            let mut host = Host::new(0);
+            let mut rig = host.trusted();
+            rig.settle(1..=last).unwrap();
+            host.disk.fail_syncs();
+            let failed =
+                if fails_in_boot { host.try_boot().map(drop) } else { rig.settle(last + 1..=36) };
+            assert!(matches!(failed, Err(Fatal::Disk(_))));
+            host.disk.heal();
+            let mut rig = host.boot();
+            rig.settle(rig.status().final_header.height.0 + 1..=66).unwrap();
+            host.lose_power(last);
+            let rig = host.boot();
+            assert_eq!((rig.status().provenance, rig.status().ordered), (Unknown, Height(66)));
+            let mut through_snapshot = rig.node.history.stored(1..=60);
+            assert_eq!(through_snapshot.find_map(Result::err), None, "{last}");
+        }
+    }
+}
+
 /// The next snapshot removes the older one, and with it the means to replay them again.
 #[test]
 fn the_blocks_that_a_boot_replays_into_the_history_are_durable_at_once() {

@@ -55,7 +55,7 @@ struct Relink {
 struct Contents {
     bytes: Vec<u8>,
     durable: Vec<u8>,
-    /// What turns `durable` into `bytes`.
+    /// What turns `durable` into `bytes`, but for the writes that a failed sync has dropped.
     unsynced: Vec<Change>,
 }
 
@@ -124,6 +124,10 @@ impl Contents {
     }
 }
 
+fn sync_failed() -> io::Error {
+    io::Error::other("the simulated sync failed")
+}
+
 fn survival_odds(rng: &mut ChaCha8Rng) -> f64 {
     [0.0, 0.5, 0.95, 1.0][rng.random_range(0..4)]
 }
@@ -140,7 +144,7 @@ impl State {
 
     fn operate_sync(&mut self) -> io::Result<()> {
         self.operate()?;
-        if self.syncs_fail { Err(io::Error::other("the simulated sync failed")) } else { Ok(()) }
+        if self.syncs_fail { Err(sync_failed()) } else { Ok(()) }
     }
 
     fn find(&self, name: &str) -> io::Result<Inode> {
@@ -241,7 +245,8 @@ impl SimDisk {
         state.fails_at = Some(state.operations + operations);
     }
 
-    /// Fails every sync from now on.
+    /// Fails every sync from now on. As in Linux, the bytes that such a sync covered can still be read,
+    /// but count as clean: no later sync writes them, unless they are written again.
     pub fn fail_syncs(&self) {
         self.0.lock().syncs_fail = true;
     }
@@ -371,8 +376,13 @@ impl File for SimFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.state()?.operate_sync()?;
+        let mut state = self.state()?;
+        state.operate()?;
         let contents = &mut *self.inode.lock();
+        if state.syncs_fail {
+            contents.unsynced = vec![Change::Resize(contents.bytes.len())];
+            return Err(sync_failed());
+        }
         contents.unsynced.drain(..).for_each(|change| change.apply(&mut contents.durable));
         Ok(())
     }

@@ -65,6 +65,9 @@ impl<D: Disk> History<D> {
             // The strays must be safe elsewhere before their bytes are cut off here.
             self.append_durably(blocks.map(|(block, _)| block))?;
             file.resize(summary.bytes.into())?;
+            // If the last life died of a failed sync, the kernel still shows these bytes but counts
+            // them as flushed. Only writing them again makes the sync below mean anything.
+            file.write_at(0, &bytes[..summary.bytes as usize])?;
             file.sync()?;
             self.shelve(Unsealed::new(summary, Appender::new(file, summary.bytes.into())))?;
         } else {

@@ -72,3 +72,20 @@ fn a_file_of_the_first_format_is_refused_by_name_and_left_as_it_is() {
     assert!(error.to_string().contains(name), "{error}");
     assert!(files(&disk).contains(&(name.into(), bytes)));
 }
+
+/// The process exits at the failed sync, and the next one starts without a reboot.
+#[test]
+fn blocks_whose_sync_failed_are_durable_after_the_next_start() {
+    let chain = Chain::random(15, 60);
+    for seed in 0..4 {
+        let disk = SimDisk::new();
+        let mut history = History::open(disk.clone(), options(seed)).unwrap();
+        append(&mut history, &chain, 1..=40).unwrap();
+        disk.fail_syncs();
+        assert!(history.sync().is_err());
+        disk.heal();
+        filled(&disk, options(seed), &chain);
+        disk.lose_power(seed);
+        assert_eq!(lost(&disk, &chain), 0, "seed {seed}");
+    }
+}
