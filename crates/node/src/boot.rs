@@ -251,7 +251,8 @@ fn life(config: &Config, options: &Options, snapshot: Option<&Header>) -> Life {
 
 fn keeper(config: &Config, options: &Options) -> Keeper {
     let key = blake3::derive_key("kestrel history salt v1", &config.entropy);
-    Keeper { cluster: options.cluster, salt: Salt(key.as_chunks().0[0]) }
+    let salt = Salt(key.as_chunks().0[0]);
+    Keeper { cluster: Some(options.cluster), replica: Some(config.id), salt }
 }
 
 /// The state from which to replay the log.

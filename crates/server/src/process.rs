@@ -13,7 +13,7 @@ use axum::Router;
 use kestrel_admission::AdmissionControl;
 use kestrel_node::{Node, Options, Schedule};
 use kestrel_replica::Event;
-use kestrel_store::{HistoryOptions, Keeper, RealDisk, Retention, Salt};
+use kestrel_store::{HistoryOptions, RealDisk, Retention, Salt};
 use kestrel_types::{Incarnation, SigningKey};
 use tokio::{
     runtime,
@@ -154,8 +154,8 @@ pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::H
     }
     let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
-    let keeper = Keeper { cluster: config.cluster, salt: Salt(rand::random()) };
-    let saved = kestrel_node::salvage(&disk, &options, keeper, &config.keys(), genesis)?;
+    let salt = Salt(rand::random());
+    let saved = kestrel_node::salvage(&disk, &options, config.id, salt, &config.keys(), genesis)?;
     if give_up {
         // Only a boot can tell what the log reaches.
         let witness = host::open_witness_dir(&config.witness_dir())?;

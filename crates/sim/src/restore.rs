@@ -63,7 +63,7 @@ impl Past {
             FinalBlock { executed: executed.clone(), certificate }
         });
         let mut blocks = endorsed.chain([FinalBlock::founding(founding)]);
-        let keeper = Keeper { cluster: CLUSTER, salt: Salt(*b"restored") };
+        let keeper = Keeper { cluster: Some(CLUSTER), replica: None, salt: Salt(*b"restored") };
         let opened = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None);
         let written = opened.and_then(|mut it| {
             it.give_up_through(self.floor)?;

@@ -98,7 +98,7 @@ fn refound(
     cluster: ClusterId,
     keys: &[SigningKey],
 ) -> Result<(Ledger, MemberKey)> {
-    let keeper = Keeper { cluster, salt: Salt(rand::random()) };
+    let keeper = Keeper { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None)?;
     history.give_up_through(backup.manifest.first.previous())?;
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {

@@ -108,7 +108,7 @@ fn write_log(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
 /// One sealed segment with its index, and one that is still open.
 fn write_history(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
     let options = HistoryOptions { segment_blocks_max: 120, ..HistoryOptions::default() };
-    let keeper = Keeper { cluster: CLUSTER, salt: Salt([0x5a; 8]) };
+    let keeper = Keeper { cluster: Some(CLUSTER), replica: Some(REPLICA), salt: Salt([0x5a; 8]) };
     let mut history = History::open_at(disk.clone(), options, keeper, None)?;
     blocks.iter().try_for_each(|block| history.append(block))?;
     while history.seal_slice()? {}

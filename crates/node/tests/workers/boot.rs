@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use kestrel_node::Fatal;
+use kestrel_node::{ArchiveWork, Fatal, SnapshotWork, Worker};
 use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
 use kestrel_store::{Disk, File, History, snapshot};
 use kestrel_types::{Provenance::*, *};
@@ -68,18 +68,24 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
     }
 }
 
-/// One sync fails, in the log, the history or a snapshot, and the replica is started again without a reboot.
+/// A sync of the log, of the history or of a start fails, and the replica is started again without a reboot.
 #[test]
 fn a_failed_sync_anywhere_loses_nothing_at_a_later_power_cut() {
+    let syncs: [fn(&Host, Rig) -> Option<Fatal>; 3] = [
+        |_, mut rig| rig.write([Record::Generations(Generations::default())]).err(),
+        |_, mut rig| {
+            let job = ArchiveWork::SyncThen(Height(0), SnapshotWork::HistorySynced);
+            rig.node.archive.run(rig.now, vec![job], &mut drop).err()
+        },
+        |host, _| host.try_boot().err(),
+    ];
     for last in (3..=33).step_by(3) {
-        for fails_in_boot in [false, true] {
+        for sync in syncs {
             let mut host = Host::new(0);
             let mut rig = host.trusted();
             rig.settle(1..=last).unwrap();
             host.disk.fail_syncs();
-            let failed =
-                if fails_in_boot { host.try_boot().map(drop) } else { rig.settle(last + 1..=36) };
-            assert!(matches!(failed, Err(Fatal::Disk(_))));
+            assert!(matches!(sync(&host, rig), Some(Fatal::Disk(_))));
             host.disk.heal();
             let mut rig = host.boot();
             rig.settle(rig.status().final_header.height.0 + 1..=66).unwrap();

@@ -10,4 +10,5 @@ mod layers;
 mod repeats;
 mod rig;
 mod stranded;
+mod strangers;
 mod tails;

@@ -13,7 +13,7 @@ use kestrel_replica::{
     ArchiveJob, Clock, Command, Config, Envelope, Event, ExecutionJob, LogJob, Status, Tuning,
     WriteId,
 };
-use kestrel_store::{Disk, Keeper, Life, Log, LogContents, LogOptions, Owner, SimDisk};
+use kestrel_store::{Disk, Life, Log, LogContents, LogOptions, Owner, SimDisk};
 use kestrel_types::*;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
@@ -174,8 +174,14 @@ impl Host {
     }
 
     pub(crate) fn salvage(&self) -> Result<Option<Header>, Fatal> {
-        let keeper = Keeper { cluster: self.options.cluster, ..Keeper::default() };
-        salvage(&self.disk, &self.options, keeper, &Credulous, || Ok(genesis()))
+        salvage(
+            &self.disk,
+            &self.options,
+            self.id,
+            Default::default(),
+            &Credulous,
+            || Ok(genesis()),
+        )
     }
 
     pub(crate) fn trusted(&self) -> Rig {

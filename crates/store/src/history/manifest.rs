@@ -1,37 +1,89 @@
 //! The two small files that describe the history as a whole.
 //!
 //! ```text
-//! history-manifest     frame("KSTRLHIS", version, salt, floor)
-//! history-floor-H      empty
+//! history-manifest     frame("KSTRLHIS", version, Keeper, floor)
+//! history-floor-H      frame("KSTL-FLR", version, Keeper)
 //! ```
 //!
 //! The *floor* must be durable before anything below it is deleted, or a crash would leave a gap that
 //! nobody can fill. But a full disk has no room to write it. So it is first recorded in the name of a
 //! file, which takes no space to change, and in the manifest only once the blocks are gone.
+//!
+//! A floor deletes all that lies below it, so each file says whose it is.
 
 use std::io;
 
-use kestrel_types::{ClusterId, Height};
+use kestrel_types::{ClusterId, Height, ReplicaId};
+use serde::{Deserialize, Serialize};
 
 use super::Salt;
-use crate::{Disk, version::Format};
+use crate::{
+    Disk,
+    version::{FOREIGN_DATA, Format, unsupported},
+};
 
 const MANIFEST: &str = "history-manifest";
 /// The manifest's version is that of all the history's files.
 const FORMAT: Format = Format { kind: *b"KSTRLHIS", version: 2 };
+const FLOOR_FORMAT: Format = Format { kind: *b"KSTL-FLR", version: 2 };
 const FLOOR_PREFIX: &str = "history-floor-";
 
-/// Who opens a history.
-#[derive(Clone, Copy, Debug, Default)]
+/// Whose history it is. What one leaves open, the next to open it fills in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keeper {
     /// The cluster.
-    pub cluster: ClusterId,
-    /// Fresh, random and secret. A history that has a salt keeps its own.
+    pub cluster: Option<ClusterId>,
+    /// The replica. A restore writes one history for all, and names none.
+    pub replica: Option<ReplicaId>,
+    /// Fresh, random and secret. A history that has a salt keeps its own, which also tells its files
+    /// from those of the same replica's earlier disks.
     pub salt: Salt,
+}
+
+impl Keeper {
+    /// Takes in the keeper that a file names. Fails if that is another.
+    fn join(self, name: &str, found: Self) -> io::Result<Self> {
+        let refuse = |owner: String| {
+            unsupported(format!(
+                "{name} belongs to {owner}. Nothing was changed. If it was copied in, take it out \
+                 again. Otherwise: {FOREIGN_DATA}"
+            ))
+        };
+        if let Some((_, theirs)) = self.cluster.zip(found.cluster).filter(|it| it.0 != it.1) {
+            return Err(refuse(format!("cluster {}", theirs.0)));
+        }
+        if let Some((_, theirs)) = self.replica.zip(found.replica).filter(|it| it.0 != it.1) {
+            return Err(refuse(format!("replica {theirs}")));
+        }
+        let (cluster, replica) = (self.cluster.or(found.cluster), self.replica.or(found.replica));
+        Ok(Self { cluster, replica, salt: found.salt })
+    }
 }
 
 fn floor_file(floor: Height) -> String {
     format!("{FLOOR_PREFIX}{floor}")
+}
+
+/// What one of the files says.
+struct Record {
+    name: String,
+    keeper: Keeper,
+    floor: Height,
+}
+
+/// The sound files, the manifest first. A damaged one may be anybody's, so its name counts for nothing.
+fn records(disk: &impl Disk) -> io::Result<Vec<Record>> {
+    let written = FORMAT.read(disk, MANIFEST)?;
+    let written = written.map(|(keeper, floor)| Record { name: MANIFEST.into(), keeper, floor });
+    let mut records = Vec::from_iter(written);
+    for name in disk.list()? {
+        if let Some(floor) = name.strip_prefix(FLOOR_PREFIX).and_then(|it| it.parse().ok())
+            && let Some(keeper) = FLOOR_FORMAT.read(disk, &name)?
+        {
+            records.push(Record { name, keeper, floor: Height(floor) });
+        }
+    }
+    Ok(records)
 }
 
 /// The writer's hold on the two files.
@@ -44,23 +96,33 @@ pub(super) struct Manifest {
 impl Manifest {
     /// The salt of this disk's history, if it has one. It changes nothing.
     pub(super) fn salt(disk: &impl Disk) -> io::Result<Option<Salt>> {
-        Ok(FORMAT.read::<(Salt, Height)>(disk, MANIFEST)?.map(|(salt, _)| salt))
+        Ok(records(disk)?.first().map(|record| record.keeper.salt))
     }
 
-    /// Reads both files, and writes whichever is missing or damaged. Returns the floor too.
-    pub(super) fn open(disk: &impl Disk, mut keeper: Keeper) -> io::Result<(Self, Height)> {
-        let written: Option<(Salt, Height)> = FORMAT.read(disk, MANIFEST)?;
-        let names = disk.list()?;
-        let floors = names.iter().filter_map(|name| name.strip_prefix(FLOOR_PREFIX)?.parse().ok());
-        let named = floors.max().map(Height);
-        let floor = written.map(|(_, floor)| floor).max(named).unwrap_or_default();
-        keeper.salt = written.map_or(keeper.salt, |(salt, _)| salt);
-        let manifest = Self { keeper, floor_file: floor_file(named.unwrap_or(floor)) };
-        if written.is_none() {
+    /// Reads both files, and refuses any that is another's before it changes anything. Then it writes
+    /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
+    pub(super) fn open(disk: &impl Disk, keeper: Keeper) -> io::Result<(Self, Height)> {
+        let records = records(disk)?;
+        let keeper = records.iter().try_fold(keeper, |own, it| own.join(&it.name, it.keeper))?;
+        if let Some([one, other]) =
+            records.array_windows().find(|[one, other]| one.keeper.salt != other.keeper.salt)
+        {
+            return Err(unsupported(format!(
+                "{} and {} come from different data directories. Nothing was changed. Take out the \
+                 one that was copied in, or both if in doubt",
+                one.name, other.name
+            )));
+        }
+        let floor = records.iter().map(|it| it.floor).max().unwrap_or_default();
+        let written = records.first().filter(|it| it.name == MANIFEST);
+        let named = records.iter().filter(|it| it.name != MANIFEST).max_by_key(|it| it.floor);
+        let floor_file = named.map_or_else(|| floor_file(floor), |it| it.name.clone());
+        let manifest = Self { keeper, floor_file };
+        if written.is_none_or(|it| it.keeper != keeper) {
             manifest.write(disk, floor)?;
         }
-        if named.is_none() {
-            disk.create(&manifest.floor_file)?;
+        if named.is_none_or(|it| it.keeper != keeper) {
+            disk.replace(&manifest.floor_file, &FLOOR_FORMAT.encode(&keeper))?;
         }
         Ok((manifest, floor))
     }
@@ -73,6 +135,6 @@ impl Manifest {
     }
 
     pub(super) fn write(&self, disk: &impl Disk, floor: Height) -> io::Result<()> {
-        disk.replace(MANIFEST, &FORMAT.encode(&(self.keeper.salt, floor)))
+        disk.replace(MANIFEST, &FORMAT.encode(&(self.keeper, floor)))
     }
 }

@@ -19,17 +19,20 @@ pub use contents::{LogContents, Logged};
 use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId, Timeline};
 pub(crate) use recovery::unused_name;
 use segment::{Carried, Entry, Head, Segment};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use witness::Nonce;
 use witness::{Mark, Stamp, Witness};
 
-use crate::{Disk, File, version::Format};
+use crate::{
+    Disk, File,
+    version::{FOREIGN_DATA, Format, unsupported},
+};
 
 /// Present from the moment that the disk is known to have gone back until it is trusted again.
 const WENT_BACK: &str = "went-back";
 /// A second copy of the timeline. A damaged log that forgot it would pass for one that was left out.
 const TIMELINE: &str = "timeline";
-const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 1 };
+const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 2 };
 /// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
 const STRIDES_A_SEGMENT: u64 = 256;
 
@@ -53,6 +56,30 @@ pub struct Owner {
     pub cluster: ClusterId,
     /// The replica.
     pub replica: ReplicaId,
+}
+
+impl Owner {
+    /// Fails unless the owner that a file names is this one.
+    fn require(self, name: &str, found: Self) -> io::Result<()> {
+        if found == self {
+            return Ok(());
+        }
+        Err(unsupported(format!(
+            "{name} belongs to replica {} of cluster {}. {FOREIGN_DATA}",
+            found.replica, found.cluster.0
+        )))
+    }
+
+    /// Reads a file that names its owner. `None` if it is missing or damaged.
+    fn read<T: DeserializeOwned>(
+        self,
+        disk: &impl Disk,
+        format: &Format,
+        name: &str,
+    ) -> io::Result<Option<T>> {
+        let found = format.read(disk, name)?;
+        found.map(|(owner, value)| self.require(name, owner).map(|()| value)).transpose()
+    }
 }
 
 /// One life of the process that opens a log.
@@ -115,8 +142,8 @@ impl<D: Disk> Log<D> {
     }
 
     /// The timeline that a disk has last entered, as far as that can be told without reading its log.
-    pub fn timeline(disk: &D) -> io::Result<Timeline> {
-        Ok(TIMELINE_FORMAT.read(disk, TIMELINE)?.unwrap_or_default())
+    pub fn timeline(disk: &D, owner: Owner) -> io::Result<Timeline> {
+        Ok(owner.read(disk, &TIMELINE_FORMAT, TIMELINE)?.unwrap_or_default())
     }
 
     /// The half that writes.
@@ -142,7 +169,7 @@ impl<D: Disk> Log<D> {
         if inherited.is_none() {
             witness.delete()?;
         }
-        let file = match scan.repair(&disk)? {
+        let file = match scan.repair(&disk, life.owner)? {
             Some(file) => file,
             None => {
                 let (segment, file) = Segment::create(&disk, &Head::new(&life, &scan.carried))?;
@@ -166,7 +193,7 @@ impl<D: Disk> Log<D> {
         };
         log.push(&Entry::Stamp(stamp));
         // Either copy may be the stale one: the log's after damage, and the other after a crash.
-        let copy = Self::timeline(&log.disk)?;
+        let copy = Self::timeline(&log.disk, log.life.owner)?;
         if copy != contents.timeline || log.carried.timeline != contents.timeline {
             log.append(Record::Timeline(contents.timeline.clone()));
         }
@@ -229,7 +256,7 @@ impl<D: Disk> Log<D> {
             return Ok(());
         }
         if let Some(timeline) = self.entered.take() {
-            self.disk.replace(TIMELINE, &TIMELINE_FORMAT.encode(&timeline))?;
+            self.disk.replace(TIMELINE, &TIMELINE_FORMAT.encode(&(self.life.owner, timeline)))?;
         }
         self.carried.writes += 1;
         let segment = self.segments.back_mut().expect("there is always a segment");

@@ -16,12 +16,12 @@ use super::{
 };
 use crate::{
     Disk, File, frame,
-    version::{FOREIGN_DATA, Format, unreadable, unsupported},
+    version::{Format, unreadable},
 };
 
 /// Holds the records of [`LogContents::cut_off`].
 pub(super) const CUT_END: &str = "cut-log-end";
-const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 1 };
+const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 2 };
 
 /// No log comes near this many writes, so counting them cannot overflow.
 const WRITES_MAX: u64 = u64::MAX / 2;
@@ -72,9 +72,10 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     }
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
-    let copy = TIMELINE_FORMAT.read(disk, TIMELINE)?.filter(|_| scan.loss.is_some());
+    let copy = life.owner.read(disk, &TIMELINE_FORMAT, TIMELINE)?.filter(|_| scan.loss.is_some());
     scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());
-    let mut cut_off = replayed(CUT_END_FORMAT.read(disk, CUT_END)?.unwrap_or_default());
+    let mut cut_off =
+        replayed(life.owner.read(disk, &CUT_END_FORMAT, CUT_END)?.unwrap_or_default());
     if scan.is_broken {
         let mut names = Vec::from_iter(scan.segments.back().map(|last| &last.name));
         names.extend(&scan.orphans);
@@ -130,12 +131,7 @@ impl Scan {
     fn read_segment(&mut self, name: &str, bytes: &[u8], owner: Owner) -> io::Result<bool> {
         let Some((payload, rest)) = frame::split(bytes, 0) else { return Ok(false) };
         let head: Head = FORMAT.decode(name, payload)?;
-        if head.owner != owner {
-            return Err(unsupported(format!(
-                "{name} belongs to replica {} of cluster {}. {FOREIGN_DATA}",
-                head.owner.replica, head.owner.cluster.0
-            )));
-        }
+        owner.require(name, head.owner)?;
         let follows = self.segments.is_empty() || head.carried == self.carried;
         if !follows || head.carried.writes > WRITES_MAX {
             return Ok(false);
@@ -169,10 +165,10 @@ impl Scan {
     }
 
     /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.
-    pub(super) fn repair<D: Disk>(&self, disk: &D) -> io::Result<Option<D::File>> {
+    pub(super) fn repair<D: Disk>(&self, disk: &D, owner: Owner) -> io::Result<Option<D::File>> {
         if self.is_broken && !self.contents.cut_off.is_empty() {
             let records = Vec::from_iter(self.contents.cut_off.iter().flat_map(Logged::records));
-            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&records))?;
+            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&(owner, records)))?;
         }
         for name in &self.orphans {
             disk.rename(name, &unused_name(disk, format!("cut-{name}"))?)?;
