@@ -96,7 +96,7 @@ fn strike(cluster: &mut Cluster, id: u8, fault: Fault) {
     }
 }
 
-fn restart(protocol: &Protocol, cluster: &mut Cluster, id: u8) {
+pub(crate) fn restart(protocol: &Protocol, cluster: &mut Cluster, id: u8) {
     let replica = &mut cluster[id];
     replica.enter(Stage::Recovering(rules::Protocol::new(replica.disk.provenance)));
     (replica.fresh, replica.early_votes) = (Some(BlockSet::default()), Default::default());

@@ -5,7 +5,7 @@ use kestrel_replica::recovery_protocol::{self as rules, Heartbeat, Local};
 use kestrel_types::{Promise, Provenance, ReplicaId, Term};
 
 use crate::{
-    Protocol,
+    Protocol, faults,
     log::Position,
     state::{Cluster, Disk, Replica, Stage},
 };
@@ -81,9 +81,18 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     match step {
         Step::Heartbeat { from, to } => {
             let heartbeat = heartbeat(&before[from]);
+            let mut must_stop = false;
             apply(protocol, cluster, to, |it, local| {
-                it.on_heartbeat(ReplicaId(from), &heartbeat, local)
+                let is_trusted = it.stage == rules::Stage::Trusted;
+                must_stop = rules::Protocol::must_stop(is_trusted, &heartbeat.generations, local);
+                if !must_stop {
+                    it.on_heartbeat(ReplicaId(from), &heartbeat, local);
+                }
             });
+            if must_stop {
+                cluster[to].disk.provenance = Provenance::WentBack;
+                faults::restart(protocol, cluster, to);
+            }
         }
         Step::Barrier { replica, block } => {
             cluster[replica].pull(before.settled.through(block.height));

@@ -30,6 +30,13 @@ pub enum Fatal {
     /// The cluster has moved on to rules that this replica cannot run.
     #[error("{0}, and start the replica again. Its data is sound: leave that as it is")]
     Upgrade(#[from] UpgradeNeeded),
+    /// Another process has recovered as this replica. If this one started again by itself, the two
+    /// would keep taking each other's place.
+    #[error(
+        "this replica has recovered on another host or disk, and this one is out of date. Start it \
+         here again only if it no longer runs there"
+    )]
+    Replaced,
     /// This replica cannot reproduce what a majority certified, although every checksum passes. The
     /// fault may be in its files, or in the program, the settings or the genesis.
     #[error("{0}. {DIVERGED}")]

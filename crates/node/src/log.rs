@@ -10,6 +10,7 @@ use crate::{Fatal, SnapshotWork, Work, Worker, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
+const SUPERSEDED: &str = "the replica has run on another disk since";
 
 /// A job for the [`LogWorker`].
 #[derive(Debug)]
@@ -30,7 +31,7 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded) => false,
+            Self::Job(LogJob::Superseded) | Self::Halt(Halt::Replaced) => false,
             _ => true,
         }
     }
@@ -91,13 +92,15 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.trust()?;
                     awaited = Some(id);
                 }
-                LogWork::Job(LogJob::Superseded) => {
-                    self.log.went_back("the replica has run on another disk since")?;
-                }
+                LogWork::Job(LogJob::Superseded) => self.log.went_back(SUPERSEDED)?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {
                     let older = mem::replace(&mut self.snapshot, height).min(height);
                     out(Work::Snapshot(SnapshotWork::Discard(self.log.compact(older))));
+                }
+                LogWork::Halt(Halt::Replaced) => {
+                    self.log.went_back(SUPERSEDED)?;
+                    return Err(Fatal::Replaced);
                 }
                 LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
                 LogWork::Halt(Halt::Diverged(divergence)) => {

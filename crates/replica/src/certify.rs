@@ -115,6 +115,11 @@ impl Certifier {
         (self.votes, self.own_vote, self.newest, self.waiting) = Default::default();
     }
 
+    /// Forgets a peer's votes that are in no certificate yet.
+    pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        self.votes.values_mut().for_each(|votes| votes.retain(|(voter, _)| *voter != peer));
+    }
+
     /// Counts a peer's vote. Those that come too late to matter are not even verified.
     pub(crate) fn count(&mut self, voter: ReplicaId, vote: Vote) {
         let block = vote.claim.block;

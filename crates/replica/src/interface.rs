@@ -201,13 +201,15 @@ pub enum Command {
     Halt(Halt),
 }
 
-/// Why a replica cannot go on. Each reason rests on a final block.
+/// Why a replica cannot go on.
 #[derive(Debug)]
 pub enum Halt {
-    /// It computed another header for that block than a majority did.
+    /// It computed another header for a final block than a majority did.
     Diverged(Box<Divergence>),
-    /// That block activates rules that it lacks.
+    /// A final block activates rules that it lacks.
     Upgrade(UpgradeNeeded),
+    /// Another process has recovered as this replica, on another disk.
+    Replaced,
 }
 
 /// The end of a call.

@@ -3,10 +3,13 @@
 //! Incarnations are random, so they do not say which is the later, and a message of an old one may
 //! arrive after those of a new one. A replica therefore believes a new incarnation only when it
 //! answers a challenge that was first put after the previous one was believed.
+//!
+//! That shows only which process was alive last. One that was cut off while another took its place is
+//! told by its [generation](crate::recovery_protocol), and counts for nothing.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, ReplicaId, RulesSet, Support, Term, Timeline};
+use kestrel_types::{Generations, Incarnation, ReplicaId, RulesSet, Support, Term, Timeline};
 
 use crate::{
     config::Tuning,
@@ -34,6 +37,8 @@ pub(crate) struct Peers {
     supported_rules: RulesSet,
     /// By id. This replica's own entry stays blank.
     peers: Vec<Peer>,
+    /// The newest that is known of each replica.
+    generations: Generations,
     /// A peer that has been silent for this long is taken to be gone.
     silence: Duration,
     heartbeat_interval: Duration,
@@ -92,7 +97,17 @@ impl Peers {
         let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
         let heartbeat_interval = tuning.pulse_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
-        Self { me, timeline, supported_rules, peers, silence, heartbeat_interval, margins }
+        let generations = Generations::default();
+        Self {
+            me,
+            timeline,
+            supported_rules,
+            peers,
+            generations,
+            silence,
+            heartbeat_interval,
+            margins,
+        }
     }
 
     /// From now on only the peers in this timeline are heard.
@@ -129,6 +144,32 @@ impl Peers {
             true if timeline == self.timeline.first_term => Screened::Current(envelope),
             true => Screened::Foreign(envelope),
             false => Screened::Dropped,
+        }
+    }
+
+    pub(crate) fn set_generations(&mut self, generations: Generations) {
+        self.generations = generations;
+    }
+
+    /// Whether a peer's heartbeat is of its newest known generation.
+    pub(crate) fn is_newest(&self, id: ReplicaId, heartbeat: &Pulse) -> bool {
+        heartbeat.generations[id] >= self.generations[id]
+    }
+
+    /// A process that recovers has yet to take its generation. Any other must have the newest.
+    fn is_replaced(&self, id: ReplicaId, heartbeat: &Pulse) -> bool {
+        heartbeat.standing != Standing::Suspect && !self.is_newest(id, heartbeat)
+    }
+
+    /// Whether a message counts, going by its sender's last heartbeat. A process may have become
+    /// trusted since then, so its votes count only once it has shown the newest generation.
+    pub(crate) fn believes(&self, Envelope { route, message }: &Envelope) -> bool {
+        let (from, heartbeat) = (route.from.replica, self.last_heartbeat(route.from.replica));
+        match message {
+            Message::Vote(_) | Message::Raft(_) => {
+                heartbeat.is_some_and(|it| self.is_newest(from, it))
+            }
+            _ => heartbeat.is_none_or(|it| !self.is_replaced(from, it)),
         }
     }
 
@@ -244,10 +285,12 @@ impl Peers {
         self.peers[id.index()].heard.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
-    /// The peer's last heartbeat, if each of the two has heard from the other lately.
+    /// The peer's last heartbeat, if each of the two has heard from the other lately, and no other
+    /// process has taken the peer's place.
     pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Pulse> {
         let (heartbeat, at) = self.peers[id.index()].heard.as_ref()?;
-        (now - *at < self.silence && heartbeat.echo.is_some()).then_some(heartbeat)
+        let is_live = now - *at < self.silence && heartbeat.echo.is_some();
+        (is_live && !self.is_replaced(id, heartbeat)).then_some(heartbeat)
     }
 
     pub(crate) fn live(&self, now: Duration) -> impl Iterator<Item = (ReplicaId, &Pulse)> {

@@ -37,7 +37,8 @@ impl Failure {
             Self::Bug(_) => 70,
             Self::Fatal(Fatal::Disk(_)) => 74,
             Self::Occupied(_) => 75,
-            Self::Config(_) | Self::Fatal(Fatal::Unusable(_) | Fatal::Upgrade(_)) => 78,
+            Self::Config(_)
+            | Self::Fatal(Fatal::Unusable(_) | Fatal::Upgrade(_) | Fatal::Replaced) => 78,
         }
     }
 

@@ -129,6 +129,8 @@ impl World {
                 self.marks.hit(Mark::StoppedByDivergence);
                 Death::Process
             }
+            // It was believed on its former host, since it was never trusted on the one in between.
+            (Fatal::Replaced, _) if machine.is_on_former_host() => Death::Process,
             (Fatal::Upgrade(needed), _) => {
                 self.on_upgrade_needed(replica, lane, *needed)?;
                 Death::Process

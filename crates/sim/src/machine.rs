@@ -130,6 +130,11 @@ impl Machine {
         }
     }
 
+    /// Whether it has returned to a disk that it left behind, and has not recovered since.
+    pub(crate) fn is_on_former_host(&self) -> bool {
+        matches!(self.loss, Some(Loss::LeftBehind { .. }))
+    }
+
     /// Its next process runs under a boot id that no earlier one had.
     pub(crate) fn reboot(&mut self) {
         self.boot = self.lives;

@@ -13,7 +13,7 @@ use crate::{
 
 impl Gateway {
     /// Answers this gateway's batches in a block, and releases the reads behind them. Returns whether
-    /// the block holds any parcel of this incarnation.
+    /// the block holds a parcel of this incarnation that can serve as its barrier.
     pub(crate) fn answer(&mut self, block: &FinalBlock, cx: &mut Context<'_>) -> bool {
         let (body, effects) = (&block.executed.body, &block.executed.effects);
         let (height, mut holds_any) = (block.executed.header.height, false);
@@ -21,7 +21,7 @@ impl Gateway {
             if !self.forwarder.issued(&parcel.ticket) {
                 continue;
             }
-            holds_any = true;
+            holds_any |= parcel.ticket.number >= self.barriers_from;
             let (mut number, mut index) = (parcel.ticket.number, parcel.first_request as usize);
             self.reads.pass_barrier(number, height, cx.now);
             self.forwarder.pass_barrier(number);

@@ -42,6 +42,8 @@ pub(crate) struct Gateway {
     /// The blocks of those batches that are not yet archived, and since when each is final.
     unarchived: VecDeque<(Height, Duration)>,
     reads: Reads,
+    /// A parcel with a lower number is no barrier for recovery.
+    barriers_from: u64,
 }
 
 impl Gateway {
@@ -52,6 +54,7 @@ impl Gateway {
             resolving_moved_at: Duration::ZERO,
             unarchived: VecDeque::new(),
             reads: Reads::new(archived),
+            barriers_from: 0,
         }
     }
 
@@ -78,6 +81,12 @@ impl Gateway {
                 self.reads.wait_for_barrier(call, self.forwarder.barrier(), cx.now);
             }
         }
+    }
+
+    /// Another process has run as this replica, perhaps after the barriers so far were ordered. They
+    /// would not cover what it signed, so a new one is sent.
+    pub(crate) fn void_barriers(&mut self) {
+        self.barriers_from = self.forwarder.barrier();
     }
 
     pub(crate) fn on_archived(&mut self, height: Height, cx: &mut Context<'_>) {

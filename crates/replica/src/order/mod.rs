@@ -173,6 +173,11 @@ impl Order {
         self.node.raft.step(vote).expect("counting a vote cannot fail");
     }
 
+    /// Forgets the votes that were counted, so that they can be counted afresh.
+    pub(crate) fn uncount(&mut self) {
+        self.node.raft.mut_prs().reset_votes();
+    }
+
     pub(crate) fn heartbeat(&mut self) {
         self.node.ping();
         // A follower that waits for the commit index may have missed it, and heartbeats lack it.

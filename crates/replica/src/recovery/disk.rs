@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kestrel_types::{BlockId, Generations, Provenance, Record};
 
-use super::protocol::Local;
+use super::protocol::{Local, Protocol};
 use crate::{
     context::Context,
     interface::{Command, LogJob, Notice, WriteId},
@@ -61,14 +61,8 @@ impl Disks {
         self.generations != Generations::default()
     }
 
-    /// Lets a rule of the protocol read and change this replica, and writes down what it changed.
-    pub(crate) fn apply<T>(
-        &mut self,
-        log: &mut Log,
-        cx: &mut Context<'_>,
-        rule: impl FnOnce(&mut Local) -> T,
-    ) -> T {
-        let mut local = Local {
+    fn local(&self, log: &Log, cx: &Context<'_>) -> Local {
+        Local {
             id: cx.id(),
             replicas: cx.peers.replicas(),
             provenance: self.provenance,
@@ -76,7 +70,28 @@ impl Disks {
             has_generation: self.has_generation,
             hard_state: log.hard_state(),
             log_end: log.chain().end(),
-        };
+        }
+    }
+
+    /// See [`Protocol::must_stop`].
+    pub(crate) fn must_stop(
+        &self,
+        is_trusted: bool,
+        theirs: &Generations,
+        log: &Log,
+        cx: &Context<'_>,
+    ) -> bool {
+        Protocol::must_stop(is_trusted, theirs, &self.local(log, cx))
+    }
+
+    /// Lets a rule of the protocol read and change this replica, and writes down what it changed.
+    pub(crate) fn apply<T>(
+        &mut self,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+        rule: impl FnOnce(&mut Local) -> T,
+    ) -> T {
+        let mut local = self.local(log, cx);
         let result = rule(&mut local);
         // This goes first, because recording the generations destroys the evidence for it.
         if local.provenance != self.provenance {

@@ -65,6 +65,11 @@ impl Recovery {
         self.protocol.is_fencing()
     }
 
+    /// Whether the rules have found it trusted, and only its seal may have yet to be synced.
+    pub(crate) fn is_decided(&self) -> bool {
+        self.protocol.stage == Stage::Trusted
+    }
+
     /// Whether it may take blocks from its peers. A disk that has lost something may still hold the
     /// last copy of others, which those would replace. So it is left as it is until a trusted majority
     /// or a recovery round shows that the peers have them too.

@@ -28,6 +28,10 @@
 //! - a replica with a boot marker is trusted once f peers know of no later generation than its own.
 //!
 //! Any f of the 2f peers include one of those f + 1, so a disk that was left behind is found out.
+//!
+//! The same holds for a process that was only cut off while another took its place. Any majority that
+//! includes it also includes a peer that knows of the later generation. That peer ignores the process,
+//! and its heartbeats make the process [stop](Protocol::must_stop).
 
 use kestrel_types::{BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum};
 
@@ -119,13 +123,20 @@ impl Protocol {
         !matches!(self.stage, Stage::Confirming | Stage::Announcing { .. } | Stage::Trusted)
     }
 
-    /// Learns a peer's generations, and counts the heartbeat if it says what this stage waits for.
+    /// Whether a peer's generations show that another process has taken this one's place. A process
+    /// that is trusted, or has taken its one generation, cannot recover again. If it went on, it would
+    /// take the other's generation for its own.
+    pub fn must_stop(is_trusted: bool, theirs: &Generations, local: &Local) -> bool {
+        (is_trusted || local.has_generation) && theirs[local.id] > local.generations[local.id]
+    }
+
+    /// Learns a peer's generations, and counts the heartbeat if it says what this stage waits for. The
+    /// caller has made sure that the process need not [stop](Self::must_stop).
     pub fn on_heartbeat(&mut self, from: ReplicaId, heartbeat: &Heartbeat, local: &mut Local) {
         let (theirs, before) = (&heartbeat.generations, local.generations);
-        // A generation is synced before it is told to anyone, so this disk has gone back.
-        let is_superseded = theirs[local.id] > before[local.id];
-        if is_superseded && self.stage != Stage::Trusted && local.provenance != Provenance::WentBack
-        {
+        // A generation is synced before it is told to anyone, so this disk has gone back. The other
+        // process may have run after this one's round began, so that begins again.
+        if theirs[local.id] > before[local.id] {
             local.provenance = Provenance::WentBack;
             *self = Self::at(Stage::Waiting);
         }

@@ -68,21 +68,20 @@ impl Replica {
 
     pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Pulse) {
         let now = self.shell.clock.monotonic;
+        self.on_generations(from, &heartbeat);
+        if self.is_halted {
+            return;
+        }
         if let Some(certificate) = heartbeat.certificate.take() {
             self.certifier.learn_if_newest(certificate);
         }
-        if let Some(vote) = heartbeat.vote {
-            self.certifier.count(from, vote);
-        }
-        match self.mode.recovery_mut() {
-            Some(recovery) => {
-                let cx = &mut self.shell.context();
-                recovery.on_heartbeat((from, &heartbeat), &mut self.disks, &mut self.log, cx);
+        if self.shell.peers.is_newest(from, &heartbeat) {
+            if let Some(vote) = heartbeat.vote {
+                self.certifier.count(from, vote);
             }
-            None => self.disks.learn(&heartbeat.generations, &mut self.log),
-        }
-        if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
-            self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+            if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
+                self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+            }
         }
         let time = heartbeat.time;
         let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };

@@ -274,6 +274,7 @@ impl Replica {
                 // The history and the snapshots do not wait for the log, and a start refuses any
                 // block in them that the log's timeline does not admit.
                 _ if !self.log.writer.is_timeline_synced() => return,
+                Screened::Current(it) if !self.shell.peers.believes(&it) => return,
                 Screened::Current(envelope) => envelope,
                 Screened::Foreign(envelope) => return self.on_foreign_message(&envelope),
                 Screened::Dropped => return,

@@ -4,7 +4,7 @@ use kestrel_types::{Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
 
 use super::Replica;
 use crate::{
-    interface::Notice,
+    interface::{Halt, Notice},
     message::{Envelope, Message, Pulse, RollCall, Standing},
     mode::Mode,
     recovery,
@@ -19,6 +19,31 @@ impl Replica {
             Mode::CatchingUp(_) | Mode::Syncing => false,
             Mode::Voting(voter) => voter.leader().is_some() && !self.disks.has_generation(),
         }
+    }
+
+    /// Learns from a heartbeat which replicas have recovered, this one included.
+    pub(super) fn on_generations(&mut self, from: ReplicaId, heartbeat: &Pulse) {
+        let (theirs, before) = (&heartbeat.generations, *self.disks.generations());
+        let cx = &mut self.shell.context();
+        let is_trusted = self.mode.recovery_mut().is_none_or(|it| it.is_decided());
+        if self.disks.must_stop(is_trusted, theirs, &self.log, cx) {
+            return self.halt(Halt::Replaced);
+        }
+        match self.mode.recovery_mut() {
+            Some(it) => it.on_heartbeat((from, heartbeat), &mut self.disks, &mut self.log, cx),
+            None => self.disks.learn(theirs, &mut self.log),
+        }
+        if theirs[cx.id()] > before[cx.id()] {
+            self.gateway.void_barriers();
+        }
+        // What a peer's earlier process has said must not join what the others say from now on.
+        for peer in cx.peers.others().filter(|id| theirs[*id] > before[*id]) {
+            self.certifier.forget(peer);
+            if let Some(voter) = self.mode.voter_mut() {
+                voter.forget_ballot(peer);
+            }
+        }
+        self.shell.peers.set_generations(*self.disks.generations());
     }
 
     pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
@@ -79,6 +104,7 @@ impl Replica {
             // What it has heard so far would outrank all that a timeline with lower terms does.
             self.certifier.clear();
             self.disks.clear_generations(&mut self.log);
+            self.shell.peers.set_generations(*self.disks.generations());
             self.enter(heartbeat.timeline.clone());
         }
     }

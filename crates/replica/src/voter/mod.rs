@@ -140,6 +140,13 @@ impl Voter {
         self.order.forget(peer);
     }
 
+    /// Forgets a peer's vote for this replica.
+    pub(crate) fn forget_ballot(&mut self, peer: ReplicaId) {
+        if self.votes.remove(&peer).is_some() {
+            self.order.uncount();
+        }
+    }
+
     /// A peer is back from catching up. It has pulled much that Raft would otherwise send again.
     pub(crate) fn on_return(&mut self, peer: ReplicaId) {
         self.order.probe(peer);

@@ -28,13 +28,19 @@ struct Machine {
     unsynced: VecDeque<(Duration, WriteId, Vec<Record>)>,
     synced: Vec<Record>,
     headers: Vec<Header>,
+    history: Vec<FinalBlock>,
+    has_halted: bool,
 }
 
 impl Machine {
     fn new(id: u8, disk: Recovered) -> Self {
+        Self::start(id, Incarnation(u64::from(id) + 1), disk)
+    }
+
+    fn start(id: u8, incarnation: Incarnation, disk: Recovered) -> Self {
         let config = Config {
             id: ReplicaId(id),
-            incarnation: Incarnation(u64::from(id) + 1),
+            incarnation,
             entropy: [id; 32],
             signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
             verifier: Arc::new(Credulous),
@@ -45,7 +51,8 @@ impl Machine {
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config, disk, Clock::default());
-        Self { replica, sync_time: Duration::ZERO, unsynced, synced, headers }
+        let (sync_time, history, has_halted) = Default::default();
+        Self { replica, sync_time, unsynced, synced, headers, history, has_halted }
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
@@ -67,6 +74,17 @@ impl Machine {
                     let executed = Event::Executed(self.execute(block));
                     self.replica.handle(clock, executed);
                 }
+                Command::Archive(ArchiveJob::Append(blocks)) => {
+                    self.history.extend(blocks.iter().cloned());
+                }
+                Command::Archive(ArchiveJob::Serve(back, after)) => {
+                    let run = self.history.iter().skip(after.0 as usize);
+                    let blocks = run.clone().map(|it| it.executed.block.clone()).collect();
+                    let certificates = run.filter_map(|it| it.certificate.clone()).collect();
+                    let run = FinalBlocks { after, blocks, certificates };
+                    sent.push(back.carry(Message::FinalBlocks(run)));
+                }
+                Command::Halt(_) => self.has_halted = true,
                 _ => {}
             }
         }
@@ -124,11 +142,17 @@ impl Cluster {
     }
 
     fn run(&mut self, duration: Duration) {
+        self.run_with(duration, Some);
+    }
+
+    /// The `network` may change or lose each message.
+    fn run_with(&mut self, duration: Duration, network: impl Fn(Envelope) -> Option<Envelope>) {
         for _ in 0..duration.div_duration_f64(STEP) as u32 {
             self.now += STEP;
             let clock = self.clock();
             let sent = Vec::from_iter(self.machines.iter_mut().flat_map(|it| it.step(clock)));
             sent.into_iter()
+                .filter_map(&network)
                 .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
         }
     }
@@ -315,6 +339,84 @@ fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
             )
         });
         assert_eq!(passed_on.count(), expected, "after {wait:?}");
+    }
+}
+
+/// A cluster in which an empty disk has taken the place of replica 2, and the process that it replaced.
+/// That one ran for as long as `is_early` allowed, and has been paused since.
+fn replaced(is_early: impl Fn(&Machine) -> bool) -> (Cluster, Machine) {
+    let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+    cluster.run(2 * SECOND);
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.machines[2].sync_time = 2 * STEP;
+    let give_up = cluster.now + 5 * SECOND;
+    while is_early(&cluster.machines[2]) {
+        assert!(cluster.now < give_up, "it never got that far");
+        cluster.run(STEP);
+    }
+    let new = Machine::start(2, Incarnation(11), disk(WentBack));
+    let old = std::mem::replace(&mut cluster.machines[2], new);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.serving(), [true; 3]);
+    (cluster, old)
+}
+
+fn is_recovering(machine: &Machine) -> bool {
+    machine.replica.status(Clock { monotonic: 100 * SECOND, ..Clock::default() }).standing
+        == Standing::Suspect
+}
+
+fn without(id: u8) -> impl Fn(Envelope) -> Option<Envelope> {
+    move |it| (it.route.from.replica.0 != id && it.route.to.replica.0 != id).then_some(it)
+}
+
+/// It is paused at each step of its recovery in turn. If it has no generation yet, it may recover
+/// afresh, but then it must hold all that its successor signed.
+#[test]
+fn a_process_that_was_replaced_stops_or_recovers_afresh_wherever_it_was_paused() {
+    for steps in 0.. {
+        let left = std::cell::Cell::new(steps);
+        let (mut cluster, old) = replaced(|_| left.replace(left.get() - 1) > 0);
+        let was_trusted = !is_recovering(&old);
+        let generation = |cluster: &Cluster| {
+            let mut records = cluster.machines[0].synced.iter().rev();
+            records
+                .find_map(|it| if let Record::Generations(it) = it { Some(*it) } else { None })
+                .expect("it has generations")[ReplicaId(2)]
+        };
+        let successors = generation(&cluster);
+        cluster.machines[2] = old;
+        cluster.run(5 * SECOND);
+        let has_recovered = !was_trusted && generation(&cluster) > successors;
+        assert!(cluster.machines[2].has_halted || has_recovered, "paused after {steps} steps");
+        if was_trusted {
+            break;
+        }
+    }
+}
+
+/// A peer tells only the generations that it has synced, so the old process may not learn the truth.
+#[test]
+fn a_process_that_was_replaced_makes_no_majority_although_it_does_not_know() {
+    for absent in [0, 1] {
+        let (mut cluster, old) = replaced(is_recovering);
+        let (present, before) = (usize::from(1 - absent), cluster.statuses());
+        cluster.machines[2] = old;
+        cluster.tell(present, Event::Read(CallId(1), Freshness::Linearizable));
+        cluster.run_with(5 * SECOND, |mut envelope| {
+            if let Message::Pulse(heartbeat) = &mut envelope.message
+                && envelope.route.to.replica == ReplicaId(2)
+            {
+                heartbeat.generations[ReplicaId(2)] = BlockId::default();
+            }
+            without(absent)(envelope)
+        });
+        let after = &cluster.statuses()[present];
+        assert_eq!(
+            (after.certified, after.term),
+            (before[present].certified, before[present].term)
+        );
+        assert!(!after.serving);
     }
 }
 
