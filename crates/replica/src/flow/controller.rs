@@ -158,6 +158,16 @@ pub(crate) struct FlowController {
     /// When the next block is due for the sake of batching, and the earliest that the rate allows.
     batch_due: Duration,
     paced_until: Duration,
+    last_cut: Cut,
+}
+
+/// What the pace after a block is worked out from.
+#[derive(Default)]
+struct Cut {
+    at: Duration,
+    transfers: u64,
+    /// How long the link takes to send the block.
+    sending: Duration,
 }
 
 struct InFlight {
@@ -182,6 +192,7 @@ impl FlowController {
             transfers_in_flight: 0,
             batch_due: Duration::ZERO,
             paced_until: Duration::ZERO,
+            last_cut: Cut::default(),
         }
     }
 
@@ -202,6 +213,9 @@ impl FlowController {
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
         self.straggler = reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate);
+        // The last block may have been paced by a report that was low only for a moment, as that of
+        // a replica is which has just been paused.
+        self.paced_until = self.paced_until.min(self.pace());
     }
 
     /// What a block may hold now, or `None` if the pipeline is full.
@@ -240,7 +254,14 @@ impl FlowController {
         let work = time_for(transfers, rate.min(own_rate));
         self.batch_due = now + (work * DUTY_DIVISOR).min(self.quantum).max(interval);
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
-        self.paced_until = now + time_for(transfers, rate).max(sending);
+        self.last_cut = Cut { at: now, transfers, sending };
+        self.paced_until = self.pace();
+    }
+
+    /// When the last block's share of time is over, at the present rate.
+    fn pace(&self) -> Duration {
+        let Cut { at, transfers, sending } = self.last_cut;
+        at + time_for(transfers, self.followers_rate().0).max(sending)
     }
 
     /// Takes note that the blocks up to `height` are final.

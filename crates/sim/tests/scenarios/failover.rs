@@ -271,3 +271,22 @@ fn with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor() {
     println!("{worst:?}");
     assert!(worst.0 <= 10 * MS);
 }
+
+/// The replica's meter takes the pause for work, so it reports almost no capacity when it wakes.
+#[test]
+fn a_long_pause_in_the_middle_of_a_block_stalls_nothing_once_it_is_over() {
+    let mut cluster = Cluster::with(Setup { delays: Delays::none(3), ..seed::setup() });
+    let leader = cluster.leader(0).unwrap();
+    let (paused, down) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill(down);
+    cluster.hold_up_execution(paused, 5 * MS);
+    cluster.submit(leader, 1, 200);
+    cluster.run(4 * MS, |_| {});
+    cluster.pause(paused, 40_000 * MS);
+    cluster.run(700 * MS, |_| {});
+    cluster.submit(leader, 2, 200);
+    cluster.run(45_000 * MS, |_| {});
+    let call = cluster.submit(leader, 3, 1);
+    cluster.run(1000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+}

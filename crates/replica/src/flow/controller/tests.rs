@@ -176,3 +176,13 @@ fn blocks_are_paced_to_a_link_whose_speed_is_known() {
     cut(&mut controller, Duration::ZERO, 1, 2000);
     assert_eq!(controller.paced_until(), 20 * MS);
 }
+
+#[test]
+fn a_block_that_was_paced_by_a_low_report_is_paced_anew_by_the_next() {
+    let mut controller =
+        controller(LIMITS, |all| all.iter_mut().for_each(|it| it.capacity = steady(10)));
+    cut(&mut controller, MS, 1, 200);
+    assert!(controller.paced_until() >= 10_000 * MS);
+    controller.update(&reports(), 4);
+    assert!(controller.paced_until() <= 2 * MS, "{:?}", controller.paced_until());
+}
