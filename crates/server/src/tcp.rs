@@ -10,10 +10,10 @@
 //! is a trickle of votes, until one of them is elected and sends a backlog through 60 KB a round
 //! trip. So a link between replicas is given its window when it opens.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
 
 use socket2::{SockRef, Socket};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 
 /// BBR measures the path after ten seconds, and its later versions after five.
 const RENEW_INTERVAL: Duration = Duration::from_secs(4);
@@ -21,22 +21,11 @@ const RENEW_INTERVAL: Duration = Duration::from_secs(4);
 #[cfg(target_os = "linux")]
 const WINDOW_BYTES: libc::c_int = 4 << 20;
 
-/// Connects to the first address of `host:port` that answers.
-pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::Error::other("the name has no address");
-    for address in lookup_host(address).await? {
-        let attempt = async {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_nodelay(true)?;
-            prefer(&SockRef::from(&socket), &["bbr", "cubic", "reno"]);
-            socket.connect(address).await
-        };
-        match attempt.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    prefer(&SockRef::from(&socket), &["bbr", "cubic", "reno"]);
+    socket.connect(address).await
 }
 
 /// A listener passes this on to the connections that it accepts.
@@ -124,14 +113,14 @@ mod tests {
     #[tokio::test]
     async fn only_the_end_that_is_renewed_uses_bbr_and_it_does_wherever_it_may() {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = format!("localhost:{}", socket.local_addr().unwrap().port());
+        let address = socket.local_addr().unwrap();
         let listener = Listener::new(socket, Limits::public(100), 1.0, Default::default());
         let (sender, mut streams) = tokio::sync::mpsc::unbounded_channel();
         tokio::spawn(listener.run(move |stream, _| {
             _ = sender.send(stream);
             async {}
         }));
-        let mut dialed = connect(&address).await.unwrap();
+        let mut dialed = connect(address).await.unwrap();
         dialed.write_u8(7).await.unwrap();
         let accepted = streams.recv().await.unwrap();
         assert!(dialed.nodelay().unwrap() && accepted.nodelay().unwrap());
@@ -146,7 +135,7 @@ mod tests {
     #[tokio::test]
     async fn a_widened_link_has_room_for_a_backlog_and_still_wakes_for_one_byte() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut sender = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let mut sender = connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut receiver, _) = listener.accept().await.unwrap();
         widen(&receiver).unwrap();
         assert!(SockRef::from(&receiver).recv_buffer_size().unwrap() >= 1 << 20);

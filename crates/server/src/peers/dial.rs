@@ -1,6 +1,6 @@
 //! The end of a link that dials, and sends messages.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use kestrel_replica::Event;
 use kestrel_transport::LinkKey;
@@ -8,7 +8,7 @@ use kestrel_types::ReplicaId;
 use socket2::SockRef;
 use tokio::{
     io::AsyncRead,
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     time::{sleep, timeout},
 };
 use tokio_rustls::client::TlsStream;
@@ -29,8 +29,7 @@ impl Peers {
         let mut backoff = BACKOFF_MIN;
         loop {
             let seen = peer.seen.notified();
-            let dialed = timeout(HANDSHAKE_MAX, self.dial(id, lane)).await;
-            let broken = match dialed.unwrap_or(Err(Broken::Silent)) {
+            let broken = match self.dial(id, lane).await {
                 Ok(stream) => {
                     backoff = BACKOFF_MIN;
                     self.use_link(id, lane, stream).await
@@ -38,19 +37,58 @@ impl Peers {
                 Err(broken) => broken,
             };
             self.note_trouble(id, lane, Some(broken.to_string()));
+            peer.lookup_wanted.notify_one();
             sleep(BACKOFF_MIN).await;
             _ = timeout(backoff, seen).await;
             backoff = BACKOFF_MAX.min(backoff * 2);
         }
     }
 
-    /// The address is resolved anew each time, so a peer can move by a change in DNS alone.
+    /// Looks the peer's name up again whenever a link to it fails, so a peer can move by a change in
+    /// DNS alone. Dials use the last answer meanwhile, and so do not wait for a name server that is down.
+    pub(super) async fn keep_looking_up(self: Arc<Self>, id: ReplicaId) {
+        loop {
+            if let Err(why) = self.look_up(id).await {
+                tracing::debug!(peer = id.0, %why, "cannot look up a peer's name");
+            }
+            self.peers[id.index()].lookup_wanted.notified().await;
+        }
+    }
+
+    /// The resolver has its own time limits. It may wait for several name servers in turn.
+    async fn look_up(&self, id: ReplicaId) -> io::Result<Vec<SocketAddr>> {
+        let peer = &self.peers[id.index()];
+        let found = Vec::from_iter(lookup_host(&peer.address).await?);
+        peer.found_at.lock().clone_from(&found);
+        Ok(found)
+    }
+
+    /// Each of the peer's addresses has its own time limit, so a dead one does not hide the next.
     pub(super) async fn dial(
         &self,
         id: ReplicaId,
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let stream = tcp::connect(&self.peers[id.index()].address).await?;
+        let known = self.peers[id.index()].found_at.lock().clone();
+        let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
+        let mut failure = Broken::Io(io::Error::other("the name has no address"));
+        for address in addresses {
+            match timeout(HANDSHAKE_MAX, self.dial_at(address, id, lane)).await {
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err(broken)) => failure = broken,
+                Err(_) => failure = Broken::Silent,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn dial_at(
+        &self,
+        address: SocketAddr,
+        id: ReplicaId,
+        lane: Lane,
+    ) -> Result<TlsStream<TcpStream>, Broken> {
+        let stream = tcp::connect(address).await?;
         let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
         wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
         match Greeting::read(&mut stream).await?.replica {

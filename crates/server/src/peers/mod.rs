@@ -75,6 +75,10 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     address: String,
+    /// What `address` last resolved to.
+    found_at: Mutex<Vec<SocketAddr>>,
+    /// Rung when a link to it fails: it may have moved.
+    lookup_wanted: Notify,
     outboxes: [Outbox; Lane::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
@@ -147,6 +151,7 @@ impl Peers {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
+            tokio::spawn(self.clone().keep_looking_up(peer));
             tokio::spawn(self.clone().keep_path(peer, local));
         }
         tokio::spawn(self.clone().keep_time());

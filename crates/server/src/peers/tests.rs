@@ -333,3 +333,34 @@ async fn paths_come_up_beside_the_links_and_each_signal_arrives_once() {
     received.extend(messages(&replicas[1]).await);
     assert_eq!(received.len() as u64, sent);
 }
+
+/// A lookup runs on a blocking thread, and the test keeps the only one busy, as a silent name server does.
+#[test]
+fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_link() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let rig = Rig::new();
+        let [mut dialer, target] = [0, 1].map(|id| rig.replica(id, id, &rig.authority));
+        let address = &mut Arc::get_mut(&mut dialer).unwrap().peers[1].address;
+        *address = address.replace("127.0.0.1", "localhost");
+        let pause = || spawn_blocking(|| std::thread::sleep(HANDSHAKE_MAX + HANDSHAKE_MAX / 8));
+        let mut first = pause();
+        let slow = tokio::spawn(async move {
+            loop {
+                _ = std::mem::replace(&mut first, pause()).await;
+            }
+        });
+        tokio::spawn(target.clone().keep_accepting(rig.listener(1), Handle::current()));
+        tokio::spawn(dialer.clone().run(rig.listener(0), Handle::current()));
+        until_linked(&dialer, 1).await;
+
+        slow.abort();
+        let ((_alive, end), (stuck, is_stuck)) =
+            (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+        spawn_blocking(move || (stuck.send(()), end.recv()));
+        is_stuck.await.unwrap();
+        let links = dialer.inbox.len();
+        target.peers[0].replaced[Lane::Urgent as usize].notify_waiters();
+        until(|| dialer.inbox.len() > links).await;
+    });
+}
