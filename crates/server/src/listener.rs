@@ -62,7 +62,7 @@ pub(crate) struct Listener {
     pub(crate) known: KnownAddresses,
 }
 
-/// The addresses from which somebody has proved who it is. Clones share the set.
+/// The addresses from which somebody has proved who it is, and those of the peers. Clones share the set.
 #[derive(Clone, Default)]
 pub(crate) struct KnownAddresses(Arc<Mutex<HashMap<Party, Proof>>>);
 
@@ -91,7 +91,8 @@ impl KnownAddresses {
             // Only those with the most are forgotten, so one member cannot wipe out the rest.
             let mut counts = HashMap::<Party, usize>::new();
             known.values().for_each(|it| *counts.entry(it.party).or_default() += 1);
-            known.retain(|_, it| counts[&it.party] < KNOWN_ADDRESSES_MAX / counts.len());
+            let most = counts.values().max();
+            known.retain(|_, it| counts.get(&it.party) < most);
         }
         known.insert(address, proof);
     }
@@ -242,8 +243,9 @@ impl Gate {
         let _place = occupant.unless_evicted(reach_head).await?.ok_or(HUNG_UP)?;
         // The head of the queue is the oldest, and would be evicted before its turn came.
         drop(slot);
-        self.strangers.until_room(FAIR_CHANCE).await;
         drop(self.cpu.turn().await);
+        // This comes last, or others could take the room while this one waits for its turn.
+        self.strangers.until_room(FAIR_CHANCE).await;
         let is_open = stream.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed());
         (is_open && stream.set_nodelay(true).is_ok()).then_some(()).ok_or(HUNG_UP)
     }
@@ -322,6 +324,42 @@ mod tests {
             names.extend(name.filter(|name| *name != u8::MAX));
         }
         assert!(names.iter().all(|name| name % 2 == 1), "{names:?}");
+    }
+
+    /// Both find the port empty, and then wait for the CPU.
+    #[tokio::test]
+    async fn handshakes_that_waited_for_the_cpu_together_do_not_evict_each_other() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (port, limits) =
+            (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 1, strangers_share: 1 });
+        let listener = Listener::new(socket, limits, 1.0, Usage::default());
+        let (cpu, strangers) = (listener.cpu.clone(), listener.strangers.clone());
+        let (busy, (sender, mut evictions)) =
+            (cpu.exclusive_turn().await, mpsc::unbounded_channel());
+        tokio::spawn(listener.run(move |stream, occupant| {
+            let (sender, slot) = (sender.clone(), strangers.take(&occupant));
+            async move {
+                _ = occupant.unless_evicted(std::future::pending::<()>()).await;
+                _ = sender.send(std::time::Instant::now());
+                drop((stream, slot));
+            }
+        }));
+        let _streams = [speak(host(0), port, 0).await, speak(host(1), port, 0).await];
+        // It lets both reach the head of the queue.
+        sleep(Duration::from_millis(100)).await;
+        let released = std::time::Instant::now();
+        drop(busy);
+        let evicted = timeout(PATIENCE, evictions.recv()).await.unwrap().unwrap();
+        assert!(evicted - released >= FAIR_CHANCE, "evicted after {:?}", evicted - released);
+    }
+
+    #[test]
+    fn a_member_with_too_many_addresses_does_not_cost_another_large_one_its_own() {
+        let known = KnownAddresses::default();
+        (0..900).for_each(|nth| known.add(host(nth), member(1000 + u64::from(nth))));
+        (1000..1200).for_each(|nth| known.add(host(nth), member(1)));
+        (0..KNOWN_ADDRESSES_MAX as u32).for_each(|nth| known.add(host(2000 + nth), member(66)));
+        assert_eq!(known.party_at(host(1000)), Some(member(1).party));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The end of a link that dials, and sends messages.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use kestrel_replica::Event;
 use kestrel_transport::LinkKey;
@@ -17,10 +17,17 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, Lane},
 };
-use crate::{tcp, tls::peer_name};
+use crate::{
+    listener::{KnownAddresses, Proof},
+    tcp,
+    tls::peer_name,
+    usage::Party,
+};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// Longer than a full queue of the costliest handshakes takes at the peer's port.
+const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const REPORT_BYTES_MAX: usize = 64 << 10;
 
 impl Peers {
@@ -46,10 +53,16 @@ impl Peers {
 
     /// Looks the peer's name up again whenever a link to it fails, so a peer can move by a change in
     /// DNS alone. Dials use the last answer meanwhile, and so do not wait for a name server that is down.
-    pub(super) async fn keep_looking_up(self: Arc<Self>, id: ReplicaId) {
+    ///
+    /// The addresses become `known` at the peer port, so that the peer's first link does not wait
+    /// behind a flood of strangers.
+    pub(super) async fn keep_looking_up(self: Arc<Self>, id: ReplicaId, known: KnownAddresses) {
         loop {
-            if let Err(why) = self.look_up(id).await {
-                tracing::debug!(peer = id.0, %why, "cannot look up a peer's name");
+            match self.look_up(id).await {
+                Ok(found) => found.iter().map(SocketAddr::ip).for_each(|address| {
+                    known.add(address, Proof { party: Party::Address(address), revocation: None });
+                }),
+                Err(why) => tracing::debug!(peer = id.0, %why, "cannot look up a peer's name"),
             }
             self.peers[id.index()].lookup_wanted.notified().await;
         }
@@ -73,22 +86,38 @@ impl Peers {
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
         for address in addresses {
-            match timeout(HANDSHAKE_MAX, self.dial_at(address, id, lane)).await {
-                Ok(Ok(stream)) => return Ok(stream),
-                Ok(Err(broken)) => failure = broken,
-                Err(_) => failure = Broken::Silent,
+            match self.dial_at(address, id, lane).await {
+                Ok(stream) => return Ok(stream),
+                Err(broken) => failure = broken,
             }
         }
         Err(failure)
     }
 
+    /// A connection that is open may be in the queue at the peer's port, and the next would begin at
+    /// the back of it. So the wait for a handshake doubles each time that it runs out.
     async fn dial_at(
         &self,
         address: SocketAddr,
         id: ReplicaId,
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let stream = tcp::connect(address).await?;
+        let connected = timeout(HANDSHAKE_MAX, tcp::connect(address)).await;
+        let stream = connected.map_err(|_| Broken::Silent)??;
+        let extra = &self.peers[id.index()].extra_patience[lane as usize];
+        let patience = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
+        timeout(patience, self.shake_hands(stream, id, lane)).await.unwrap_or_else(|_| {
+            *extra.lock() = PATIENCE_MAX.min(2 * patience) - HANDSHAKE_MAX;
+            Err(Broken::Silent)
+        })
+    }
+
+    async fn shake_hands(
+        &self,
+        stream: TcpStream,
+        id: ReplicaId,
+        lane: Lane,
+    ) -> Result<TlsStream<TcpStream>, Broken> {
         let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
         wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
         match Greeting::read(&mut stream).await?.replica {

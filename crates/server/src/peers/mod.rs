@@ -79,6 +79,8 @@ struct Peer {
     found_at: Mutex<Vec<SocketAddr>>,
     /// Rung when a link to it fails: it may have moved.
     lookup_wanted: Notify,
+    /// For each lane, how much longer than usual the next handshake may take.
+    extra_patience: [Mutex<Duration>; Lane::ALL.len()],
     outboxes: [Outbox; Lane::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
@@ -151,7 +153,7 @@ impl Peers {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
-            tokio::spawn(self.clone().keep_looking_up(peer));
+            tokio::spawn(self.clone().keep_looking_up(peer, listener.known.clone()));
             tokio::spawn(self.clone().keep_path(peer, local));
         }
         tokio::spawn(self.clone().keep_time());

@@ -364,3 +364,55 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
         until(|| dialer.inbox.len() > links).await;
     });
 }
+
+/// The flood's connections reach the head of the strangers' queue and stay there, since they are given
+/// no CPU. Once that queue overflows it evicts its oldest, and a stranger in the peer's place is lost.
+#[tokio::test]
+async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_queue() {
+    let rig = Rig::new();
+    let (socket, limits) = (rig.listeners[0].try_clone().unwrap(), Limits::public(600));
+    let port = socket.local_addr().unwrap();
+    let listener = Listener::new(socket, limits, 1.0, Default::default());
+    let (cpu, target) = (listener.cpu.clone(), rig.replica(0, 0, &rig.authority));
+    let busy = cpu.exclusive_turn().await;
+    tokio::spawn(target.run(listener, Handle::current()));
+    // Its first dial shows that it has found out where its peers are.
+    rig.listeners[1].set_nonblocking(true).unwrap();
+    until(|| rig.listeners[1].accept().is_ok()).await;
+    let flood = async |from: u8| {
+        let mut streams = Vec::new();
+        for host in 1..=limits.silent as u8 {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 66, from, host], 0).into()).unwrap();
+            let mut stream = socket.connect(port).await.unwrap();
+            stream.write_u8(0x16).await.unwrap();
+            streams.push(stream);
+        }
+        streams
+    };
+    let _before = flood(1).await;
+    let stream = TcpStream::connect(port).await.unwrap();
+    let peer = rig.replica(1, 1, &rig.authority);
+    let handshake =
+        tokio::spawn(peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream));
+    let mut after = flood(2).await;
+    assert!(after[0].read_u8().await.is_err(), "all strangers that came before it are evicted too");
+    drop((busy, after));
+    handshake.await.unwrap().expect("the peer keeps its place");
+}
+
+/// As when it dials from another address than the one that it listens at.
+#[tokio::test]
+async fn a_peer_that_has_to_wait_among_strangers_outlasts_their_queue() {
+    let rig = Rig::new();
+    let (dialer, target) = (rig.run(0), rig.replica(1, 1, &rig.authority));
+    tokio::spawn(rig.listener(1).run(move |stream, _| {
+        let target = target.clone();
+        async move {
+            sleep(HANDSHAKE_MAX + HANDSHAKE_MAX / 8).await;
+            let _held_open = target.greet(stream).await;
+            std::future::pending().await
+        }
+    }));
+    until(|| dialer.inbox.len() > 0).await;
+}
