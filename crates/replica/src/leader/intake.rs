@@ -106,7 +106,8 @@ impl Intake {
             *self.transfers.entry(ticket.replica).or_default() -= transfers;
             taken.transfers += transfers;
             taken.passed_over += if after_blocks < self.blocks { transfers } else { 0 };
-            taken.bytes += bytes.len();
+            // A barrier has no bytes, but its ticket takes room in the block.
+            taken.bytes += if bytes.is_empty() { size_of::<Ticket>() } else { bytes.len() };
             parcel_bytes += size(&bytes);
             batches.push((ticket, bytes));
         }
@@ -133,4 +134,34 @@ fn parcel(run: &[(Ticket, Bytes)]) -> Parcel {
 /// What a batch takes in the queue.
 fn size(bytes: &Bytes) -> usize {
     size_of::<Queued>() + bytes.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{Block, Timestamp};
+
+    use super::*;
+
+    /// Reads send a barrier every millisecond or two, also while the leader cannot cut. Ten minutes of
+    /// them in one block would be more than a link takes.
+    #[test]
+    fn the_barriers_of_a_long_stall_leave_in_blocks_of_the_usual_size() {
+        const BARRIERS: u64 = 50_000;
+        let (term, budget) = (Term(1), Budget { transfers: 256, bytes: 64 << 10 });
+        let mut intake = Intake::new(term, usize::MAX);
+        for number in u64::MAX / 2..u64::MAX / 2 + BARRIERS {
+            let first =
+                Ticket { replica: ReplicaId(6), incarnation: Incarnation(u64::MAX), number };
+            let (batches, bytes) = (vec![None], Bytes::new());
+            intake.receive(Forward { term, after: number, first, batches, bytes });
+        }
+        let mut taken = 0;
+        while !intake.is_empty() {
+            let (parcels, _) = intake.take(budget);
+            let bytes = Block::pack(Timestamp(0), &[0; 32], &parcels).len();
+            assert!(bytes <= budget.bytes + 100, "a block has {bytes} bytes");
+            taken += parcels.len() as u64;
+        }
+        assert_eq!(taken, BARRIERS);
+    }
 }
