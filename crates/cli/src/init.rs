@@ -36,7 +36,8 @@ pub(crate) struct Args {
     /// Where to write the cluster. It must be empty or absent.
     #[arg(long)]
     dir: PathBuf,
-    /// The opening accounts, as CSV with the header `account,member,balance`.
+    /// The opening accounts, as CSV with the header `account,member,balance[,currency]`. An
+    /// account that names no currency holds euros.
     #[arg(long, value_name = "CSV")]
     genesis: Option<PathBuf>,
     /// Admit members 1 to N, besides those that own an opening account. Each gets a key.

@@ -66,6 +66,15 @@ pub enum GenesisError {
     /// The header row lacks a column.
     #[error("no column is named `{0}`: the header is account,member,balance[,currency]")]
     MissingColumn(&'static str),
+    /// The header row has a column that means nothing here. Its position counts from 1.
+    #[error(
+        "column {0} has the unknown name `{1}`: the header is account,member,balance[,currency], \
+         in lower case"
+    )]
+    UnknownColumn(usize, String),
+    /// The header row has a column twice.
+    #[error("two columns are named `{0}`")]
+    RepeatedColumn(String),
     /// A field holds no value of its kind.
     #[error("line {line}: `{text}` is not a valid {column}")]
     #[expect(missing_docs, reason = "the message names each")]
@@ -83,10 +92,11 @@ pub enum GenesisError {
 
 impl GenesisAccount {
     /// Reads CSV whose header names `account`, `member`, `balance` and perhaps `currency`, in any
-    /// order. An account that names no currency holds euros.
+    /// order, and nothing else. An account that names no currency holds euros.
     pub fn from_csv(input: impl Read) -> Result<Vec<Self>, GenesisError> {
         let mut reader = csv::Reader::from_reader(input);
         let header = reader.headers()?.clone();
+        check_columns(&header)?;
         let column = |name| {
             let at = header.iter().position(|title| title.trim() == name);
             at.map(|at| Column { name, at }).ok_or(GenesisError::MissingColumn(name))
@@ -106,6 +116,18 @@ impl GenesisAccount {
         }
         Ok(accounts)
     }
+}
+
+/// A column that was passed over might be a misspelt `currency`, and a genesis is final.
+fn check_columns(header: &csv::StringRecord) -> Result<(), GenesisError> {
+    for (at, title) in header.iter().map(str::trim).enumerate() {
+        if !["account", "member", "balance", "currency"].contains(&title) {
+            return Err(GenesisError::UnknownColumn(at + 1, title.into()));
+        } else if header.iter().take(at).any(|earlier| earlier.trim() == title) {
+            return Err(GenesisError::RepeatedColumn(title.into()));
+        }
+    }
+    Ok(())
 }
 
 struct Column {

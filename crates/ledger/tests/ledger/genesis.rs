@@ -46,3 +46,22 @@ fn mistakes_are_named() {
     }
     assert!(matches!(load("account,balance\n"), Err(GenesisError::MissingColumn("member"))));
 }
+
+/// A column that was passed over could be the currency, and then yen would open as euros.
+#[test]
+fn a_column_that_is_unknown_or_repeated_is_refused_by_name() {
+    for (csv, expected) in [
+        ("account,member,balance,Currency\n1,1,5,JPY", "column 4 has the unknown name `Currency`"),
+        ("ccy,account,member,balance\nJPY,1,1,5", "column 1 has the unknown name `ccy`"),
+        ("account,member,balance,\n1,1,5,JPY", "column 4 has the unknown name ``"),
+        ("account,member,Balance\n1,1,5", "column 3 has the unknown name `Balance`"),
+        ("account,member,balance,balance\n1,1,5,6", "two columns are named `balance`"),
+        (
+            "account,currency,member,balance, currency\n1,,1,5,JPY",
+            "two columns are named `currency`",
+        ),
+    ] {
+        let error = load(csv).err().expect(csv).to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
