@@ -90,7 +90,7 @@ fn main() -> ExitCode {
         if json {
             _ = output::show(true, &json!({ "error": format!("{error:#}") }), "");
         }
-        eprintln!("error: {}", kestrel_api::escape_controls(&format!("{error:#}")));
+        output::note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }

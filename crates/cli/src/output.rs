@@ -17,3 +17,9 @@ pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<Ex
     writeln!(io::stdout(), "{}", escape_controls(&output))?;
     Ok(ExitCode::SUCCESS)
 }
+
+/// Writes a line to standard error if it can. `eprintln!` would panic, and so replace the exit code
+/// that tells what became of a request.
+pub(crate) fn note(text: impl Display) {
+    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
+}

@@ -10,9 +10,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use kestrel_client::{Error, Freshness, Member, Position};
+use kestrel_client::{Decision, Error, Freshness, Member, Position};
 use kestrel_types::{
-    AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation,
+    AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation, Outcome,
 };
 use serde_json::json;
 
@@ -159,8 +159,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
             }
-            let keyed = give_first_key(&session, &connection, admitted, member, out).await;
-            return keyed.context("the member was admitted: make its key with `member keys add`");
+            return give_first_key(&session, &connection, admitted, member, out).await;
         }
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
@@ -168,14 +167,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return session.show(&json!(member), describe(&member));
         }
         MemberCommand::Keys(KeyCommand::Add { member, out }) => {
-            let key = match numbering.first_use(&session).await {
-                Ok(Some(Operation::Admin(first))) if let Admin::AddKey { key, .. } = *first => key,
-                Ok(_) => next_key(&session, member).await?,
-                Err(error) => return numbering.give_up(&session, error),
-            };
-            let identity = Identity { member, key };
-            let (added, file) = add_key(&session, &connection, &numbering, identity, out).await?;
-            return added.report(&session, file.as_slice());
+            return add_key(&session, &connection, &numbering, member, out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
             Admin::RevokeKey { member, key: key_id }
@@ -196,51 +188,121 @@ async fn give_first_key(
     member: MemberId,
     out: KeyFile,
 ) -> Result<ExitCode> {
-    if next_key(session, member).await? != FIRST_KEY {
-        return admitted.report(session, &[]);
+    match highest_key(session, member).await {
+        Ok(None) => {}
+        Ok(Some(_)) => return admitted.report(session, &[]),
+        Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
     let identity = Identity { member, key: FIRST_KEY };
-    let (added, file) = add_key(session, connection, &Numbering::FRESH, identity, out).await?;
-    let result = if added.is_settled() { admitted.result } else { added.result };
-    Submitted { result, ..admitted }.report(session, file.as_slice())
+    let key = StoredKey::read_or_make(out.path(connection, identity), identity);
+    let key = key.map_err(|error| admitted.unfinished(error))?;
+    let added = admitted.step(session, 1, key.addition()).await;
+    let file = key.keep_unless_turned_down(&added);
+    match added {
+        Ok(Decision { outcome: Outcome::Settled, .. }) => admitted.report(session, file.as_slice()),
+        failed => admitted.report_failed_step(session, failed, file.as_slice()),
+    }
 }
 
-async fn next_key(session: &Session, member: MemberId) -> Result<KeyId> {
-    let known = session.client.member(member, Freshness::Linearizable);
-    let known = session.wait("the member", known).await?;
-    let highest = known.keys.iter().chain(&known.revoked_keys).max();
-    let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
-    next.context("no key id is left")
-}
-
-/// The secret is on disk before its hash is sent, so no key can be in force and lost. Also returns
-/// the field that names its file, unless a new key was turned down.
 async fn add_key(
     session: &Session,
     connection: &Connection,
     numbering: &Numbering,
-    identity @ Identity { member, key: id }: Identity,
-    KeyFile { out }: KeyFile,
-) -> Result<(Submitted, Option<(&'static str, String)>)> {
-    let first = connection.layout().key(member);
-    let default = if id == FIRST_KEY { first } else { first.with_extension(format!("{id}.key")) };
-    let path = out.unwrap_or(default);
-
-    let is_new = !path.exists();
-    if is_new {
-        let key = MemberKey { identity, secret: rand::random() };
-        write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    let key = read_key(&path)?;
-    ensure!(key.identity.member == member, "{} holds another member's key", path.display());
-    let add = Admin::AddKey { member, key: key.identity.key, hash: key.hash() };
-    let submitted = numbering.submit(session, operation(add)).await?;
-    if is_new && !submitted.is_settled() && matches!(submitted.result, Ok(_) | Err(Error::Conflict))
+    member: MemberId,
+    out: KeyFile,
+) -> Result<ExitCode> {
+    // The number is looked up last, because the first run's request may settle between the two reads.
+    let reads = async {
+        let highest = match highest_key(session, member).await {
+            lasting @ Err(Error::NotFound(_) | Error::Forbidden(_)) => lasting,
+            highest => Ok(highest?),
+        };
+        let first = numbering.first_use(session).await?;
+        Ok((if first.is_some() { highest.unwrap_or_default() } else { highest? }, first))
+    };
+    let (highest, first) = match reads.await {
+        Ok(read) => read,
+        Err(error) => return numbering.give_up(session, error),
+    };
+    if let Some(first @ Operation::Admin(admin)) = &first
+        && let Admin::AddKey { member: owner, key, hash } = **admin
+        && owner == member
     {
-        fs::remove_file(&path)?;
-        return Ok((submitted, None));
+        // The file may have been handed over and deleted. A new secret would be a conflict.
+        let path = out.path(connection, Identity { member, key });
+        let is_that_key = read_key(&path).is_ok_and(|stored| stored.hash() == hash);
+        if is_that_key || !out.out.as_deref().is_some_and(Path::exists) {
+            let file = is_that_key.then(|| file_field(&path));
+            return numbering
+                .submit(session, first.clone())
+                .await?
+                .report(session, file.as_slice());
+        }
     }
-    Ok((submitted, Some(("key_file", path.display().to_string()))))
+    let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
+    let identity = Identity { member, key: next.context("no key id is left")? };
+    let key = StoredKey::read_or_make(out.path(connection, identity), identity)?;
+    let added = numbering.submit(session, key.addition()).await?;
+    let file = key.keep_unless_turned_down(&added.result);
+    added.report(session, file.as_slice())
+}
+
+async fn highest_key(session: &Session, member: MemberId) -> Result<Option<KeyId>, Error> {
+    let known = session.client.member(member, Freshness::Linearizable);
+    let known = session.wait("the member", known).await?;
+    Ok(known.keys.iter().chain(&known.revoked_keys).max().copied())
+}
+
+impl KeyFile {
+    fn path(&self, connection: &Connection, Identity { member, key }: Identity) -> PathBuf {
+        let first = connection.layout().key(member);
+        let usual =
+            if key == FIRST_KEY { first } else { first.with_extension(format!("{key}.key")) };
+        self.out.clone().unwrap_or(usual)
+    }
+}
+
+/// The secret is on disk before its hash is sent, so no key can be in force and lost.
+struct StoredKey {
+    key: MemberKey,
+    path: PathBuf,
+    is_new: bool,
+}
+
+impl StoredKey {
+    fn read_or_make(path: PathBuf, identity: Identity) -> Result<Self> {
+        let is_new = !path.exists();
+        if is_new {
+            let key = MemberKey { identity, secret: rand::random() };
+            write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let key = read_key(&path)?;
+        let is_the_members = key.identity.member == identity.member;
+        ensure!(is_the_members, "{} holds another member's key", path.display());
+        Ok(Self { key, path, is_new })
+    }
+
+    fn addition(&self) -> Operation {
+        let Identity { member, key } = self.key.identity;
+        operation(Admin::AddKey { member, key, hash: self.key.hash() })
+    }
+
+    /// Deletes a new key that will never be in force, or else returns the field that names its file.
+    fn keep_unless_turned_down(self, added: &Result<Decision, Error>) -> Option<Field> {
+        let is_refused = added.as_ref().is_ok_and(|it| it.outcome != Outcome::Settled);
+        if self.is_new && (is_refused || *added == Err(Error::Conflict)) {
+            // A file that stays is harmless, and the answer must still be reported.
+            _ = fs::remove_file(&self.path);
+            return None;
+        }
+        Some(file_field(&self.path))
+    }
+}
+
+type Field = (&'static str, String);
+
+fn file_field(path: &Path) -> Field {
+    ("key_file", path.display().to_string())
 }
 
 fn write_key(path: &Path, key: &MemberKey) -> Result<()> {

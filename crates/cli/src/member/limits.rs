@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_client::{Decision, Member};
 use kestrel_types::{
@@ -78,31 +78,32 @@ pub(super) async fn run(
 }
 
 /// Sends each command until it is refused with `done`, since one request frees only so many rows.
-/// Reports the last that settled, or else the refusal, or whatever went wrong.
+/// Reports the first that settled, or else the first refusal, or whatever went wrong.
 async fn sweep(
     session: &Session,
     numbering: &Numbering,
     commands: Vec<Admin>,
     done: Refusal,
 ) -> Result<ExitCode> {
-    ensure!(!commands.is_empty(), "that span holds no client to retire");
-    let mut reported: Option<Submitted> = None;
-    for command in commands {
-        loop {
-            let numbering = if reported.is_none() { numbering } else { &Numbering::FRESH };
-            let operation = Operation::Admin(Box::new(command.clone()));
-            let submitted = numbering.submit(session, operation).await?;
-            match submitted.result {
-                Ok(Decision { outcome: Outcome::Settled, .. }) => reported = Some(submitted),
-                Ok(Decision { outcome: Outcome::Refused(why), .. }) if why == done => {
-                    reported.get_or_insert(submitted);
-                    break;
-                }
-                _ => return submitted.report(session, &[]),
+    let mut operations = commands.into_iter().map(|admin| Operation::Admin(admin.into()));
+    let mut operation = operations.next().context("that span holds no client to retire")?;
+    let first = numbering.submit(session, operation.clone()).await?;
+    let (mut result, mut settled) = (first.result.clone(), None);
+    for step in 1.. {
+        match result {
+            Ok(decision @ Decision { outcome: Outcome::Settled, .. }) => {
+                settled.get_or_insert(decision);
             }
+            Ok(Decision { outcome: Outcome::Refused(why), .. }) if why == done => {
+                let Some(next) = operations.next() else { break };
+                operation = next;
+            }
+            _ if step == 1 => break,
+            failed => return first.report_failed_step(session, failed, &[]),
         }
+        result = first.step(session, step, operation.clone()).await;
     }
-    reported.expect("a command was sent").report(session, &[])
+    Submitted { result: settled.map_or(first.result, Ok), ..first }.report(session, &[])
 }
 
 /// The spans that hold every number from `first` to `last` but those to `keep`.

@@ -2,7 +2,8 @@
 //!
 //! Those that change the ledger exit with 0 if the request settled, 3 if it was refused, 4 if its
 //! number belongs to another request or to a retired client, and 5 if its outcome is not yet known. Any command exits
-//! with 1 if it could not do its work.
+//! with 1 if it could not do its work. Once a request is sent, neither a signal to stop nor output that cannot be
+//! written changes that.
 
 mod administer;
 mod fact;

@@ -2,15 +2,24 @@
 //!
 //! Two commands that took the same number for equal transfers would both be told "settled" of one
 //! payment. So each command has a client number of its own while it runs, under a [`Lease`].
+//!
+//! A command that takes several requests still has one number, that of the first. The numbers of its
+//! later *steps* follow from that. So a repeat gets the first answer to every step that was taken, and
+//! takes only those that were not.
 
 use std::{env, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use kestrel_client::{Decision, Error, Freshness, Lease};
 use kestrel_types::{Operation, Outcome, Place, Seq};
 use serde_json::{Value, json};
 
 use super::session::Session;
+use crate::output::note;
+
+/// The client numbers of later steps lie from here to twice this. That is above the automatic ones
+/// of any past day, which the operator may have retired, and exact in any JSON reader.
+const STEP_CLIENTS: u64 = 1 << 52;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]
@@ -32,8 +41,6 @@ pub(super) struct Submitted {
 }
 
 impl Numbering {
-    pub(super) const FRESH: Self = Self { client: None, seq: None };
-
     fn given(&self) -> Option<(u64, Seq)> {
         self.client.zip(self.seq)
     }
@@ -62,25 +69,36 @@ impl Numbering {
         session: &Session,
         operation: Operation,
     ) -> Result<Submitted> {
-        let send = async |client, seq| {
-            let answer = session.client.submit(client, seq, operation.clone());
-            let what = format!("the answer to --client {client} --seq {seq}");
-            Submitted { client, seq, result: session.wait(what, answer).await }
+        let begin = async |client, seq| {
+            session.catch_signals().context("nothing was sent")?;
+            let result = send(session, client, seq, operation.clone()).await;
+            anyhow::Ok(Submitted { client, seq, result })
         };
         if let Some((client, seq)) = self.given() {
-            return Ok(send(client, seq).await);
+            return begin(client, seq).await;
         }
         let lease = take_lease(session).context("no client number: give --client and --seq")?;
         let sender = session.wait("a fresh number", session.client.leased_sender(lease)).await;
         let mut sender = sender.context("nothing was sent")?;
         let fresh = sender.number(operation.clone());
-        let submitted = send(fresh.client_number(), fresh.seq()).await;
+        let submitted = begin(fresh.client_number(), fresh.seq()).await?;
         if submitted.result.is_err() {
             // The user takes the client number over, to repeat the request or to look into it.
             sender.abandon();
         }
         Ok(submitted)
     }
+}
+
+async fn send(
+    session: &Session,
+    client: u64,
+    seq: Seq,
+    operation: Operation,
+) -> Result<Decision, Error> {
+    // The block puts off the queueing, so a command that has been told to stop sends nothing more.
+    let answer = async { session.client.submit(client, seq, operation).await };
+    session.wait(format!("the answer to --client {client} --seq {seq}"), answer).await
 }
 
 fn take_lease(session: &Session) -> Result<Lease> {
@@ -113,6 +131,45 @@ impl Submitted {
         matches!(self.result, Ok(Decision { outcome: Outcome::Settled, .. }))
     }
 
+    /// Sends a later step of the command that this request began. Steps count from 1.
+    pub(super) async fn step(
+        &self,
+        session: &Session,
+        step: u64,
+        operation: Operation,
+    ) -> Result<Decision, Error> {
+        let hash = blake3::hash(format!("steps of {} {}", self.client, self.seq).as_bytes());
+        let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        send(session, STEP_CLIENTS + bits % STEP_CLIENTS, Seq(step), operation).await
+    }
+
+    /// Ends the command that this request began, after a later step has gone wrong.
+    pub(super) fn report_failed_step(
+        self,
+        session: &Session,
+        step: Result<Decision, Error>,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
+        match step {
+            // These are final, and would be false if they were said of this request's number.
+            Ok(decision) => Err(self.unfinished(anyhow!(describe(decision).1))),
+            Err(error @ (Error::Conflict | Error::Retired | Error::Invalid(_))) => {
+                Err(self.unfinished(error.into()))
+            }
+            unknown => Self { result: unknown, ..self }.report(session, more),
+        }
+    }
+
+    /// The error of a command that cannot go on after this request, its first, was decided.
+    pub(super) fn unfinished(&self, error: anyhow::Error) -> anyhow::Error {
+        let Self { client, seq, .. } = self;
+        let ended = if self.is_settled() { "settled" } else { "was refused" };
+        error.context(format!(
+            "the command's first request {ended} under --client {client} --seq {seq}, but a later \
+             step failed"
+        ))
+    }
+
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
         let Self { client, seq, .. } = self;
@@ -141,7 +198,10 @@ impl Submitted {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));
         }
-        session.show(&json, text)?;
+        // The exit code speaks of the request, whatever becomes of the output.
+        if let Err(error) = session.show(&json, &text) {
+            note(format_args!("cannot write the result ({error}): {text}"));
+        }
         Ok(ExitCode::from(code))
     }
 }

@@ -13,6 +13,7 @@ use super::{
     number::Numbering,
     session::{Connection, Session},
 };
+use crate::output::note;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -45,9 +46,9 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let submitted = args.numbering.submit(&session, Operation::Admin(activate.into())).await?;
     let unsupported = Outcome::Refused(Refusal::RulesUnsupported);
     if submitted.result.as_ref().is_ok_and(|decision| decision.outcome == unsupported)
-        && let Ok(support) = session.client.support().await
+        && let Ok(support) = session.wait("the replicas' rules", session.client.support()).await
     {
-        eprintln!("{}", describe(&support));
+        note(describe(&support));
     }
     submitted.report(&session, &[])
 }

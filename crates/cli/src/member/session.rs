@@ -1,22 +1,28 @@
 //! Which cluster a command speaks to, with whose key, and how it reports.
 
 use std::{
+    cell::OnceCell,
     fmt::Display,
     fs,
+    future::pending,
+    io,
     path::{Path, PathBuf},
     pin::pin,
     process::ExitCode,
-    time::Duration,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use kestrel_client::{Client, Options, Profile};
+use futures_util::future::{BoxFuture, FutureExt, Shared};
+use kestrel_client::{Client, Delay, Error, Obstacle, Options, Profile};
 use kestrel_types::{MemberId, MemberKey};
 use serde_json::Value;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     layout::{DEV_DIR, Layout},
-    output::show,
+    output::{note, show},
 };
 
 /// A wait longer than this is explained while it lasts.
@@ -88,7 +94,7 @@ impl Connection {
                 Client::with_certificate(&profile, key, &pem, options)?
             }
         };
-        Ok(Session { client, json })
+        Ok(Session { client, json, stop: OnceCell::new() })
     }
 }
 
@@ -101,18 +107,62 @@ pub(super) fn read_key(path: &Path) -> Result<MemberKey> {
 pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
+    /// Ends when the user has asked the command to stop. Unset while a signal may just kill it.
+    stop: OnceCell<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl Session {
+    /// From now on a signal to stop ends every [`wait`](Self::wait) as unknown, so that the command
+    /// can still say what it has sent. A hangup is ignored.
+    pub(super) fn catch_signals(&self) -> io::Result<()> {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut quit = signal(SignalKind::quit())?;
+        // Tokio never uninstalls a handler.
+        drop(signal(SignalKind::hangup())?);
+        let stop = async move {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                _ = quit.recv() => {}
+            }
+        };
+        self.stop.get_or_init(|| stop.boxed().shared());
+        Ok(())
+    }
+
     /// Waits for `call`, and says on standard error why, if that takes long.
-    pub(crate) async fn wait<T>(&self, what: impl Display, call: impl Future<Output = T>) -> T {
+    pub(crate) async fn wait<T, E: From<Error>>(
+        &self,
+        what: impl Display,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let begun = Instant::now();
+        let stopped = async {
+            match self.stop.get() {
+                Some(stop) => stop.clone().await,
+                None => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = stopped => {}
+            result = self.explain(what, call) => return result,
+        }
+        let obstacle =
+            self.client.stats().replica.map_or(Obstacle::NoReplica, Obstacle::Unanswered);
+        let delay = Delay { waited: begun.elapsed(), obstacle, troubles: self.client.troubles() };
+        Err(Error::Unknown(Arc::new(delay)).into())
+    }
+
+    async fn explain<T>(&self, what: impl Display, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
         if let Ok(result) = tokio::time::timeout(EXPLAIN_AFTER, &mut call).await {
             return result;
         }
         match self.client.stats().replica {
-            Some(replica) => eprintln!("waiting for {what} from replica {replica}"),
-            None => eprintln!("waiting for {what}: {}", self.client.troubles()),
+            Some(replica) => note(format_args!("waiting for {what} from replica {replica}")),
+            None => note(format_args!("waiting for {what}: {}", self.client.troubles())),
         }
         call.await
     }

@@ -9,15 +9,19 @@ use serde_json::Value;
 
 use crate::{BANK, FUNDS, PAYER, launch, spec};
 
-pub(crate) fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
+pub(crate) fn command(cluster: &Cluster, words: &str) -> Command {
     let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
-    let output = Command::new(env!("CARGO_BIN_EXE_kestrel"))
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command
         .args(words.split(' ').chain(["--json"]).chain(patience))
         .env("KESTREL_PROFILE", cluster.dir().join("cluster.toml"))
         .env("XDG_STATE_HOME", cluster.dir())
-        .env_remove("KESTREL_KEY_FILE")
-        .output()
-        .unwrap();
+        .env_remove("KESTREL_KEY_FILE");
+    command
+}
+
+pub(crate) fn kestrel(cluster: &Cluster, words: &str) -> (i32, Value) {
+    let output = command(cluster, words).output().unwrap();
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
 }
 

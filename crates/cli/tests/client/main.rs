@@ -2,9 +2,11 @@
 
 mod answers;
 mod commands;
+mod endings;
 mod failover;
 mod missing_history;
 mod numbering;
+mod repeats;
 mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};

@@ -1,0 +1,89 @@
+//! A command that is repeated under its number gets its first answer, and moves nothing.
+
+use std::fs;
+
+use futures_util::future::join_all;
+use kestrel_lab::cluster::Cluster;
+use kestrel_types::*;
+use serde_json::{Value, json};
+
+use crate::{BANK, PAYER, commands::kestrel, launch};
+
+/// More than one request releases.
+const HOLDS: u64 = 600;
+
+async fn reserve_many(cluster: &Cluster) {
+    let bank = cluster.client(BANK).unwrap();
+    let holds = (1..=HOLDS).map(|id| {
+        let transfer = Transfer::new(PAYER, AccountId(20), Amount(1));
+        let hold = Hold { id: HoldId(id), transfer, lifetime_ms: HOLD_LIFETIME_MS_MAX };
+        bank.submit(1, Seq(id), Operation::Hold(hold.into()))
+    });
+    assert!(join_all(holds).await.into_iter().all(|it| it.unwrap().outcome == Outcome::Settled));
+}
+
+fn repeat(cluster: &Cluster, words: &str, first: &Value) -> (i32, Value) {
+    kestrel(cluster, &format!("{words} --client {} --seq {}", first["client"], first["seq"]))
+}
+
+#[tokio::test]
+async fn a_repeated_release_spares_the_holds_that_were_made_since() {
+    let cluster = launch(1).await;
+    reserve_many(&cluster).await;
+    let release = "member release-holds 1";
+    let first = kestrel(&cluster, release);
+    assert_eq!(first.0, 0);
+    assert_eq!(kestrel(&cluster, "hold reserve 1 --from 10 --to 20 --amount 5").0, 0);
+
+    let again = repeat(&cluster, release, &first.1);
+    assert_eq!(kestrel(&cluster, "member show 1").1["holds"], 1);
+    assert_eq!(again, first);
+}
+
+#[tokio::test]
+async fn a_repeat_finishes_a_release_that_was_cut_short_and_reports_under_its_own_number() {
+    let cluster = launch(1).await;
+    reserve_many(&cluster).await;
+    let release = Admin::ReleaseHolds { member: BANK, lasting_until: Timestamp(0) };
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let begun = operator.submit(7, Seq(1), Operation::Admin(release.into())).await.unwrap();
+
+    let (exit, json) = kestrel(&cluster, "member release-holds 1 --client 7 --seq 1");
+    assert_eq!((exit, &json["client"], &json["seq"]), (0, &json!(7), &json!(1)));
+    assert_eq!(json["height"], begun.place.height.0);
+    assert_eq!(kestrel(&cluster, "member show 1").1["holds"], 0);
+}
+
+#[tokio::test]
+async fn a_retirement_of_several_spans_prints_the_number_that_repeats_it() {
+    let cluster = launch(1).await;
+    for words in [
+        "member retire-clients 1 --first 0 --last 9 --keep 5",
+        "member retire-clients 1 --first 0 --last 99 --keep 5,50",
+    ] {
+        let first = kestrel(&cluster, words);
+        assert_eq!(first.0, 0);
+        assert_eq!(repeat(&cluster, words, &first.1), first);
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_addition_of_a_key_makes_no_second_secret() {
+    let cluster = launch(1).await;
+    let add = "member keys add 1";
+    let first = kestrel(&cluster, add);
+    assert_eq!(repeat(&cluster, add, &first.1), first);
+
+    // The operator hands the key to its member, and deletes it.
+    let file = first.1["key_file"].as_str().unwrap();
+    fs::remove_file(file).unwrap();
+    let (exit, again) = repeat(&cluster, add, &first.1);
+    assert_eq!((exit, &again["height"]), (0, &first.1["height"]), "{again}");
+    assert!(again["key_file"].is_null() && !fs::exists(file).unwrap());
+    assert_eq!(repeat(&cluster, "member keys add 2", &first.1).1["outcome"], "conflict");
+
+    let forbidden = "member keys add 1 --as 1";
+    let refused = kestrel(&cluster, forbidden);
+    assert_eq!(refused.0, 3);
+    assert_eq!(repeat(&cluster, forbidden, &refused.1), refused);
+}
