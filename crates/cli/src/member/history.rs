@@ -136,22 +136,30 @@ pub(crate) struct FeedArgs {
     connection: Connection,
 }
 
-/// Without `--follow`, shows one page.
+/// A page of `kestrel feed` that has this many entries may end before the present.
+const FEED_PAGE_ENTRIES: usize = 1024;
+
+/// Without `--follow`, shows one page. That reaches the present, or else says that more follow.
 pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
     let now = session.wait("the feed", session.client.feed_from_now()).await?.cursor();
     let start = if args.follow { now } else { Place::default() };
     let mut feed = session.client.feed(args.cursor.unwrap_or(start));
     loop {
-        let entries = session.wait("the feed", feed.next()).await?;
-        if entries.is_empty() && (args.follow || feed.cursor() < now) {
+        let mut entries = session.wait("the feed", feed.next()).await?;
+        // A replica's feed is a little behind its answers, so its page may end before the present.
+        while !args.follow && feed.cursor() < now && entries.len() < FEED_PAGE_ENTRIES {
+            entries.extend(session.wait("the feed", feed.next()).await?);
+        }
+        if entries.is_empty() && args.follow {
             continue;
         }
         let (entries, mut lines): (Vec<_>, Vec<_>) = entries.iter().map(describe_entry).unzip();
-        let cursor = place_text(feed.cursor());
-        lines.push(format!("  resume with --cursor {cursor}"));
-        let code =
-            session.show(&json!({ "entries": entries, "next": cursor }), lines.join("\n"))?;
+        let (cursor, more) = (place_text(feed.cursor()), feed.cursor() < now);
+        let notice = if more { "more may follow: " } else { "" };
+        lines.push(format!("  {notice}resume with --cursor {cursor}"));
+        let page = json!({ "entries": entries, "next": cursor, "more": more });
+        let code = session.show(&page, lines.join("\n"))?;
         if !args.follow {
             return Ok(code);
         }

@@ -6,6 +6,7 @@ mod endings;
 mod failover;
 mod missing_history;
 mod numbering;
+mod reading;
 mod repeats;
 mod verify;
 

@@ -1,0 +1,32 @@
+//! A read is right and complete, or it says that it is not.
+
+use futures_util::future::join_all;
+use kestrel_types::*;
+
+use crate::{BANK, commands::kestrel, launch, pay};
+
+#[tokio::test]
+async fn the_feed_command_shows_a_transfer_that_was_just_acknowledged() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    for seq in 1..=20 {
+        assert_eq!(bank.submit(7, Seq(seq), pay(1)).await.unwrap().outcome, Outcome::Settled);
+        let (_, page) = kestrel(&cluster, "feed");
+        assert_eq!(page["entries"].as_array().unwrap().len() as u64, seq);
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_the_feed_command_says_whether_more_follow() {
+    const PAYMENTS: u64 = 3000;
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    join_all((1..=PAYMENTS).map(|seq| bank.submit(7, Seq(seq), pay(1)))).await;
+    let (mut words, mut sizes) = (Some("feed".to_owned()), Vec::new());
+    while let Some((_, page)) = words.map(|words| kestrel(&cluster, &words)) {
+        sizes.push(page["entries"].as_array().unwrap().len() as u64);
+        let next = page["next"].as_str().unwrap();
+        words = (page["more"] == true).then(|| format!("feed --cursor {next}"));
+    }
+    assert!(sizes.len() > 1 && sizes.iter().sum::<u64>() == PAYMENTS, "{sizes:?}");
+}
