@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kestrel_api::pb;
-use kestrel_client::{Freshness, Recorded};
+use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Height, MemberId, Operation, Request, Seq, Transfer,
 };
@@ -15,6 +15,7 @@ use super::{
     proof::write_proof,
     session::{Connection, FIRST_MEMBER},
 };
+use crate::output::show;
 
 #[derive(clap::Args)]
 pub(crate) struct BalanceArgs {
@@ -109,15 +110,45 @@ pub(crate) struct RequestArgs {
     connection: Connection,
 }
 
+/// Each member has numbers of its own. A command that names no key sends as the first member or as
+/// the operator, so the number that it printed is looked for among those of both.
 pub(super) async fn request(args: RequestArgs, json: bool) -> Result<ExitCode> {
-    let session = args.connection.open(FIRST_MEMBER, json)?;
-    let status = session.client.status(args.client, args.seq, Freshness::Linearizable);
-    let Some(Recorded { operation, decision }) = session.wait("the request", status).await? else {
-        let text = "unused so far. An attempt that is still on its way may yet settle.";
-        return session.show(&json!({ "outcome": "unused" }), text);
+    let look_up = async |default| {
+        let session = args.connection.open(default, json)?;
+        let member = session.client.identity().member;
+        let status = session.client.status(args.client, args.seq, Freshness::Linearizable);
+        let recorded = session.wait("the request", status).await;
+        anyhow::Ok((member, recorded.with_context(|| format!("as {}", name(member)))?))
     };
-    let (mut json, outcome) = number::describe(decision);
+    let has_key = |member| args.connection.layout().key(member).exists();
+    let may_be_the_operators = !args.connection.names_a_key() && has_key(MemberId::OPERATOR);
+    let (member, recorded) = match look_up(FIRST_MEMBER).await {
+        found if !may_be_the_operators || matches!(found, Ok((_, Some(_)))) => found?,
+        found => match look_up(MemberId::OPERATOR).await {
+            operators if !has_key(FIRST_MEMBER) => operators?,
+            Ok(used @ (_, Some(_))) => used,
+            // Otherwise the operator may have used it, and "unused" would mislead.
+            Err(error) if error.downcast_ref() != Some(&Error::Retired) => found.and(Err(error))?,
+            _ => found?,
+        },
+    };
+
+    let sender = name(member);
+    let Some(Recorded { operation, decision }) = recorded else {
+        let text = format!(
+            "unused so far by {sender}. An attempt that is still on its way may yet settle."
+        );
+        return show(json, &json!({ "outcome": "unused", "member": member }), text);
+    };
+    let (mut fields, outcome) = number::describe(decision);
     let (request, text) = describe_request(&Request { seq: args.seq, operation });
-    json["request"] = request;
-    session.show(&json, format_args!("{outcome}\n  {text}"))
+    (fields["request"], fields["member"]) = (request, json!(member));
+    show(json, &fields, format_args!("{outcome}\n  {text}\n  sent by {sender}"))
+}
+
+fn name(member: MemberId) -> String {
+    match member {
+        MemberId::OPERATOR => "the operator".into(),
+        _ => format!("member {member}"),
+    }
 }

@@ -75,6 +75,11 @@ impl Connection {
         Layout(self.cluster.path().parent().map(Path::to_owned).unwrap_or_default())
     }
 
+    /// Whether the command was told whose key to use.
+    pub(super) fn names_a_key(&self) -> bool {
+        self.acting_as.is_some() || self.key.is_some()
+    }
+
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
         let profile = self.cluster.load()?;

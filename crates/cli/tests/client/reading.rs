@@ -30,3 +30,20 @@ async fn a_page_of_the_feed_command_says_whether_more_follow() {
     }
     assert!(sizes.len() > 1 && sizes.iter().sum::<u64>() == PAYMENTS, "{sizes:?}");
 }
+
+#[tokio::test]
+async fn a_number_is_found_with_the_key_that_its_command_took_by_default() {
+    let cluster = launch(1).await;
+    let ask = |(_, sent): &(i32, serde_json::Value), more: &str| {
+        let words = format!("request --client {} --seq {}{more}", sent["client"], sent["seq"]);
+        let (_, json) = kestrel(&cluster, &words);
+        format!("{} {}", json["outcome"].as_str().unwrap(), json["member"])
+    };
+    let issued = kestrel(&cluster, "account issue 10 --amount 5");
+    let paid = kestrel(&cluster, "transfer --from 10 --to 20 --amount 5");
+    assert_eq!([ask(&issued, ""), ask(&paid, "")], ["settled 0", "settled 1"]);
+    assert_eq!([ask(&issued, " --as 1"), ask(&paid, " --as 0")], ["unused 1", "unused 0"]);
+
+    std::fs::remove_file(cluster.dir().join("keys/member-1.key")).unwrap();
+    assert_eq!(ask(&issued, ""), "settled 0");
+}
