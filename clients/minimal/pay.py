@@ -20,12 +20,17 @@ from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2
 profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
 metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
 waiting = deque()  # The requests that have no answer and are on no stream.
+reading = [1]  # The number of the line that is being read. Empty once all have been.
 
 
 def read_input():
-    for seq, payer, payee, amount in (map(int, line.split()) for line in sys.stdin):
-        transfer = {"from": payer, "to": payee, "amount": amount}
-        waiting.append(operation_pb2.Request(seq=seq, transfer=transfer))
+    for line in sys.stdin:
+        if line.strip():
+            seq, payer, payee, amount = map(int, line.split())
+            transfer = {"from": payer, "to": payee, "amount": amount}
+            waiting.append(operation_pb2.Request(seq=seq, transfer=transfer))
+        reading[0] += 1
+    reading.clear()
 
 
 def read_stream(stream, responses):
@@ -89,6 +94,6 @@ for id, replica in itertools.cycle(enumerate(profile["replica"])):  # Rule 4
     with grpc.secure_channel(replica["address"], tls, options.items()) as channel:
         failures = 0 if use(channel, 2 * backoff) else failures + 1
     if not (reader.is_alive() or waiting):
-        break
+        sys.exit(f"cannot read line {reading[0]}: nothing from it on was sent" if reading else 0)
     print(f"leaving replica {id}", file=sys.stderr, flush=True)
     time.sleep(0.05 * backoff)

@@ -110,3 +110,17 @@ def test_it_gives_up_on_a_bad_key(cluster: Dev) -> None:
     with minimal(cluster, "nonsense") as process:
         output, log = process.communicate(lines(range(1)))
     assert (process.returncode, output) == (1, ""), log
+
+
+def test_it_passes_over_a_blank_line(cluster: Dev) -> None:
+    with minimal(cluster, cluster.key(1)) as process:
+        output, log = process.communicate(lines(range(1)) + "\n \r\n" + lines(range(1, 3)))
+    assert (process.returncode, output.count("VERDICT_SETTLED")) == (0, 3), log
+
+
+@pytest.mark.parametrize("bad", ["1 101 201", "1 101 201 1.50", "1 101 201 -1"])
+def test_it_answers_all_before_a_bad_line_and_then_fails(cluster: Dev, bad: str) -> None:
+    with minimal(cluster, cluster.key(1)) as process:
+        output, log = process.communicate(f"{lines(range(1))}{bad}\n{lines(range(2, 4))}")
+    assert (process.returncode, output.count("VERDICT_SETTLED")) == (1, 1), log
+    assert "line 2" in log.splitlines()[-1]
