@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
 pub(crate) use crate::link::ledger;
-use crate::{Client, Error, Obstacle, driver::Routes, link, protocol::KEPT};
+use crate::{Client, Error, Obstacle, driver::Routes, link, protocol::KEPT, session::ReadStart};
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
@@ -21,8 +21,9 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Freshness {
     /// It includes everything that this client has been told: its own acknowledged transfers and
-    /// its earlier reads. The nearest replica answers alone, except for a client that has been
-    /// told nothing yet, whose read is linearizable.
+    /// its earlier reads. The nearest replica answers alone. But the first such read is linearizable,
+    /// so that it includes what earlier runs were told, and so is the first after an error that
+    /// tells of the ledger, such as a conflict.
     #[default]
     Session,
     /// It includes everything acknowledged to anyone before the read began. It takes as long as a
@@ -51,13 +52,21 @@ impl From<Invalid> for Error {
 }
 
 impl Client {
-    /// The token that a read with this freshness carries.
-    pub(crate) fn token_for(&self, freshness: Freshness) -> Option<u64> {
-        match freshness {
-            Freshness::Session => Some(self.token().0).filter(|&token| token > 0),
+    /// Finds the token that a read with this freshness carries.
+    pub(crate) fn begin_read(&self, freshness: Freshness) -> ReadStart {
+        let coverage = &self.0.shared.coverage;
+        coverage.begin(match freshness {
+            Freshness::Session => coverage.is_complete().then(|| self.token().0),
             Freshness::Linearizable => None,
             Freshness::AtLeast(height) => Some(height.0),
-        }
+        })
+    }
+
+    /// Notes that a read has found the state at `height`.
+    pub(crate) fn finish_read(&self, read: ReadStart, height: u64) -> Height {
+        let height = self.observe(height);
+        self.0.shared.coverage.finish(read);
+        height
     }
 
     /// Notes that the application is about to see the state at `height`.
@@ -94,6 +103,7 @@ impl Client {
                 obstacle = Obstacle::TurnedAway(id, link::describe(&status));
                 let Some(problem) = Problem::from_status(&status) else { continue };
                 if let Some(error) = Error::lasting(&problem) {
+                    shared.coverage.miss();
                     return Err(error);
                 }
                 if problem.code == ProblemCode::Overloaded {

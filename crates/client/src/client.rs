@@ -89,15 +89,9 @@ impl Client {
     /// shares this one's read token.
     pub fn pinned(&self, replica: ReplicaId) -> Self {
         let Inner { shared, bearer, keys, identity, endpoints, .. } = &*self.0;
-        let shared = Shared::new(shared.options, shared.token.clone());
-        Self::start(
-            shared,
-            bearer.clone(),
-            keys.clone(),
-            *identity,
-            endpoints.clone(),
-            Some(replica),
-        )
+        let mut own = Shared::new(shared.options, shared.token.clone());
+        own.coverage = shared.coverage.clone();
+        Self::start(own, bearer.clone(), keys.clone(), *identity, endpoints.clone(), Some(replica))
     }
 
     fn start(

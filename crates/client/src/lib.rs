@@ -44,6 +44,7 @@ mod proof;
 pub mod protocol;
 mod read;
 mod sender;
+mod session;
 mod statement;
 mod submit;
 mod tls;

@@ -102,14 +102,15 @@ impl Client {
 
     /// A page of all balances. The first page's cursor is zero.
     pub async fn balances(&self, cursor: u64, freshness: Freshness) -> Result<BalancePage, Error> {
-        let request = pb::ListBalancesRequest { cursor, token: self.token_for(freshness) };
+        let read = self.begin_read(freshness);
+        let request = pb::ListBalancesRequest { cursor, token: read.token };
         let page =
             self.call(request, |to, it| async { operator(to).list_balances(it).await }).await?;
         let accounts = page.accounts.into_iter().map(AccountId);
         Ok(BalancePage {
             balances: accounts.zip(page.balances.into_iter().map(Balance)).collect(),
             next: page.next,
-            height: self.observe(page.height),
+            height: self.finish_read(read, page.height),
         })
     }
 }

@@ -100,16 +100,18 @@ impl Client {
         id: AccountId,
         freshness: Freshness,
     ) -> Result<Read<Account>, Error> {
-        let request = pb::GetAccountRequest { account: id.0, token: self.token_for(freshness) };
+        let read = self.begin_read(freshness);
+        let request = pb::GetAccountRequest { account: id.0, token: read.token };
         let response =
             self.call(request, |to, it| async { ledger(to).get_account(it).await }).await?;
         let value = response.account.ok_or(Invalid("the account is missing"))?.try_into()?;
-        Ok(Read { value, height: self.observe(response.height) })
+        Ok(Read { value, height: self.finish_read(read, response.height) })
     }
 
     /// A member with its keys, caps and limits. Only the operator may name another than itself.
     pub async fn member(&self, id: MemberId, freshness: Freshness) -> Result<Read<Member>, Error> {
-        let request = pb::GetMemberRequest { member: Some(id.0), token: self.token_for(freshness) };
+        let read = self.begin_read(freshness);
+        let request = pb::GetMemberRequest { member: Some(id.0), token: read.token };
         let response =
             self.call(request, |to, it| async { ledger(to).get_member(it).await }).await?;
         let member = response.member.ok_or(Invalid("the member is missing"))?;
@@ -131,13 +133,13 @@ impl Client {
             ranges: member.ranges,
             holds: member.holds,
         };
-        Ok(Read { value, height: self.observe(response.height) })
+        Ok(Read { value, height: self.finish_read(read, response.height) })
     }
 
     /// One of the member's open holds.
     pub async fn hold(&self, id: HoldId, freshness: Freshness) -> Result<Read<OpenHold>, Error> {
-        let request =
-            pb::GetHoldRequest { id: id.0, member: None, token: self.token_for(freshness) };
+        let read = self.begin_read(freshness);
+        let request = pb::GetHoldRequest { id: id.0, member: None, token: read.token };
         let hold = self.call(request, |to, it| async { ledger(to).get_hold(it).await }).await?;
         let value = OpenHold {
             id: HoldId(hold.id),
@@ -146,7 +148,7 @@ impl Client {
             amount: Amount(hold.amount),
             expires: Timestamp(hold.expires_us),
         };
-        Ok(Read { value, height: self.observe(hold.height) })
+        Ok(Read { value, height: self.finish_read(read, hold.height) })
     }
 
     /// What became of number `seq` of the member's client `number`.
@@ -159,11 +161,12 @@ impl Client {
         seq: Seq,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let token = self.token_for(freshness);
+        let read = self.begin_read(freshness);
+        let token = read.token;
         let request = pb::GetRequestRequest { client: number, seq: seq.0, member: None, token };
         let response =
             self.call(request, |to, it| async { ledger(to).get_request(it).await }).await?;
-        self.observe(response.height);
+        self.finish_read(read, response.height);
         let Some((request, answer)) = response.request.zip(response.answer) else {
             return Ok(None);
         };
@@ -179,10 +182,11 @@ impl Client {
     /// That number may be taken all the same, by a request that is in flight or was lost in a
     /// restore. Use this to check your own record of numbers, never in place of one.
     pub async fn next_seq(&self, number: u64) -> Result<Seq, Error> {
-        let request = pb::GetClientRequest { client: number, member: None, token: None };
+        let read = self.begin_read(Freshness::Linearizable);
+        let request = pb::GetClientRequest { client: number, member: None, token: read.token };
         let response =
             self.call(request, |to, it| async { ledger(to).get_client(it).await }).await?;
-        self.observe(response.height);
+        self.finish_read(read, response.height);
         Ok(Seq(response.next_seq))
     }
 

@@ -83,6 +83,7 @@ impl Client {
         period: Period,
         freshness: Freshness,
     ) -> Result<Read<Statement>, Error> {
+        let read = self.begin_read(freshness);
         let request = pb::GetStatementRequest {
             account: account.0,
             from_height: period.from_height.map(|height| height.0),
@@ -91,7 +92,7 @@ impl Client {
             to_time_us: period.to_time.map(|time| time.0),
             cursor: period.cursor.map(Into::into),
             limit: period.limit.unwrap_or_default(),
-            token: self.token_for(freshness),
+            token: read.token,
         };
         let page =
             self.call(request, |to, it| async { ledger(to).get_statement(it).await }).await?;
@@ -111,6 +112,11 @@ impl Client {
             closing_balance: Balance(page.closing_balance),
             next: page.next.map(Place::from),
         };
-        Ok(Read { value, height: self.observe(page.height) })
+        // A replica may take a cursor for a token, so only a first page is known to be linearizable.
+        let height = match period.cursor {
+            None => self.finish_read(read, page.height),
+            Some(_) => self.observe(page.height),
+        };
+        Ok(Read { value, height })
     }
 }

@@ -32,7 +32,9 @@ Freshness = Literal["session", "linearizable"] | int
 """How recent the state behind a read must be. Whichever is chosen, it is final.
 
 `"session"` includes everything that this client has been told, and its gateway answers
-alone. `"linearizable"` includes everything acknowledged to anyone, and takes as long as a
+alone. But the first such read is linearizable, so that it includes what earlier runs were
+told, and so is the first after an error that tells of the ledger, such as a conflict.
+`"linearizable"` includes everything acknowledged to anyone, and takes as long as a
 transfer. A number is a height to reach at least, such as another client's `token`.
 """
 
@@ -72,6 +74,10 @@ class Client:
         self._driver = Driver(profile, parts[0], certificate)
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
+        # How many things the application was told that have no height, and how many of them the
+        # token covers. Only a linearizable read that began later covers one. All that earlier runs
+        # were told counts as the first.
+        self._told, self._covered = 1, 0
 
     def __enter__(self) -> Self:
         return self
@@ -113,10 +119,10 @@ class Client:
 
     def _result(self, seq: int, answer: End) -> Decision | errors.KestrelError:
         if isinstance(answer, errors.KestrelError):
-            return answer
+            return self._note_error(answer)
         if answer.verdict in FINAL_ERRORS:
             error, what = FINAL_ERRORS[answer.verdict]
-            return error(f"number {seq} {what}")
+            return self._note_error(error(f"number {seq} {what}"))
         place = Place(self._observe(answer.height), answer.index)
         return model.decision(place, answer.verdict, answer.refusal)
 
@@ -175,13 +181,13 @@ class Client:
 
     def balance_proof(self, account: int, freshness: Freshness = "session") -> BalanceProof:
         """A proof of a balance, checked against the profile's keys."""
-        token = self._token_for(freshness)
+        token, told = self._token_for(freshness), self._told
         request = ledger_pb2.GetBalanceProofRequest(account=account, token=token)
         wire = self._read("Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
         proof = BalanceProof(wire, self._profile)
         if proof.account.id != account or proof.account.height < (token or 0):
             raise errors.InvalidProof("the proof is of another account or an earlier height")
-        self._observe(proof.account.height)
+        self._observe(proof.account.height, covers=told if token is None else 0)
         return proof
 
     def statement(
@@ -246,17 +252,34 @@ class Client:
                 return
 
     def _read(self, method: str, request: Message, reply: type[M]) -> M:
-        return self._driver.read(method, request, reply, self._deadline_s)
+        told = self._told
+        try:
+            response = self._driver.read(method, request, reply, self._deadline_s)
+        except errors.KestrelError as error:
+            self._note_error(error)
+            raise
+        is_linearizable = hasattr(request, "token") and not request.HasField("token")
+        if is_linearizable and hasattr(response, "height"):
+            self._observe(response.height, covers=told)
+        return response
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):
             return freshness
-        return self._token if freshness == "session" and self._token else None
+        with self._token_lock:
+            return self._token if freshness == "session" and self._covered == self._told else None
 
-    def _observe(self, height: int) -> int:
+    def _observe(self, height: int, covers: int = 0) -> int:
         with self._token_lock:
             self._token = max(self._token, height)
+            self._covered = max(self._covered, covers)
         return height
+
+    def _note_error(self, error: errors.KestrelError) -> errors.KestrelError:
+        if not isinstance(error, errors.Unknown):
+            with self._token_lock:
+                self._told += 1
+        return error
 
 
 class Feed:

@@ -8,6 +8,7 @@ mod missing_history;
 mod numbering;
 mod reading;
 mod repeats;
+mod sessions;
 mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};

@@ -33,6 +33,7 @@ pub(crate) use self::{outbox::BATCHES_MAX, route::KEPT};
 use crate::{
     error::{Delay, Error, Obstacle, Trouble, Troubles},
     options::Options,
+    session::Coverage,
 };
 
 /// This many of the largest operations are still within [`kestrel_api::REQUEST_BYTES_MAX`].
@@ -69,6 +70,8 @@ pub struct Shared {
     inbox: Mutex<Inbox>,
     /// The highest block that the application has been told of. Pinned clients share it.
     pub(crate) token: Arc<AtomicU64>,
+    /// Whether the token covers all that it has been told. Pinned clients share this too.
+    pub(crate) coverage: Arc<Coverage>,
     /// One bit for each replica that a read has waited long for.
     pub(crate) doubted: AtomicU8,
     /// The most replicas that any read has needed since the protocol last looked.
@@ -84,6 +87,7 @@ impl Shared {
         Self {
             options,
             token,
+            coverage: Arc::new(Coverage::new()),
             inbox: Mutex::new(Inbox::new(options.deadline)),
             doubted: AtomicU8::new(0),
             replicas_needed: AtomicUsize::new(0),
@@ -261,9 +265,13 @@ impl Protocol {
                 let answers = reply.answers.into_iter().map(Answer::try_from);
                 let answers = answers.collect::<Result<Vec<_>, _>>().ok();
                 let answers = answers.filter(|answers| self.outbox.fits(reply.id, answers))?;
+                if answers.iter().any(|answer| !matches!(answer, Answer::Final(..))) {
+                    self.shared.coverage.miss();
+                }
                 self.outbox.answer(reply.id, &answers, retry_at, |it| self.shared.acknowledge(it));
             }
             Some(problem) if retry.is_none() => {
+                self.shared.coverage.miss();
                 self.outbox.fail(reply.id, &Error::lasting(&problem)?)
             }
             Some(Problem { code: ProblemCode::Overloaded, .. }) => {
