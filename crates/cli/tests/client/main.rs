@@ -2,9 +2,13 @@
 
 mod answers;
 mod commands;
+mod endings;
 mod failover;
 mod missing_history;
 mod numbering;
+mod reading;
+mod repeats;
+mod sessions;
 mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};
