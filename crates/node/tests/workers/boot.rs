@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use kestrel_node::Fatal;
+use kestrel_node::{ArchiveWork, Fatal, SnapshotWork, Worker};
 use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
 use kestrel_store::{Disk, File, History, snapshot};
 use kestrel_types::{Provenance::*, *};
@@ -64,6 +64,36 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
         for height in 1..=48 {
             let archived = rig.node.history.block(Height(height)).map(|block| block.executed);
             assert_eq!(archived.as_ref(), Ok(&chain(height).executed), "{context}");
+        }
+    }
+}
+
+/// A sync of the log, of the history or of a start fails, and the replica is started again without a reboot.
+#[test]
+fn a_failed_sync_anywhere_loses_nothing_at_a_later_power_cut() {
+    let syncs: [fn(&Host, Rig) -> Option<Fatal>; 3] = [
+        |_, mut rig| rig.write([Record::Generations(Generations::default())]).err(),
+        |_, mut rig| {
+            let job = ArchiveWork::SyncThen(Height(0), SnapshotWork::HistorySynced);
+            rig.node.archive.run(rig.now, vec![job], &mut drop).err()
+        },
+        |host, _| host.try_boot().err(),
+    ];
+    for last in (3..=33).step_by(3) {
+        for sync in syncs {
+            let mut host = Host::new(0);
+            let mut rig = host.trusted();
+            rig.settle(1..=last).unwrap();
+            host.disk.fail_syncs();
+            assert!(matches!(sync(&host, rig), Some(Fatal::Disk(_))));
+            host.disk.heal();
+            let mut rig = host.boot();
+            rig.settle(rig.status().final_header.height.0 + 1..=66).unwrap();
+            host.lose_power(last);
+            let rig = host.boot();
+            assert_eq!((rig.status().provenance, rig.status().ordered), (Unknown, Height(66)));
+            let mut through_snapshot = rig.node.history.stored(1..=60);
+            assert_eq!(through_snapshot.find_map(Result::err), None, "{last}");
         }
     }
 }
@@ -342,8 +372,7 @@ fn a_start_or_a_salvage_that_finds_another_clusters_history_changes_nothing() {
         let read = |name: String| (host.disk.read(&name).unwrap(), name);
         let files = || Vec::from_iter(host.files("").into_iter().map(read));
         let before = files();
-        let salvage =
-            kestrel_node::salvage(&host.disk, &host.options, &Credulous, || Ok(genesis()));
+        let salvage = host.salvage();
         for error in [host.try_boot().err(), salvage.err()] {
             assert!(error.is_some_and(|it| it.to_string().contains("another cluster")), "{first}");
         }
