@@ -1,17 +1,20 @@
 //! How a replica is reached: TCP, TLS under the profile's authority, and HTTP/2.
+//!
+//! A certificate stays valid after it was replaced. So the replica must also prove its signing key,
+//! before it is shown the member's key.
 
 use std::{error::Error as StdError, io, sync::Arc};
 
 use hyper_util::rt::TokioIo;
-use kestrel_types::ReplicaId;
+use kestrel_types::{ClusterKeys, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session, SessionProof};
 use rustls::{
     ClientConfig, ConfigBuilder, NamedGroup, RootCertStore,
     client::WantsClientCert,
     crypto::ring,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
 };
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
+use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::transport::{self, Channel};
 
 use crate::{Error, Profile};
@@ -24,6 +27,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 /// The way to one replica.
 #[derive(Clone)]
 pub(crate) struct Endpoint {
+    id: ReplicaId,
+    keys: Arc<ClusterKeys>,
     address: Arc<str>,
     name: ServerName<'static>,
     tls: TlsConnector,
@@ -38,34 +43,62 @@ impl Endpoint {
             .map_err(|error| invalid("the profile's ca_certificate".into(), error))?;
         let tls = connector(trusting, certificate)
             .map_err(|error| invalid("the client certificate".into(), error))?;
+        let keys = Arc::new(profile.keys());
         let all = (0..).map(ReplicaId).zip(&profile.replicas).map(|(id, replica)| {
-            Self::new(id, &replica.address, tls.clone())
+            Self::new(id, keys.clone(), &replica.address, tls.clone())
                 .map_err(|error| invalid(format!("the address of replica {id}"), error))
         });
         all.collect()
     }
 
-    fn new(id: ReplicaId, address: &str, tls: TlsConnector) -> Result<Self, Box<dyn StdError>> {
+    fn new(
+        id: ReplicaId,
+        keys: Arc<ClusterKeys>,
+        address: &str,
+        tls: TlsConnector,
+    ) -> Result<Self, Box<dyn StdError>> {
         // tonic is told `http` so that it adds no TLS of its own to what `connect` gives it.
         let http = transport::Endpoint::from_shared(format!("http://{address}"))?
             .origin(format!("https://{address}").parse()?)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        Ok(Self { address: address.into(), name: Profile::server_name(id).try_into()?, tls, http })
+        let name = Profile::server_name(id).try_into()?;
+        Ok(Self { id, keys, address: address.into(), name, tls, http })
     }
 
     pub(crate) async fn connect(self) -> Result<Channel, transport::Error> {
-        let Self { address, name, tls, http } = self;
+        let Self { id, keys, address, name, tls, http } = self;
         let dial = tower::service_fn(move |_| {
             let (address, name, tls) = (address.clone(), name.clone(), tls.clone());
+            let keys = keys.clone();
             async move {
                 let tcp = TcpStream::connect(&*address).await?;
                 tcp.set_nodelay(true)?;
-                io::Result::Ok(TokioIo::new(tls.connect(name, tcp).await?))
+                let mut stream = tls.connect(name, tcp).await?;
+                check_proof(&mut stream, &keys, id).await?;
+                io::Result::Ok(TokioIo::new(stream))
             }
         });
         http.connect_with_connector(dial).await
     }
+}
+
+async fn check_proof(
+    stream: &mut TlsStream<TcpStream>,
+    keys: &ClusterKeys,
+    id: ReplicaId,
+) -> io::Result<()> {
+    let unproven =
+        || io::Error::other(format!("it does not prove the profile's public_key of replica {id}"));
+    let tls = stream.get_ref().1;
+    if tls.alpn_protocol() != Some(PROVEN_HTTP2) {
+        return Err(unproven());
+    }
+    let secret = tls.export_keying_material([0; _], SESSION_LABEL, None);
+    let (session, mut proof): (_, SessionProof) =
+        (Session(secret.map_err(io::Error::other)?), [0; _]);
+    stream.read_exact(&mut proof).await?;
+    session.is_proven(keys, id, &proof).then_some(()).ok_or_else(unproven)
 }
 
 type Trusting = ConfigBuilder<ClientConfig, WantsClientCert>;
@@ -99,6 +132,6 @@ fn connector(
             config.with_client_auth_cert(chain, key)?
         }
     };
-    config.alpn_protocols = vec![b"h2".to_vec()];
+    config.alpn_protocols = vec![PROVEN_HTTP2.to_vec()];
     Ok(Arc::new(config).into())
 }

@@ -25,6 +25,7 @@ mod gateway;
 mod grpc;
 mod host;
 mod http;
+mod identity;
 mod inbox;
 mod listener;
 mod mailbox;

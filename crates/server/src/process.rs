@@ -29,6 +29,7 @@ use crate::{
     bootstrap::{self, Bootstrap},
     budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
     failure, host,
+    identity::Identity,
     inbox::Inbox,
     listener::{Limits, Listener},
     peers::Peers,
@@ -60,13 +61,13 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let epoch = Epoch(Instant::now());
     let files_max = host::raise_file_limit();
     host::reserve_files(files_max);
-    let (signing_key, tls) = (config.read_signing_key()?, Arc::new(config.read_tls()?));
+    let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     let disk = RealDisk::new(&config.data_dir)?;
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
     let (node, snapshot_files) =
-        boot(config, node_options(config), signing_key, &disk, witness, epoch)?;
+        boot(config, node_options(config), identity.key.clone(), &disk, witness, epoch)?;
     let bootstrap = Bootstrap::open(config, &disk)?;
 
     // Before anybody can see the replica, since until then a signal kills it without draining.
@@ -88,7 +89,8 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         admin = %config.listen.admin,
         "started"
     );
-    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, tls.clone(), epoch);
+    let credentials = (identity.clone(), tls.clone());
+    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch);
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
 
     threads::start(node, &board);
@@ -121,6 +123,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         let routes = api::routes(&service);
         let port = ClientPort {
             tls: tls.accept_client.clone(),
+            identity,
             cluster: config.cluster,
             service,
             routes: routes.clone(),
@@ -173,7 +176,8 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let witness = host::open_witness_dir(&config.witness_dir())?;
     let (node, files) =
         boot(config, node_options(config), config.read_signing_key()?, &data, witness, epoch)?;
-    let (board, gateway) = connect(config, &node, files, None, Arc::new(config.read_tls()?), epoch);
+    let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
+    let (board, gateway) = connect(config, &node, files, None, credentials, epoch);
     threads::start(node, &board);
     board.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
@@ -187,19 +191,12 @@ fn connect(
     node: &Node<RealDisk>,
     files: SnapshotFiles,
     bootstrap: Option<Bootstrap>,
-    tls: Arc<Tls>,
+    (identity, tls): (Arc<Identity>, Arc<Tls>),
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
     let (inbox, status) =
         (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
-    let peers = Peers::new(
-        config.cluster,
-        config.id,
-        &config.peers,
-        config.link_mbit(),
-        tls,
-        inbox.clone(),
-    );
+    let peers = Peers::new(identity, &config.peers, config.link_mbit(), tls, inbox.clone());
     let control = AdmissionControl::new(status.clone(), &config.tuning());
     let admission = SharedAdmission::new(control, &node.execution.final_state());
     let board =

@@ -21,6 +21,7 @@ mod operation;
 mod outcome;
 mod receipt;
 mod record;
+mod session;
 mod timeline;
 mod version;
 
@@ -39,5 +40,6 @@ pub use operation::*;
 pub use outcome::*;
 pub use receipt::*;
 pub use record::*;
+pub use session::*;
 pub use timeline::*;
 pub use version::*;

@@ -3,6 +3,7 @@
 mod answers;
 mod commands;
 mod failover;
+mod impostor;
 mod missing_history;
 mod numbering;
 mod verify;

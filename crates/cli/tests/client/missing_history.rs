@@ -14,14 +14,11 @@ use tonic::{
     Status,
     body::Body,
     codegen::http::Request,
-    transport::{
-        Certificate, Channel, ClientTlsConfig, Identity, Server, ServerTlsConfig,
-        server::TcpIncoming,
-    },
+    transport::{Certificate, Channel, ClientTlsConfig, Server},
 };
 use tower::ServiceExt;
 
-use crate::{BANK, PAYER, commands::kestrel, pay, spec};
+use crate::{BANK, PAYER, commands::kestrel, impostor::StandIn, pay, spec};
 
 const READS_OF_HISTORY: [&str; 6] =
     ["GetRequest", "GetReceipt", "GetStatement", "Feed", "ReadLog", "ExportHistory"];
@@ -53,13 +50,10 @@ async fn without_history(cluster: &Cluster, id: ReplicaId, address: &str) -> Str
             Ok(response.unwrap_or_else(|error| Status::from_error(error.into()).into_http()))
         }
     });
-    let [certificate, key] =
-        ["tls.pem", "tls.key"].map(|name| fs::read(cluster.replica_dir(id).join(name)).unwrap());
-    let identity = ServerTlsConfig::new().identity(Identity::from_pem(certificate, key));
-    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
-    let address = incoming.local_addr().unwrap().to_string();
-    let server = Server::builder().tls_config(identity).unwrap();
-    tokio::spawn(server.serve_with_incoming(forward, incoming));
+    let stand_in = StandIn::genuine(cluster, id).await;
+    let address = stand_in.address();
+    let incoming = futures_util::stream::unfold(stand_in, async |it| Some((it.accept().await, it)));
+    tokio::spawn(Server::builder().serve_with_incoming(forward, incoming));
     address
 }
 

@@ -24,6 +24,7 @@ use kestrel_types::{
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
 
+use crate::identity::Identity;
 use crate::tls::{Credentials, Tls};
 
 /// The sizes that a cluster may have. An even one would bear no more failures than the next below.
@@ -327,6 +328,10 @@ impl Config {
             let mend = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
             ConfigError::new("signing_key", problem, mend)
         })
+    }
+
+    pub(crate) fn read_identity(&self) -> Result<Identity, ConfigError> {
+        Ok(Identity { id: self.id, key: self.read_signing_key()?, keys: self.keys() })
     }
 
     pub(crate) fn read_tls(&self) -> Result<Tls, ConfigError> {

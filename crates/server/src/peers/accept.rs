@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     capped::Capped,
+    identity::session,
     listener::{Listener, Proof},
     tcp, tls,
     usage::Party,
@@ -104,6 +105,9 @@ impl Peers {
         if !is_proven || !self.others().any(|id| id == greeting.replica) {
             return Err(Broken::Impostor(greeting.replica));
         }
+        let session = session(stream.get_ref().1);
+        wire::read_proof(&mut stream, &session, &self.identity.keys, greeting.replica).await?;
+        wire::write(&mut stream, &self.identity.prove(&session)).await?;
         tcp::widen(&stream.get_ref().0.stream)?;
         Ok((stream, greeting))
     }

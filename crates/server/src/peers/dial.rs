@@ -18,6 +18,7 @@ use super::{
     wire::{self, Broken, Frames, Greeting, Lane},
 };
 use crate::{
+    identity::session,
     listener::{KnownAddresses, Proof},
     tcp,
     tls::peer_name,
@@ -119,11 +120,16 @@ impl Peers {
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
         let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
-        wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
-        match Greeting::read(&mut stream).await?.replica {
-            replica if replica == id => Ok(stream),
-            replica => Err(Broken::Impostor(replica)),
+        let (session, greeting) =
+            (session(stream.get_ref().1), Greeting { replica: self.id, lane });
+        let opening = [&greeting.encode()[..], &self.identity.prove(&session)].concat();
+        wire::write(&mut stream, &opening).await?;
+        let Greeting { replica, .. } = Greeting::read(&mut stream).await?;
+        if replica != id {
+            return Err(Broken::Impostor(replica));
         }
+        wire::read_proof(&mut stream, &session, &self.identity.keys, id).await?;
+        Ok(stream)
     }
 
     async fn use_link(&self, id: ReplicaId, lane: Lane, stream: TlsStream<TcpStream>) -> Broken {

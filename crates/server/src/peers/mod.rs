@@ -45,7 +45,9 @@ use self::{
     exchange::Exchange, outbox::Outbox, paths::Awaited, quic::Invitation, trickle::Trickle,
     wire::Lane,
 };
-use crate::{Report, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls};
+use crate::{
+    Report, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls,
+};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(2);
@@ -56,6 +58,7 @@ const REPORT_AGE_MAX: Duration = Duration::from_millis(1500);
 pub(crate) struct Peers {
     cluster: ClusterId,
     id: ReplicaId,
+    identity: Arc<Identity>,
     tls: Arc<Tls>,
     inbox: Arc<Inbox>,
     /// For each lane, what has been read but not yet handled.
@@ -112,13 +115,13 @@ pub(crate) struct LinkState {
 impl Peers {
     /// `addresses` says where to dial each replica of the cluster.
     pub(crate) fn new(
-        cluster: ClusterId,
-        id: ReplicaId,
+        identity: Arc<Identity>,
         addresses: &[String],
         link_mbit: u32,
         tls: Arc<Tls>,
         inbox: Arc<Inbox>,
     ) -> Self {
+        let (cluster, id) = (identity.keys.cluster, identity.id);
         let peer = |address: &String| Peer { address: address.clone(), ..Peer::default() };
         let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
@@ -126,6 +129,7 @@ impl Peers {
         Self {
             cluster,
             id,
+            identity,
             tls,
             inbox,
             unhandled,

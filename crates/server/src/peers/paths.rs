@@ -22,7 +22,6 @@ use super::{
     Peers,
     quic::{self, Connection, Invitation},
 };
-use crate::tls::peer_name;
 
 const RETRY_WAIT: Duration = Duration::from_millis(250);
 const PACKET_BYTES_MAX: usize = 1500;
@@ -103,16 +102,16 @@ impl Peers {
         local: SocketAddr,
         invitation: Invitation,
     ) -> io::Result<Infallible> {
-        let (peer, name) = (&self.peers[id.index()], peer_name(self.cluster, id));
+        let (peer, ends) = (&self.peers[id.index()], (self.identity.clone(), id));
         let (socket, connection) = if self.id < id {
             let socket = self.dial_socket(id)?;
-            (socket.clone(), Connection::dial(socket, &self.tls, name, invitation)?)
+            (socket.clone(), Connection::dial(socket, &self.tls, ends, invitation)?)
         } else {
             let (arrived, arrival) = oneshot::channel();
             *peer.awaited.lock() = Some(Awaited { invitation, arrived });
             let (remote, packet) = arrival.await.map_err(io::Error::other)?;
             let socket = connect(local, remote)?;
-            (socket.clone(), Connection::accept(socket, &self.tls, name, &packet)?)
+            (socket.clone(), Connection::accept(socket, &self.tls, ends, &packet)?)
         };
         self.with_exchange(|exchange, _| exchange.set_connection(id, Some(connection)));
         let closed = async {

@@ -3,6 +3,9 @@
 //! QUIC gives mutual authentication with the replicas' certificates, encryption, protection against
 //! replay, and the measurements and pacing for congestion control. It is driven through
 //! `quinn-proto` by whichever thread has something to send, so that no task must be woken for that.
+//!
+//! As on a link, each end must also prove its signing key. It sends a [`SessionProof`] on a stream, the
+//! only one that it may open, and no datagram passes until the other's has been checked.
 
 use std::{
     any::Any,
@@ -14,9 +17,10 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_transport::{Estimate, Window};
+use kestrel_types::{ReplicaId, SESSION_LABEL, Session, SessionProof};
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, ConnectionHandle, ConnectionId, DatagramEvent, Endpoint,
-    Event, RttEstimator, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, ConnectionHandle, ConnectionId, DatagramEvent, Dir, Endpoint,
+    Event, RttEstimator, ServerConfig, Side, StreamId, TransportConfig,
     congestion::{Controller, ControllerFactory},
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
@@ -25,7 +29,10 @@ use socket2::SockRef;
 use tokio::net::UdpSocket;
 
 use super::wire::SILENCE_MAX;
-use crate::tls::Tls;
+use crate::{
+    identity::Identity,
+    tls::{Tls, peer_name},
+};
 
 /// The first packet of a connection must name this as its destination. It comes from the keys of a
 /// stream between the same two replicas, so no stranger can make a replica begin a handshake.
@@ -48,8 +55,13 @@ pub(super) struct Connection {
     /// Connected to `remote`.
     socket: Arc<UdpSocket>,
     remote: SocketAddr,
-    /// What the other end's certificate must say.
-    name: ServerName<'static>,
+    identity: Arc<Identity>,
+    /// Who the other end must be.
+    peer: ReplicaId,
+    /// Set while its proof is awaited, after the handshake has shown its certificate.
+    session: Option<Session>,
+    /// As much of its proof as has come.
+    proof: Vec<u8>,
     is_authenticated: bool,
     endpoint: Endpoint,
     handle: ConnectionHandle,
@@ -61,7 +73,7 @@ impl Connection {
     pub(super) fn dial(
         socket: Arc<UdpSocket>,
         tls: &Tls,
-        name: ServerName<'static>,
+        (identity, peer): (Arc<Identity>, ReplicaId),
         invitation: Invitation,
     ) -> io::Result<Self> {
         let crypto = QuicClientConfig::try_from(tls.dial_peer.config().clone());
@@ -69,15 +81,16 @@ impl Connection {
         config.transport_config(transport_config());
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&invitation)));
         let mut endpoint = Endpoint::new(Arc::default(), None, false, None);
+        let name = peer_name(identity.keys.cluster, peer);
         let connected =
             endpoint.connect(Instant::now(), config, socket.peer_addr()?, &name.to_str());
-        Ok(Self::new(socket, name, endpoint, connected.map_err(io::Error::other)?))
+        Ok(Self::new(socket, (identity, peer), endpoint, connected.map_err(io::Error::other)?))
     }
 
     pub(super) fn accept(
         socket: Arc<UdpSocket>,
         tls: &Tls,
-        name: ServerName<'static>,
+        (identity, peer): (Arc<Identity>, ReplicaId),
         first_packet: &[u8],
     ) -> io::Result<Self> {
         let crypto = QuicServerConfig::try_from(tls.accept_peer.config().clone());
@@ -91,17 +104,35 @@ impl Connection {
         };
         let accepted = endpoint.accept(incoming, now, unsent, None);
         endpoint.set_server_config(None);
-        Ok(Self::new(socket, name, endpoint, accepted.map_err(|it| io::Error::other(it.cause))?))
+        Ok(Self::new(
+            socket,
+            (identity, peer),
+            endpoint,
+            accepted.map_err(|it| io::Error::other(it.cause))?,
+        ))
     }
 
     fn new(
         socket: Arc<UdpSocket>,
-        name: ServerName<'static>,
+        (identity, peer): (Arc<Identity>, ReplicaId),
         endpoint: Endpoint,
         (handle, quic): (ConnectionHandle, quinn_proto::Connection),
     ) -> Self {
         let (remote, scratch) = (quic.remote_address(), Vec::new());
-        Self { socket, remote, name, is_authenticated: false, endpoint, handle, quic, scratch }
+        let (session, proof, is_authenticated) = (None, Vec::new(), false);
+        Self {
+            socket,
+            remote,
+            identity,
+            peer,
+            session,
+            proof,
+            is_authenticated,
+            endpoint,
+            handle,
+            quic,
+            scratch,
+        }
     }
 
     /// Every genuine packet adds at least one to this, but for a few in a connection's life.
@@ -120,12 +151,43 @@ impl Connection {
         }
         while let Some(event) = self.quic.poll() {
             if matches!(event, Event::Connected) {
-                self.is_authenticated = self.has_right_name();
-                if !self.is_authenticated {
+                self.session = self.has_right_name().then(|| self.send_proof()).flatten();
+                if self.session.is_none() {
                     self.quic.close(now, 0u8.into(), Bytes::new());
                 }
             }
         }
+        if let Some(session) = self.session
+            && let Some(proof) = self.read_proof()
+        {
+            self.session = None;
+            self.is_authenticated = session.is_proven(&self.identity.keys, self.peer, &proof);
+            if !self.is_authenticated {
+                self.quic.close(now, 0u8.into(), Bytes::new());
+            }
+        }
+    }
+
+    fn send_proof(&mut self) -> Option<Session> {
+        let mut session = Session([0; _]);
+        self.quic
+            .crypto_session()
+            .export_keying_material(&mut session.0, SESSION_LABEL, &[])
+            .ok()?;
+        let (stream, proof) = (self.quic.streams().open(Dir::Uni)?, self.identity.prove(&session));
+        (self.quic.send_stream(stream).write(&proof) == Ok(proof.len())).then_some(session)
+    }
+
+    /// The other end's proof, once all of it has come.
+    fn read_proof(&mut self) -> Option<SessionProof> {
+        let theirs: Side = !self.quic.side();
+        let mut stream = self.quic.recv_stream(StreamId::new(theirs, Dir::Uni, 0));
+        let mut chunks = stream.read(true).ok()?;
+        while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
+            self.proof.extend_from_slice(&chunk.bytes);
+        }
+        _ = chunks.finalize();
+        self.proof.first_chunk().copied()
     }
 
     /// TLS has verified the chain, which members' certificates and other replicas' have too.
@@ -133,7 +195,8 @@ impl Connection {
         let identity = self.quic.crypto_session().peer_identity();
         let chain = identity.and_then(|it| it.downcast::<Vec<CertificateDer<'static>>>().ok());
         let own = chain.as_ref().and_then(|it| ParsedCertificate::try_from(it.first()?).ok());
-        own.is_some_and(|own| verify_server_name(&own, &self.name).is_ok())
+        let name = peer_name(self.identity.keys.cluster, self.peer);
+        own.is_some_and(|own| verify_server_name(&own, &name).is_ok())
     }
 
     pub(super) fn receive(&mut self) -> Option<Bytes> {
@@ -142,7 +205,9 @@ impl Connection {
 
     /// Queues a datagram until the next [`drive`](Self::drive). A full queue drops its oldest.
     pub(super) fn send(&mut self, datagram: Bytes) {
-        _ = self.quic.datagrams().send(datagram, true);
+        if self.is_authenticated {
+            _ = self.quic.datagrams().send(datagram, true);
+        }
     }
 
     /// Runs the timers that are due and sends what it can. Returns when it must next be called.
@@ -182,7 +247,8 @@ fn transport_config() -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u8.into())
-        .max_concurrent_uni_streams(0u8.into())
+        .max_concurrent_uni_streams(1u8.into())
+        .stream_receive_window((size_of::<SessionProof>() as u8).into())
         .max_idle_timeout(SILENCE_MAX.try_into().ok())
         .initial_rtt(ROUND_TRIP_AT_FIRST)
         .ack_frequency_config(Some(acks))

@@ -2,7 +2,7 @@ use std::{net::TcpListener, time::Duration};
 
 use bytes::Bytes;
 use kestrel_replica::{Endpoint, Event, Message, RaftKind, RaftMessage, Route};
-use kestrel_types::{Digest, Height, Incarnation, Term, codec};
+use kestrel_types::{ClusterKeys, Digest, Height, Incarnation, SigningKey, Term, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -32,15 +32,31 @@ impl Rig {
 
     /// One that takes itself for replica `id`, and holds the certificate of `certified_as`.
     fn replica(&self, id: u8, certified_as: u8, issuer: &Authority) -> Arc<Peers> {
+        self.signing_as(id, (id, certified_as), issuer)
+    }
+
+    /// One that has a replica's certificate, and no more than that.
+    fn thief(&self, id: u8) -> Arc<Peers> {
+        self.signing_as(66, (id, id), &self.authority)
+    }
+
+    fn signing_as(
+        &self,
+        signer: u8,
+        (id, certified_as): (u8, u8),
+        issuer: &Authority,
+    ) -> Arc<Peers> {
         let trusted = [&self.authority, issuer].map(|one| one.credentials().unwrap().certificate);
         let own = issuer.issue(ReplicaId(certified_as), Vec::new(), 1).unwrap();
         let tls =
             Tls::new(CLUSTER, ReplicaId(certified_as), &trusted.concat(), &own, false).unwrap();
         let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
+        let key = |id| SigningKey::from_bytes(&[id; 32]);
+        let keys = (0..3).map(|id| key(id).verifying_key()).collect();
+        let keys = ClusterKeys { cluster: CLUSTER, keys };
         Arc::new(Peers::new(
-            CLUSTER,
-            ReplicaId(id),
+            Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
             &addresses,
             1000,
             Arc::new(tls),
@@ -242,7 +258,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let rig = Rig::new();
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let mut greeting = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
-    assert_eq!(greeting, b"KESTREL\0\x01\0\0\0\x01\0\0\0\x01\0");
+    assert_eq!(greeting, b"KESTREL\0\x02\0\0\0\x02\0\0\0\x01\0");
     (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
@@ -275,8 +291,8 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
 async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (bool, bool) {
     let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     socket.connect(&target.peers[target.id.index()].address).await.unwrap();
-    let (socket, name) = (Arc::new(socket), peer_name(CLUSTER, target.id));
-    let mut path = quic::Connection::dial(socket.clone(), &dialer.tls, name, invitation).unwrap();
+    let (socket, ends) = (Arc::new(socket), (dialer.identity.clone(), target.id));
+    let mut path = quic::Connection::dial(socket.clone(), &dialer.tls, ends, invitation).unwrap();
     let (mut packet, mut is_answered) = ([0; 1500], false);
     until(|| {
         while let Ok(length) = socket.try_recv(&mut packet) {
@@ -415,4 +431,77 @@ async fn a_peer_that_has_to_wait_among_strangers_outlasts_their_queue() {
         }
     }));
     until(|| dialer.inbox.len() > 0).await;
+}
+
+#[tokio::test]
+async fn a_certificate_without_the_signing_key_opens_no_link_in_either_direction() {
+    let rig = Rig::new();
+    let (target, thief) = (rig.run(0), rig.thief(1));
+    assert!(thief.dial(ReplicaId(0), Lane::Urgent).await.is_err());
+    until(|| target.turned_away() == 1).await;
+
+    tokio::spawn(rig.thief(2).keep_accepting(rig.listener(2), Handle::current()));
+    let dialed = target.dial(ReplicaId(2), Lane::Urgent).await;
+    assert!(matches!(dialed, Err(Broken::Unproven(ReplicaId(2)))), "{dialed:?}");
+}
+
+/// The thief stands between two replicas. The dialer proves itself to it, and it passes that proof on.
+#[tokio::test]
+async fn a_proof_is_of_no_use_in_another_session() {
+    let rig = Rig::new();
+    let (target, dialer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    *dialer.peers[0].found_at.lock() = vec![listener.local_addr().unwrap()];
+    tokio::spawn(async move { dialer.dial(ReplicaId(0), Lane::Urgent).await });
+    let accepted = rig.thief(0).tls.accept_peer.accept(listener.accept().await.unwrap().0).await;
+    let mut opening = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
+    opening.extend([0; size_of::<kestrel_types::SessionProof>()]);
+    accepted.unwrap().read_exact(&mut opening).await.unwrap();
+
+    let stream = TcpStream::connect(&target.peers[0].address).await.unwrap();
+    let connect = rig.thief(1).tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
+    let mut stream = connect.await.unwrap();
+    wire::write(&mut stream, &opening).await.unwrap();
+    until(|| target.turned_away() == 1).await;
+}
+
+/// Whoever is on the network sees the invitation, or need only answer.
+#[tokio::test]
+async fn a_certificate_without_the_signing_key_opens_no_path_at_either_end() {
+    let rig = Rig::new();
+    let honest = |id| rig.replica(id, id, &rig.authority);
+    for (dialer, acceptor, opens) in [
+        (honest(0), honest(1), true),
+        (honest(0), rig.thief(1), false),
+        (rig.thief(0), honest(1), false),
+    ] {
+        let bind = async || Arc::new(tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let sockets = [bind().await, bind().await];
+        for (from, to) in [(0, 1), (1, 0)] {
+            sockets[from].connect(sockets[to].local_addr().unwrap()).await.unwrap();
+        }
+        let ends = (dialer.identity.clone(), acceptor.id);
+        let mut near =
+            quic::Connection::dial(sockets[0].clone(), &dialer.tls, ends, [7; 16]).unwrap();
+        near.drive(Instant::now());
+        let mut packet = [0; 1500];
+        let length = sockets[1].recv(&mut packet).await.unwrap();
+        let ends = (acceptor.identity.clone(), dialer.id);
+        let far =
+            quic::Connection::accept(sockets[1].clone(), &acceptor.tls, ends, &packet[..length]);
+        let (mut paths, mut has_passed) = ([near, far.unwrap()], false);
+        until(|| {
+            for (path, socket) in paths.iter_mut().zip(&sockets) {
+                while let Ok(length) = socket.try_recv(&mut packet) {
+                    path.on_packet(Instant::now(), &packet[..length]);
+                }
+                has_passed |= path.receive().is_some();
+                path.send(Bytes::from_static(b"a payment"));
+                path.drive(Instant::now());
+            }
+            has_passed || paths.iter().any(quic::Connection::is_closed)
+        })
+        .await;
+        assert_eq!(has_passed, opens);
+    }
 }

@@ -1,4 +1,5 @@
-//! One direction of a link as plain bytes, so that its decoders can be fuzzed without a socket.
+//! One direction of a link as plain bytes, so that its decoders can be fuzzed without a socket. The
+//! proof that follows the greeting is left out, since it belongs to a TLS session.
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
 use kestrel_types::{ReplicaId, codec};

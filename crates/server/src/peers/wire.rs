@@ -1,10 +1,13 @@
 //! What travels on a link, inside TLS.
 //!
 //! ```text
-//! link     = greeting frame*                                     in each direction
+//! link     = greeting proof frame*                               in each direction
 //! greeting = "KESTREL\0" oldest:u32 newest:u32 replica:u8 lane:u8
 //! frame    = length:u32 payload                                  numbers are little-endian
 //! ```
+//!
+//! The proof is a [`SessionProof`]: a peer is believed in all that it says, so it must show its
+//! replica's signing key as well as a certificate.
 //!
 //! From the end that dialed, a payload is a `u64` and one [`Envelope`]; from the other, one
 //! [`Report`](crate::Report) as JSON. Either may be empty, to show that the link is alive. The
@@ -18,7 +21,7 @@ use std::{io, ops::RangeInclusive, time::Duration};
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_replica::{Envelope, Message};
 use kestrel_transport::{Class, LinkKey};
-use kestrel_types::{ReplicaId, codec};
+use kestrel_types::{ClusterKeys, ReplicaId, Session, SessionProof, codec};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::timeout,
@@ -26,7 +29,7 @@ use tokio::{
 
 const MAGIC: [u8; 8] = *b"KESTREL\0";
 /// A release that changes any message adds a version, and still speaks that of the release before.
-const VERSIONS: RangeInclusive<u32> = 1..=1;
+const VERSIONS: RangeInclusive<u32> = 2..=2;
 const LENGTH_BYTES: usize = 4;
 
 /// Each end sends something at least this often.
@@ -99,6 +102,8 @@ pub(super) enum Broken {
     NoCommonVersion(RangeInclusive<u32>),
     #[error("the other end spoke as replica {0}, which its certificate does not prove")]
     Impostor(ReplicaId),
+    #[error("the other end has a certificate of replica {0}, but not its signing key")]
+    Unproven(ReplicaId),
     #[error("the other end announced a frame of {0} bytes, which is too long")]
     Oversized(usize),
     #[error("the other end sent a malformed message")]
@@ -136,6 +141,18 @@ impl Greeting {
         let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
         Ok(Self { replica, lane: *lane.ok_or(Broken::Malformed)? })
     }
+}
+
+/// Reads the other end's proof that it is `replica`.
+pub(super) async fn read_proof(
+    stream: &mut (impl AsyncRead + Unpin),
+    session: &Session,
+    keys: &ClusterKeys,
+    replica: ReplicaId,
+) -> Result<(), Broken> {
+    let mut proof: SessionProof = [0; _];
+    stream.read_exact(&mut proof).await?;
+    session.is_proven(keys, replica, &proof).then_some(()).ok_or(Broken::Unproven(replica))
 }
 
 /// Appends a frame whose payload `fill` appends.

@@ -29,9 +29,15 @@ use std::{
 };
 
 use axum::Router;
-use kestrel_types::ClusterId;
+use kestrel_types::{ClusterId, PROVEN_HTTP2};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, task::JoinSet, time::sleep};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt},
+    net::TcpStream,
+    runtime::Handle,
+    task::JoinSet,
+    time::sleep,
+};
 use tokio_rustls::TlsAcceptor;
 
 use self::{call::Api, connection::Connection, socket::Socket};
@@ -39,6 +45,7 @@ pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     budget::{Capacity, Meter, Occupant, Work},
     capped::Capped,
+    identity::{Identity, session},
     listener::{KnownAddresses, Limits, Listener},
     service::Service,
 };
@@ -52,6 +59,7 @@ const TLS_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct ClientPort {
     pub(crate) tls: TlsAcceptor,
+    pub(crate) identity: Arc<Identity>,
     pub(crate) cluster: ClusterId,
     pub(crate) service: Arc<Service>,
     pub(crate) routes: Router,
@@ -130,6 +138,14 @@ impl ClientPort {
         let mut tls = handshake.await.map_err(|_| "failed_handshake")?;
         connection.keep_certificate(tls.get_ref().1);
         let is_http2 = match tls.get_ref().1.alpn_protocol() {
+            Some(PROVEN_HTTP2) => {
+                let proof = self.identity.prove(&session(tls.get_ref().1));
+                tls.write_all(&proof)
+                    .await
+                    .and(tls.flush().await)
+                    .map_err(|_| "failed_handshake")?;
+                true
+            }
             Some(protocol) => protocol == b"h2",
             None => tls.fill_buf().await.is_ok_and(|first| first.starts_with(b"PRI")),
         };

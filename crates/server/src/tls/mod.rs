@@ -17,7 +17,7 @@ use std::{
 };
 
 pub use authority::{Authority, Credentials};
-use kestrel_types::{ClusterId, MemberId, ReplicaId};
+use kestrel_types::{ClusterId, MemberId, PROVEN_HTTP2, ReplicaId};
 use rustls::{
     CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
@@ -118,7 +118,7 @@ impl Tls {
             };
             let mut accept_client =
                 accept_client.with_single_cert(chain.clone(), key.clone_key())?;
-            accept_client.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+            accept_client.alpn_protocols = [PROVEN_HTTP2, b"h2", b"http/1.1"].map(Vec::from).into();
             let mut accept_peer = server()?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
