@@ -2,10 +2,14 @@
 
 mod answers;
 mod commands;
+mod endings;
 mod failover;
 mod impostor;
 mod missing_history;
 mod numbering;
+mod reading;
+mod repeats;
+mod sessions;
 mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};
