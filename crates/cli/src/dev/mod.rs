@@ -157,8 +157,8 @@ impl Welcome<'_> {
              {program} balance 101\n    \
              {program} feed --as 2\n    \
              {program} status{status_dir}\n    \
-             curl --cacert {dir}/authority/ca.pem -H \"Authorization: Bearer $(cat {key})\" \\\n        \
-             https://{gateway}/v1/accounts/101\n\n\
+             sed 's/^/Authorization: Bearer /' {key} |\n        \
+             curl --cacert {dir}/authority/ca.pem -H @- https://{gateway}/v1/accounts/101\n\n\
              Kill any replica, and it is started again a little later. Their processes are \
              {pids:?}:\n\n    kill -9 {leader_pid}\n\n\
              {hint}Logs are in {dir}/replica-N/replica.log. Ctrl-C stops everything.",

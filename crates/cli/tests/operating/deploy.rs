@@ -129,3 +129,24 @@ async fn strangers_who_hold_sockets_open_keep_out_neither_members_nor_peers() ->
     assert_eq!(received(&cluster, besieged).await?, paid);
     Ok(())
 }
+
+#[test]
+fn no_guide_puts_a_key_among_the_arguments_of_a_process() -> Result<()> {
+    for path in ["README.md", "docs/integrating.md", "crates/cli/src/dev/mod.rs"] {
+        assert!(!document(path)?.contains("Bearer $("), "{path}");
+    }
+    Ok(())
+}
+
+/// By default a replica closes connections once it takes three quarters of its machine.
+#[test]
+fn the_memory_advised_for_an_account_keeps_a_replica_under_its_limit() -> Result<()> {
+    let manual = document("docs/operating.md")?;
+    let bytes_after = |words: &str| -> Result<u64> {
+        let (_, rest) = manual.split_once(words).expect("the manual gives the figure");
+        Ok(rest.split(' ').next().unwrap_or_default().parse()?)
+    };
+    let (advised, taken) = (bytes_after("| 4 GiB, and ")?, bytes_after("An account takes ")?);
+    assert!(advised * 3 / 4 >= 2 * taken, "{advised} bytes are advised for twice {taken}");
+    Ok(())
+}
