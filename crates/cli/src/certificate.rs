@@ -124,6 +124,32 @@ fn ensure_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
              --replica {id}` first, and restart the replica with what that writes"
         );
     }
+    ensure_members_renewed(layout, profile)
+}
+
+/// Nor is a member let in with such a certificate, wherever they are required.
+fn ensure_members_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
+    let mut members = Vec::new();
+    if layout.issued().exists() {
+        for entry in fs::read_dir(layout.issued())? {
+            let path = entry?.path();
+            let name = path.file_stem().and_then(|it| it.to_str()?.strip_prefix("member-"));
+            if let Some(member) = name.and_then(|it| it.parse::<u64>().ok())
+                && !is_certified_by(&profile.ca_certificate, &fs::read_to_string(&path)?)
+            {
+                members.push(member);
+            }
+        }
+    }
+    members.sort_unstable();
+    ensure!(
+        members.is_empty(),
+        "the newest authority has not certified every member: run `kestrel certificate member {}` \
+         first, and wait until they use what that writes. To shut one out instead, delete its file \
+         in {}",
+        Vec::from_iter(members.iter().map(u64::to_string)).join(" "),
+        layout.issued().display()
+    );
     Ok(())
 }
 

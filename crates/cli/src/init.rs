@@ -252,7 +252,10 @@ pub(crate) fn certify_member(
 ) -> Result<()> {
     let Credentials { certificate, key } = authority.issue_member(member, valid_days)?;
     create_private_dir(&layout.keys())?;
-    Ok(write_secret(&layout.certificate(member), &(certificate + &key))?)
+    write_secret(&layout.certificate(member), &format!("{certificate}{key}"))?;
+    // That file is handed over and deleted, and `retire-authorities` must know who signed it.
+    create_private_dir(&layout.issued())?;
+    Ok(fs::write(layout.issued().join(format!("member-{member}.pem")), certificate)?)
 }
 
 fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {

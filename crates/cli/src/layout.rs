@@ -5,6 +5,7 @@
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
+//! authority/issued/    the last certificate of each member, with no secret
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine
 //! ```
 
@@ -52,6 +53,11 @@ impl Layout {
 
     pub(crate) fn authority(&self) -> PathBuf {
         self.0.join("authority")
+    }
+
+    /// The last certificate that was issued to each member, without its private key.
+    pub(crate) fn issued(&self) -> PathBuf {
+        self.authority().join("issued")
     }
 
     pub(crate) fn replica(&self, id: ReplicaId) -> PathBuf {

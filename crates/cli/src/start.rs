@@ -46,7 +46,10 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let run = |config| kestrel_server::run(&config, || mimalloc::collect(true));
     match config.map_err(Failure::from).and_then(run) {
-        Ok(()) => Ok(ExitCode::SUCCESS),
+        Ok(()) => {
+            crate::logging::flush();
+            Ok(ExitCode::SUCCESS)
+        }
         Err(failure) => failure.exit(),
     }
 }

@@ -18,6 +18,9 @@ pub enum Failure {
     /// Another process holds its directory or one of its ports.
     #[error("{0}")]
     Occupied(String),
+    /// Its certificate is not valid by its clock, and the clock may yet be set.
+    #[error("{0}")]
+    Untimely(String),
     /// One of its invariants broke.
     #[error("this is a bug in Kestrel; nothing that was acknowledged is lost. {0}")]
     Bug(String),
@@ -36,7 +39,7 @@ impl Failure {
             Self::Fatal(Fatal::Diverged(_)) => 65,
             Self::Bug(_) => 70,
             Self::Fatal(Fatal::Disk(_)) => 74,
-            Self::Occupied(_) => 75,
+            Self::Occupied(_) | Self::Untimely(_) => 75,
             Self::Config(_)
             | Self::Fatal(Fatal::Unusable(_) | Fatal::Upgrade(_) | Fatal::Replaced) => 78,
         }

@@ -62,6 +62,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let files_max = host::raise_file_limit();
     host::reserve_files(files_max);
     let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
+    tls.check_clock()?;
     let disk = RealDisk::new(&config.data_dir)?;
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
@@ -277,13 +278,20 @@ fn node_options(config: &Config) -> Options {
 }
 
 /// Catches SIGTERM and SIGINT from now on, and returns a future that ends with the first of them.
+///
+/// It outlives SIGHUP, which people send to have settings read again. systemd would take a death by that
+/// for a clean exit, and leave the replica down.
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => break,
+                _ = interrupt.recv() => break,
+                _ = hangup.recv() => tracing::warn!("SIGHUP is ignored: restart to apply settings"),
+            }
         }
     })
 }

@@ -150,3 +150,44 @@ fn the_memory_advised_for_an_account_keeps_a_replica_under_its_limit() -> Result
     assert!(advised * 3 / 4 >= 2 * taken, "{advised} bytes are advised for twice {taken}");
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_clock_that_is_past_the_certificate_at_boot_gives_an_exit_that_systemd_retries()
+-> Result<()> {
+    let (cluster, id) = (Cluster::init(spec(1))?, ReplicaId(0));
+    kestrel_json(&cluster.dir(), "certificate renew --replica 0 --days 1")?;
+    cluster.wire_power()?;
+    cluster.set_clock(id, 2 * 86_400_000)?;
+    assert!(refuses(&cluster, id, &[75]).await?.contains("If the clock is wrong"));
+    assert!(document("deploy/kestrel.service")?.contains("RestartPreventExitStatus=65 78\n"));
+    cluster.set_clock(id, 0)?;
+    cluster.start(id)?;
+    cluster.ready().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_replica_outlives_sighup() -> Result<()> {
+    let (cluster, id) = (launch(1).await?, ReplicaId(0));
+    sh(&cluster.dir(), &format!("kill -HUP {}", cluster.pid(id).expect("it runs")))?;
+    let has_acted = || cluster.pid(id).is_none() || cluster.log(id).contains("SIGHUP is ignored");
+    eventually(|| async { has_acted().then_some(()) }).await;
+    assert!(cluster.pid(id).is_some());
+    pay_a_while(&cluster).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_replica_settles_and_stops_although_nobody_reads_its_log() -> Result<()> {
+    let (cluster, id) = (launch(1).await?, ReplicaId(0));
+    cluster.kill(id);
+    let (_unread, mut pipe) = std::io::pipe()?;
+    let mut start = tokio::process::Command::from(cluster.command("start", id)?);
+    start.arg("--until-stdin-closes").stdin(std::process::Stdio::piped()).kill_on_drop(true);
+    start.env("RUST_LOG", "trace").stderr(pipe.try_clone()?);
+    // It fills the pipe, and ends when the reader is dropped.
+    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(b'\n'), &mut pipe));
+    let mut replica = start.spawn()?;
+    pay_a_while(&cluster).await?;
+    assert!(timeout(PATIENCE, replica.wait()).await??.success());
+    Ok(())
+}

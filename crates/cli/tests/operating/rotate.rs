@@ -87,3 +87,20 @@ async fn a_change_of_authority_that_is_interrupted_repeated_or_out_of_order_stra
     cluster.start_all()?;
     assert_nothing_lost(&cluster, paid).await
 }
+
+#[test]
+fn an_authority_is_not_retired_while_a_member_has_only_its_certificate() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let dir = home.path();
+    kestrel_json(dir, "init --dir . --replicas 1 --members 2 --member-certificates")?;
+    sh(dir, "rm keys/member-*")?;
+    for command in ["add-authority", "renew --replica 0", "member 1"] {
+        kestrel_json(dir, &format!("certificate {command}"))?;
+    }
+    let profile = fs::read(dir.join("cluster.toml"))?;
+    let early = kestrel(dir, "certificate retire-authorities")?;
+    assert!(!early.status.success() && text(&early).contains("member 0 2`"), "{}", text(&early));
+    assert_eq!(fs::read(dir.join("cluster.toml"))?, profile);
+    kestrel_json(dir, "certificate member 0 2")?;
+    kestrel_json(dir, "certificate retire-authorities").map(drop)
+}

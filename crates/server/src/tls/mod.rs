@@ -29,7 +29,10 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use self::verifier::WithoutChain;
-use crate::ConfigError;
+use crate::{ConfigError, Failure};
+
+/// The end of the year 9999, which in a certificate means that it has no end.
+pub(crate) const NEVER: Duration = Duration::from_secs(253_402_300_799);
 
 const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and bring tls.pem, tls.key \
                        and ca.pem from that directory";
@@ -39,7 +42,8 @@ pub(crate) struct Tls {
     pub(crate) dial_peer: TlsConnector,
     pub(crate) accept_peer: TlsAcceptor,
     pub(crate) accept_client: TlsAcceptor,
-    /// When the replica's own certificate runs out.
+    /// When the replica's own certificate becomes valid, and when it runs out.
+    valid_from: SystemTime,
     pub(crate) expiry: SystemTime,
 }
 
@@ -103,7 +107,7 @@ impl Tls {
         let verifier = Arc::new(WithoutChain(verifier.build().map_err(unusable)?));
         let of_servers: Arc<dyn ServerCertVerifier> = of_servers.build().map_err(unusable)?;
         let chain = certificates("tls.certificate", &own.certificate)?;
-        let expiry = check_own(&*verifier, &chain, cluster, id)?;
+        let (valid_from, expiry) = check_own(&*verifier, &chain[0], cluster, id)?;
         let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes())
             .map_err(|error| ConfigError::new("tls.key", error, "name a PEM private key"))?;
 
@@ -133,6 +137,7 @@ impl Tls {
                 dial_peer: Arc::new(dial_peer).into(),
                 accept_peer: Arc::new(accept_peer).into(),
                 accept_client: Arc::new(accept_client).into(),
+                valid_from,
                 expiry,
             })
         };
@@ -143,6 +148,20 @@ impl Tls {
                 REISSUE,
             )
         })
+    }
+
+    /// Fails if the replica's own certificate is not valid by this machine's clock. That is not an error
+    /// of the settings: after a boot the clock may be wrong until its time service has set it.
+    pub(crate) fn check_clock(&self) -> Result<(), Failure> {
+        let now = SystemTime::now();
+        if (self.valid_from..=self.expiry).contains(&now) {
+            return Ok(());
+        }
+        let [from, to, now] = [self.valid_from, self.expiry, now].map(in_words);
+        Err(Failure::Untimely(format!(
+            "`tls.certificate` is valid from {from} to {to}, and this machine's clock says {now}. \
+             If the clock is wrong, set it. If the certificate has ended, {REISSUE}"
+        )))
     }
 }
 
@@ -173,25 +192,42 @@ fn certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, Co
     }
 }
 
-/// Returns the certificate's expiry, which the verifier tells when it is asked about a later date.
+/// Checks all of the certificate but its dates, and returns those.
 fn check_own(
     verifier: &dyn ClientCertVerifier,
-    chain: &[CertificateDer<'_>],
+    own: &CertificateDer<'_>,
     cluster: ClusterId,
     id: ReplicaId,
-) -> Result<SystemTime, ConfigError> {
-    const YEAR_10000: Duration = Duration::from_secs(253_402_300_800);
+) -> Result<(SystemTime, SystemTime), ConfigError> {
     let invalid = |problem: String| ConfigError::new("tls.certificate", problem, REISSUE);
-    let verify = |time| verifier.verify_client_cert(&chain[0], &[], time);
-    verify(UnixTime::now()).map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
-    if !names(&chain[0], cluster, id) {
+    let verify = |time| verifier.verify_client_cert(own, &[], UnixTime::since_unix_epoch(time));
+    let expiry = expiry_of(verifier, own);
+    verify(expiry.duration_since(UNIX_EPOCH).unwrap_or_default())
+        .map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
+    if !names(own, cluster, id) {
         return Err(invalid(format!("it is not that of replica {id} of this cluster")));
     }
-    match verify(UnixTime::since_unix_epoch(YEAR_10000)) {
+    match verify(Duration::ZERO) {
+        Err(rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext {
+            not_before,
+            ..
+        })) => Ok((UNIX_EPOCH + Duration::from_secs(not_before.as_secs()), expiry)),
+        _ => Ok((UNIX_EPOCH, expiry)),
+    }
+}
+
+/// The verifier tells a certificate's expiry when it is asked about a later date.
+fn expiry_of(verifier: &dyn ClientCertVerifier, certificate: &CertificateDer<'_>) -> SystemTime {
+    match verifier.verify_client_cert(certificate, &[], UnixTime::since_unix_epoch(NEVER)) {
         Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
             not_after,
             ..
-        })) => Ok(UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
-        _ => Ok(UNIX_EPOCH + YEAR_10000),
+        })) => UNIX_EPOCH + Duration::from_secs(not_after.as_secs()),
+        _ => UNIX_EPOCH + NEVER,
     }
+}
+
+/// A date for people to read.
+pub(crate) fn in_words(time: SystemTime) -> String {
+    httpdate::fmt_http_date(time.clamp(UNIX_EPOCH, UNIX_EPOCH + NEVER))
 }
