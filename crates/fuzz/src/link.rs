@@ -49,6 +49,7 @@ fn report(id: u8) -> Report {
         timeline: Default::default(),
         awaits_bootstrap: false,
         lacks_boot_marker: id == 1,
+        requires_member_certificates: false,
         disputed: None,
         serving: id == 0,
         term: Term(2),

@@ -123,7 +123,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
         let port = ClientPort {
-            tls: tls.accept_client.clone(),
+            tls: tls.clone(),
             identity,
             cluster: config.cluster,
             service,

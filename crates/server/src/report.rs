@@ -35,6 +35,9 @@ pub struct Report {
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,
+    /// Whether its own setting requires members' certificates. Its peers then require them too.
+    #[serde(default)]
+    pub requires_member_certificates: bool,
     /// The first block for which an earlier start computed another header.
     #[serde(default)]
     pub disputed: Option<Height>,

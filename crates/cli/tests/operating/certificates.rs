@@ -73,3 +73,49 @@ fn init_can_require_certificates_and_then_writes_one_for_each_member() -> Result
     assert!(config.tls.require_member_certificates);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_machine_with_old_settings_requires_certificates_because_its_peers_do() -> Result<()> {
+    let (cluster, replaced) = (launch(3).await?, ReplicaId(2));
+    kestrel_json(&cluster.dir(), "certificate member 0 1")?;
+    let thief = cluster.direct(replaced, &cluster.key(MemberId(1))?)?;
+    let mut feed = thief.feed().await?;
+    for id in [0, 1].map(ReplicaId) {
+        cluster.set(id, "tls.require_member_certificates=true");
+        restart_in_turn(&cluster, [id]).await?;
+    }
+    let is_closed = async { while let Ok(Some(_)) = feed.message().await {} };
+    assert!(tokio::time::timeout(PATIENCE, is_closed).await.is_ok(), "an open connection stays");
+
+    cluster.reboot(replaced)?;
+    cluster.wipe(replaced)?;
+    cluster.start(replaced)?;
+    cluster.serving(replaced).await?;
+    let payment = kestrel_types::Request { seq: kestrel_types::Seq(1), operation: one_cent() };
+    let thief = cluster.direct(replaced, &cluster.key(MemberId(1))?)?;
+    assert!(thief.submit(1, &[payment]).await.is_err(), "a key alone has paid");
+    pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+    status_says(&cluster, "Replica 2 asks for members' certificates only because").await;
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_connection_does_not_outlast_its_certificate() -> Result<()> {
+    let (cluster, id) = (Cluster::init(spec(1))?, ReplicaId(0));
+    kestrel_json(&cluster.dir(), "certificate member 1 --days 1")?;
+    cluster.wire_power()?;
+    cluster.start(id)?;
+    cluster.ready().await?;
+    cluster.set(id, "tls.require_member_certificates=true");
+    restart_in_turn(&cluster, [id]).await?;
+    let (key, own) = (cluster.key(MemberId(1))?, certificate(&cluster, 1)?);
+    let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
+    let member = Client::with_certificate(cluster.profile(), key, &own, options)?;
+    let read = || member.balance(PAYEE, Freshness::Linearizable);
+    assert!(eventually(|| async { read().await.ok() }).await.is_some());
+    cluster.set_clock(id, 2 * 86_400_000)?;
+    let has_ended = |error: &Error| error.to_string().contains("CertificateExpired");
+    assert!(eventually(|| async { read().await.err().filter(has_ended) }).await.is_some());
+    Ok(())
+}

@@ -77,6 +77,7 @@ pub(crate) struct Admin {
     token: blake3::Hash,
     hosts: Hosts,
     keeps_boot_marker: bool,
+    requires_member_certificates: bool,
 }
 
 impl Admin {
@@ -104,6 +105,7 @@ impl Admin {
             token: hash,
             hosts: Hosts::new(config),
             keeps_boot_marker: host::keeps_boot_marker(config),
+            requires_member_certificates: config.tls.require_member_certificates,
         }
     }
 
@@ -166,6 +168,7 @@ impl Admin {
             timeline: status.timeline.first_term,
             awaits_bootstrap: board.awaits_bootstrap(),
             lacks_boot_marker: !self.keeps_boot_marker,
+            requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,
             serving: status.serving,
             term: status.term,

@@ -267,8 +267,15 @@ impl Cluster<'_> {
         let mut troubles = self.broken_links();
         for report in self.reached() {
             let marker = report.lacks_boot_marker.then(|| NO_BOOT_MARKER.into());
-            let own =
-                self.ailment(report).into_iter().chain(marker).chain(traffic_troubles(report));
+            let is_lax = !report.requires_member_certificates
+                && self.reached().any(|other| other.requires_member_certificates);
+            let lax = is_lax.then(|| {
+                "asks for members' certificates only because another replica does. Set \
+                 `tls.require_member_certificates` there, and in the copy that you keep."
+                    .into()
+            });
+            let own = self.ailment(report).into_iter().chain(marker).chain(lax);
+            let own = own.chain(traffic_troubles(report));
             troubles.extend(own.map(|what| format!("Replica {} {what}", report.id)));
         }
         troubles

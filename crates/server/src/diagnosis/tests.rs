@@ -23,6 +23,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
             lacks_boot_marker: false,
+            requires_member_certificates: false,
             disputed: None,
             sync_wait_ms: if letter == 'J' { 9000 } else { 0 },
             serving: standing == Standing::Active && leader.is_some(),

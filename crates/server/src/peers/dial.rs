@@ -179,7 +179,7 @@ impl Peers {
     ) -> Result<Infallible, Broken> {
         let mut frames = Frames::new(reader, REPORT_BYTES_MAX);
         loop {
-            // Reports are only for people to look at. One from another release is no reason to
+            // The protocol does not depend on reports. One from another release is no reason to
             // drop the link.
             if let Ok(report) = serde_json::from_slice(&frames.next().await?) {
                 self.file_report(id, report);

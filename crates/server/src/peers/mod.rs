@@ -191,6 +191,7 @@ impl Peers {
 
     /// Keeps a replica's latest report. This replica's own is passed on to its peers.
     pub(crate) fn file_report(&self, replica: ReplicaId, report: Report) {
+        self.tls.members.set_required_by(replica, report.requires_member_certificates);
         *self.peers[replica.index()].report.lock() = Some((Instant::now(), report));
     }
 

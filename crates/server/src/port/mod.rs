@@ -38,7 +38,6 @@ use tokio::{
     task::JoinSet,
     time::sleep,
 };
-use tokio_rustls::TlsAcceptor;
 
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
@@ -48,6 +47,7 @@ use crate::{
     identity::{Identity, session},
     listener::{KnownAddresses, Limits, Listener},
     service::Service,
+    tls::Tls,
 };
 
 /// Kept for the disk and the peers: a replica that cannot open a file must stop.
@@ -58,7 +58,7 @@ const STRANGER_LIFE_MAX: Duration = Duration::from_secs(10);
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct ClientPort {
-    pub(crate) tls: TlsAcceptor,
+    pub(crate) tls: Arc<Tls>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) cluster: ClusterId,
     pub(crate) service: Arc<Service>,
@@ -90,7 +90,8 @@ impl ClientPort {
     /// every message has nothing else to poll.
     async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
         let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
-        let connection = Arc::new(Connection::new(self.service.clone(), self.cluster, meter));
+        let connection =
+            Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
         self.connections.inc();
         let life = self.clone().live(api, stream, connection.clone());
         if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
@@ -122,7 +123,10 @@ impl ClientPort {
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
-        moved.join_next().await.and_then(Result::ok).unwrap_or(Ok(()))
+        tokio::select! {
+            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
+            reason = connection.until_uncertified() => Err(reason),
+        }
     }
 
     /// Fails with the reason why the replica hung up, if it did.
@@ -134,7 +138,11 @@ impl ClientPort {
     ) -> Result<(), &'static str> {
         let limit =
             |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        let handshake = Box::pin(self.tls.accept_with(Capped::new(stream), limit));
+        let acceptor = match self.tls.members.are_required() {
+            true => &self.tls.accept_certified,
+            false => &self.tls.accept_anyone,
+        };
+        let handshake = Box::pin(acceptor.accept_with(Capped::new(stream), limit));
         let mut tls = handshake.await.map_err(|_| "failed_handshake")?;
         connection.keep_certificate(tls.get_ref().1);
         let is_http2 = match tls.get_ref().1.alpn_protocol() {

@@ -7,6 +7,7 @@
 //! authority signs it, and only its name keeps it from passing for a replica's.
 
 mod authority;
+mod members;
 #[cfg(test)]
 mod tests;
 mod verifier;
@@ -28,7 +29,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::verifier::WithoutChain;
+use self::{members::MemberCertificates, verifier::WithoutChain};
 use crate::{ConfigError, Failure};
 
 /// The end of the year 9999, which in a certificate means that it has no end.
@@ -41,7 +42,10 @@ const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and brin
 pub(crate) struct Tls {
     pub(crate) dial_peer: TlsConnector,
     pub(crate) accept_peer: TlsAcceptor,
-    pub(crate) accept_client: TlsAcceptor,
+    /// For the client port: while members' certificates are required, and while they are not.
+    pub(crate) accept_certified: TlsAcceptor,
+    pub(crate) accept_anyone: TlsAcceptor,
+    pub(crate) members: MemberCertificates,
     /// When the replica's own certificate becomes valid, and when it runs out.
     valid_from: SystemTime,
     pub(crate) expiry: SystemTime,
@@ -116,13 +120,18 @@ impl Tls {
                 ServerConfig::builder_with_provider(provider.clone())
                     .with_protocol_versions(&[&TLS13])
             };
-            let accept_client = match require_member_certificates {
-                true => server()?.with_client_cert_verifier(verifier.clone()),
-                false => server()?.with_no_client_auth(),
-            };
-            let mut accept_client =
-                accept_client.with_single_cert(chain.clone(), key.clone_key())?;
-            accept_client.alpn_protocols = [PROVEN_HTTP2, b"h2", b"http/1.1"].map(Vec::from).into();
+            let mut accept_certified = server()?
+                .with_client_cert_verifier(verifier.clone())
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            // A resumed session shows no certificate, so one that has ended would pass for ever.
+            accept_certified.send_tls13_tickets = 0;
+            let mut accept_anyone =
+                server()?.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+            for accept in [&mut accept_certified, &mut accept_anyone] {
+                accept.alpn_protocols = [PROVEN_HTTP2, b"h2", b"http/1.1"].map(Vec::from).into();
+            }
+            let members = MemberCertificates::new(verifier.clone());
+            members.set_required_by(id, require_member_certificates);
             let mut accept_peer = server()?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
@@ -136,7 +145,9 @@ impl Tls {
             Ok(Self {
                 dial_peer: Arc::new(dial_peer).into(),
                 accept_peer: Arc::new(accept_peer).into(),
-                accept_client: Arc::new(accept_client).into(),
+                accept_certified: Arc::new(accept_certified).into(),
+                accept_anyone: Arc::new(accept_anyone).into(),
+                members,
                 valid_from,
                 expiry,
             })

@@ -37,7 +37,7 @@ async fn takes(tls: &Tls, offered: &Credentials) -> [bool; 3] {
     };
     [
         shake(&client, &tls.accept_peer).await,
-        shake(&client, &tls.accept_client).await,
+        shake(&client, &tls.accept_certified).await,
         shake(&tls.dial_peer, &server).await,
     ]
 }
@@ -56,4 +56,26 @@ async fn no_end_searches_a_chain_and_none_minds_one() {
     let (mut indirect, issuer) = (issue(&middle), Issuer::from_params(&root.0, &root.1));
     indirect.certificate += &middle.0.signed_by(&middle.1, &issuer).unwrap().pem();
     assert_eq!(takes(&tls, &indirect).await, [false; 3]);
+}
+
+#[tokio::test]
+async fn a_member_shows_its_certificate_at_every_handshake() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let root = authority("root");
+    let trusted = root.0.self_signed(&root.1).unwrap().pem();
+    let tls = Tls::new(CLUSTER, ID, &trusted, &issue(&root), true).unwrap();
+    let mut client = ClientConfig::clone(tls.dial_peer.config());
+    client.resumption = Resumption::default();
+    let client = TlsConnector::from(Arc::new(client));
+    for _ in 0..2 {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connected = client.connect(peer_name(CLUSTER, ID), near);
+        let (mut near, mut far) =
+            tokio::try_join!(connected, tls.accept_certified.accept(far)).unwrap();
+        assert_eq!(far.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        // Any tickets come before this.
+        far.write_u8(7).await.unwrap();
+        near.read_u8().await.unwrap();
+    }
 }
