@@ -114,3 +114,26 @@ tests:
         exp_alerts:
           - exp_labels: { job: full, severity: ticket }
             exp_annotations: { summary: "Members send more than the cluster can order." }
+
+  - name: from 10m, the disk of a hangs while it still serves, and a member shows b a certificate that ends in 20 days
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_serving{job="kestrel", instance="a"}', values: 1x30 }
+      - { series: 'kestrel_serving{job="kestrel", instance="b"}', values: 1x30 }
+      - { series: 'kestrel_serving{job="kestrel", instance="c"}', values: 1x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="a"}', values: 0x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="b"}', values: 0x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="c"}', values: 0x30 }
+      - { series: 'kestrel_replicas{job="kestrel", instance="a"}', values: 3x30 }
+      - { series: 'kestrel_sync_wait_seconds{job="kestrel", instance="a"}', values: 0x9 60+60x20 }
+      - { series: 'kestrel_sync_wait_seconds{job="kestrel", instance="b"}', values: 0.004x30 }
+      - { series: 'kestrel_member_certificate_expiry_timestamp_seconds{job="kestrel", instance="a"}', values: 253402300799x30 }
+      - { series: 'kestrel_member_certificate_expiry_timestamp_seconds{job="kestrel", instance="b"}', values: 253402300799x9 1728000x20 }
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing }
+      - eval_time: 28m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelNothingToSpare"}', value: 1 }
+          - { labels: '{alertname="KestrelSlowDisk"}', value: 1 }
+          - { labels: '{alertname="KestrelMemberCertificateExpiring"}', value: 1 }

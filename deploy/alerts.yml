@@ -15,7 +15,7 @@ groups:
 
       - alert: KestrelNothingToSpare
         expr: |
-          sum by (job) (kestrel_serving == 1 and kestrel_history_missing_blocks == 0)
+          sum by (job) (kestrel_serving == 1 and kestrel_history_missing_blocks == 0 unless kestrel_sync_wait_seconds > 2)
             <= floor(max by (job) (kestrel_replicas > 1) / 2) + 1
         for: 1m
         labels: { severity: page }
@@ -82,7 +82,10 @@ groups:
           summary: "{{ with $labels.instance }}{{ . }} keeps turning members away{{ else }}Members send more than the cluster can order{{ end }}."
 
       - alert: KestrelSlowDisk
-        expr: histogram_quantile(0.99, rate(kestrel_worker_round_seconds_bucket{worker="log"}[2m])) > 0.05
+        # A sync that never ends is in no histogram.
+        expr: |
+          histogram_quantile(0.99, rate(kestrel_worker_round_seconds_bucket{worker="log"}[2m])) > 0.05
+            or kestrel_sync_wait_seconds > 2
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -124,6 +127,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+
+      - alert: KestrelMemberCertificateExpiring
+        expr: min by (job) (kestrel_member_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A member's certificate ends within 30 days."
 
       - alert: KestrelUpgradeUnfinished
         expr: count by (job) (count by (job, version) (kestrel_build_info)) > 1

@@ -50,6 +50,8 @@ fn report(id: u8) -> Report {
         awaits_bootstrap: false,
         lacks_boot_marker: id == 1,
         requires_member_certificates: false,
+        certificate_ends: None,
+        member_certificate_ends: None,
         disputed: None,
         serving: id == 0,
         term: Term(2),

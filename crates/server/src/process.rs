@@ -92,7 +92,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     );
     let credentials = (identity.clone(), tls.clone());
     let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch);
-    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry));
+    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;

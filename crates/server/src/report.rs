@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 
 use kestrel_replica::{Standing, Status};
 use kestrel_store::history::CopyProgress;
-use kestrel_types::{Height, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp};
+use kestrel_types::{
+    Height, MemberId, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::usage::{Late, Summary};
@@ -38,6 +40,12 @@ pub struct Report {
     /// Whether its own setting requires members' certificates. Its peers then require them too.
     #[serde(default)]
     pub requires_member_certificates: bool,
+    /// When its own certificate ends. From then on nobody can connect to it.
+    #[serde(default)]
+    pub certificate_ends: Option<Timestamp>,
+    /// Of the certificates that members use here, when the first ends, and whose that is.
+    #[serde(default)]
+    pub member_certificate_ends: Option<(Timestamp, MemberId)>,
     /// The first block for which an earlier start computed another header.
     #[serde(default)]
     pub disputed: Option<Height>,
@@ -95,6 +103,13 @@ pub struct Report {
 }
 
 impl Report {
+    /// The median of the replicas' clocks, so that a few wrong ones end no certificate.
+    pub(crate) fn median_time(reports: &[Option<Self>]) -> Option<Timestamp> {
+        let mut times = Vec::from_iter(reports.iter().flatten().map(|report| report.at));
+        times.sort_unstable();
+        times.get(times.len().saturating_sub(1) / 2).copied()
+    }
+
     /// How far it is with copying history, as the end of a sentence.
     pub(crate) fn copy_outlook(&self) -> String {
         let CopyProgress { percent, bytes_per_second, seconds_left, .. } = self.history_copy;

@@ -119,3 +119,40 @@ async fn a_connection_does_not_outlast_its_certificate() -> Result<()> {
     assert!(eventually(|| async { read().await.err().filter(has_ended) }).await.is_some());
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_replica_whose_certificate_has_ended_is_neither_ready_nor_healthy() -> Result<()> {
+    let (cluster, id) = (Cluster::init(spec(1))?, ReplicaId(0));
+    kestrel_json(&cluster.dir(), "certificate renew --replica 0 --days 1")?;
+    cluster.wire_power()?;
+    cluster.start(id)?;
+    cluster.ready().await?;
+    assert_eq!(status_says(&cluster, "Within 30 days").await, Some(0));
+    cluster.set_clock(id, 2 * 86_400_000)?;
+    let is_unready =
+        || async { cluster.admin_get(id, "/readyz").await.ok().filter(|it| it.0 == 503) };
+    assert!(eventually(is_unready).await.is_some_and(|(_, why)| why.contains("certificate")));
+    assert!(cluster.admin_get(id, "/metrics").await?.1.contains("kestrel_serving 0"));
+    assert_eq!(status_says(&cluster, "certificates that have ended").await, Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn status_and_the_metrics_tell_of_a_members_certificate_until_it_is_renewed() -> Result<()> {
+    let (cluster, id) = (launch(1).await?, ReplicaId(0));
+    cluster.set(id, "tls.require_member_certificates=true");
+    restart_in_turn(&cluster, [id]).await?;
+    for (days, words) in [(20, "The certificate of member 1 lasts only until"), (90, "is healthy")]
+    {
+        kestrel_json(&cluster.dir(), &format!("certificate member 1 --days {days}"))?;
+        pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+        status_says(&cluster, words).await;
+        let (_, metrics) = cluster.admin_get(id, "/metrics").await?;
+        let name = "kestrel_member_certificate_expiry_timestamp_seconds ";
+        let end: f64 = metrics.lines().find_map(|it| it.strip_prefix(name)).expect(name).parse()?;
+        let days_left = (end - std::time::UNIX_EPOCH.elapsed()?.as_secs_f64()) / 86_400.0;
+        assert_eq!(days_left.round(), f64::from(days));
+    }
+    Ok(())
+}

@@ -11,13 +11,20 @@ use kestrel_replica::{Admission, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{Versions, peers::LinkState, switchboard::Switchboard, usage::Rate};
+use super::has_certificate_ended;
+use crate::{
+    Versions,
+    peers::LinkState,
+    switchboard::Switchboard,
+    tls::{NEVER, Tls},
+    usage::Rate,
+};
 
 pub(super) struct Gauges {
     pub(super) board: Arc<Switchboard>,
     pub(super) history: HistoryReader<RealDisk>,
     pub(super) data_dir: PathBuf,
-    pub(super) certificate_expiry: SystemTime,
+    pub(super) tls: Arc<Tls>,
 }
 
 impl fmt::Debug for Gauges {
@@ -29,7 +36,9 @@ impl fmt::Debug for Gauges {
 impl Collector for Gauges {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
-        role(&mut page, &status)?;
+        let is_serving = status.is_serving_at(self.board.epoch.monotonic())
+            && !has_certificate_ended(&self.board, &self.tls);
+        role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;
         pipeline(&mut page, &status)?;
         let stuck = self.board.stuck_for().as_secs_f64();
@@ -45,9 +54,9 @@ impl Collector for Gauges {
     }
 }
 
-fn role(page: &mut Page<'_>, status: &Status) -> fmt::Result {
+fn role(page: &mut Page<'_>, status: &Status, is_serving: bool) -> fmt::Result {
     page.gauge("replicas", "The size of the cluster.", status.peers.len() as f64 + 1.0)?;
-    page.gauge("serving", "Whether members should be sent here.", status.serving.into())?;
+    page.gauge("serving", "Whether members should be sent here.", is_serving.into())?;
     page.gauge("leader", "Whether it leads.", (status.leader == Some(status.id)).into())?;
     // After a recovery, the whole term has more digits than a gauge can hold.
     let term = status.term.0 - status.term.timeline().0;
@@ -91,6 +100,8 @@ fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {
         ("final", status.final_wait.as_secs_f64()),
     ];
     page.gauges("stage_wait_seconds", "Recent time from a block's arrival.", "stage", waits)?;
+    let help = "How long its oldest write has waited for the disk.";
+    page.gauge("sync_wait_seconds", help, status.sync_wait.as_secs_f64())?;
     let depth = status.executed.above(header.height) as f64;
     page.gauge("speculation_depth_blocks", "Blocks executed but not final.", depth)?;
     page.counter("final_requests", "Requests in the final log.", header.requests_total)
@@ -176,9 +187,12 @@ impl Gauges {
             page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;
             page.gauge("disk_size_bytes", "The size of the data disk.", bytes(disk.f_blocks))?;
         }
-        let expiry = self.certificate_expiry.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When its certificate ends.");
-        page.gauge(name, help, expiry.as_secs_f64())?;
+        page.gauge(name, help, since_1970(self.tls.expiry).as_secs_f64())?;
+        let first = self.tls.members.first_to_end().map_or(NEVER, |(end, _)| since_1970(end));
+        let help = "When the first of the certificates that members use here ends.";
+        page.gauge("member_certificate_expiry_timestamp_seconds", help, first.as_secs_f64())?;
         page.gauge(
             "uptime_seconds",
             "Since it started.",

@@ -33,7 +33,7 @@ use axum::{
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use kestrel_replica::{Event, Standing, Status};
-use kestrel_types::Provenance;
+use kestrel_types::{Provenance, Timestamp};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -41,7 +41,7 @@ use tokio::time::{sleep, timeout};
 use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
     Config, Gateway, LinkDown, Report, host, listener::Listener, port, switchboard::Switchboard,
-    write_secret,
+    tls::Tls, write_secret,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -72,6 +72,7 @@ fn save_token(path: PathBuf, token: String) {
 pub(crate) struct Admin {
     board: Arc<Switchboard>,
     gateway: Gateway,
+    tls: Arc<Tls>,
     registry: Registry,
     /// A hash, because hashes are compared in constant time.
     token: blake3::Hash,
@@ -85,7 +86,7 @@ impl Admin {
         config: &Config,
         board: Arc<Switchboard>,
         gateway: Gateway,
-        certificate_expiry: SystemTime,
+        tls: Arc<Tls>,
     ) -> Self {
         let token = hex::encode(rand::random::<[u8; 32]>());
         let hash = blake3::hash(token.as_bytes());
@@ -96,11 +97,12 @@ impl Admin {
             board: board.clone(),
             history: gateway.history().clone(),
             data_dir: config.data_dir.clone(),
-            certificate_expiry,
+            tls: tls.clone(),
         }));
         Self {
             board,
             gateway,
+            tls,
             registry,
             token: hash,
             hosts: Hosts::new(config),
@@ -159,6 +161,7 @@ impl Admin {
         let links_down = board.peers.links().filter_map(|link| {
             Some(LinkDown { peer: link.peer, address: link.address, why: link.trouble? })
         });
+        let first_to_end = self.tls.members.first_to_end();
         Report {
             id: status.id,
             at: board.epoch.clock().wall,
@@ -170,7 +173,9 @@ impl Admin {
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,
-            serving: status.serving,
+            certificate_ends: Some(timestamp(self.tls.expiry)),
+            member_certificate_ends: first_to_end.map(|(end, member)| (timestamp(end), member)),
+            serving: status.is_serving_at(board.epoch.monotonic()),
             term: status.term,
             leader: status.leader,
             ordered: status.ordered,
@@ -197,6 +202,15 @@ impl Admin {
     }
 }
 
+fn timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
+}
+
+/// Open links and connections outlast the replica's certificate, but nobody can make a new one.
+fn has_certificate_ended(board: &Switchboard, tls: &Tls) -> bool {
+    Report::median_time(&board.peers.reports()) > Some(timestamp(tls.expiry))
+}
+
 /// The protocol's thread renews the status with each pulse.
 async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let before = admin.status();
@@ -214,6 +228,7 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let status = admin.status();
     let why_not = match status.standing {
+        _ if has_certificate_ended(&admin.board, &admin.tls) => "its certificate has ended\n",
         _ if status.is_serving_at(admin.board.epoch.monotonic()) => {
             return (StatusCode::OK, "serving\n");
         }

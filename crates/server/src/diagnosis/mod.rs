@@ -1,10 +1,12 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use kestrel_replica::Standing;
-use kestrel_types::{Provenance, ReplicaId, Term, quorum};
+use kestrel_types::{Provenance, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
-use crate::{Report, host::NO_BOOT_MARKER, usage::Late};
+use crate::{Report, host::NO_BOOT_MARKER, tls::in_words, usage::Late};
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;
@@ -12,7 +14,12 @@ const SLOW_MS: f64 = 250.0;
 const STUCK_MS: u64 = 2000;
 /// More refusals than members' mistakes explain: somebody attacks, or somebody is being held back.
 const REFUSALS_PER_SECOND: f64 = 100.0;
+/// A certificate that ends within this long is worth a warning, as in `deploy/alerts.yml`.
+const RENEW_WITHIN: Duration = Duration::from_hours(30 * 24);
 
+const RENEW_ENDED: &str = "Run `kestrel certificate renew` for every such replica, and restart them \
+                           all without waiting for any to be ready: a renewed one cannot link to \
+                           one that is not.";
 const RECOVER: &str = "Run `kestrel recover --dir DIR`, with the directory that `init` or `restore` \
                        wrote. It shows what each disk holds and what to do, and changes nothing \
                        until you confirm.";
@@ -52,10 +59,10 @@ impl Diagnosis {
         let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
         let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
         let mut advice = cluster.troubles();
-        let is_moving = !cluster.those(|one| one.serving && !is_stuck(one)).is_empty();
+        let is_moving = cluster.reached().any(|one| cluster.takes_members(one) && !is_stuck(one));
         let (health, summary) = match leaders.last() {
             Some(leader) if voters >= quorum(replicas) && is_moving => {
-                let sound = cluster.those(|one| is_voter(one) && one.history_missing_blocks == 0);
+                let sound = cluster.those(|one| cluster.is_sound(one));
                 let spare = sound.len().saturating_sub(quorum(replicas));
                 let health = if advice.is_empty() { Health::Healthy } else { Health::Degraded };
                 let summary = format!(
@@ -101,6 +108,29 @@ impl Cluster<'_> {
             .filter(|(_, one)| one.is_none())
             .map(|(id, _)| id)
             .collect()
+    }
+
+    /// Whether `end` has passed, or will have after this long.
+    fn is_past(&self, end: Timestamp, after: Duration) -> bool {
+        Report::median_time(self.0)
+            .is_some_and(|now| now.0.saturating_add(after.as_micros() as u64) > end.0)
+    }
+
+    fn has_certificate_ended(&self, report: &Report) -> bool {
+        report.certificate_ends.is_some_and(|end| self.is_past(end, Duration::ZERO))
+    }
+
+    fn takes_members(&self, report: &Report) -> bool {
+        report.serving && !self.has_certificate_ended(report)
+    }
+
+    /// Whether it could stand in for a replica that fails. While the others certify, blocks become
+    /// final even at one whose disk hangs, so only the age of its oldest write shows that.
+    fn is_sound(&self, report: &Report) -> bool {
+        is_voter(report)
+            && self.takes_members(report)
+            && report.sync_wait_ms <= STUCK_MS
+            && report.history_missing_blocks == 0
     }
 
     fn is_new(&self) -> bool {
@@ -176,6 +206,14 @@ impl Cluster<'_> {
                 name_replicas(&missing)
             );
             return (why, way_out);
+        }
+        let ended = self.those(|report| self.has_certificate_ended(report));
+        if reached < needed + ended.len() {
+            let why = format!(
+                "Nobody can connect to {}, because of certificates that have ended.",
+                name_replicas(&ended)
+            );
+            return (why, RENEW_ENDED.into());
         }
         let disputing = self.those(|report| report.disputed.is_some());
         if !disputing.is_empty() && reached < needed + disputing.len() {
@@ -278,7 +316,33 @@ impl Cluster<'_> {
             let own = own.chain(traffic_troubles(report));
             troubles.extend(own.map(|what| format!("Replica {} {what}", report.id)));
         }
+        troubles.extend(self.ending_certificates());
         troubles
+    }
+
+    /// Warnings of the certificates that will soon shut members out.
+    fn ending_certificates(&self) -> impl Iterator<Item = String> {
+        let is_soon = |end: Timestamp| self.is_past(end, RENEW_WITHIN);
+        let date = |end: Timestamp| in_words(UNIX_EPOCH + Duration::from_micros(end.0));
+        let ending = self.those(|report| {
+            report.certificate_ends.is_some_and(is_soon) && !self.has_certificate_ended(report)
+        });
+        let replicas = (!ending.is_empty()).then(|| {
+            format!(
+                "Within 30 days nobody will be able to connect to {}, unless you run `kestrel \
+                 certificate renew` for each and restart it.",
+                name_replicas(&ending)
+            )
+        });
+        let first = self.reached().filter_map(|report| report.member_certificate_ends).min();
+        let members = first.filter(|(end, _)| is_soon(*end)).map(|(end, member)| {
+            format!(
+                "The certificate of member {member} lasts only until {}. Renew it, and all that are \
+                 as old, with `kestrel certificate member`.",
+                date(end)
+            )
+        });
+        replicas.into_iter().chain(members)
     }
 
     fn broken_links(&self) -> Vec<String> {
@@ -314,7 +378,10 @@ impl Cluster<'_> {
             _ if self.strays().contains(&report.id) => {
                 format!("is in another timeline than the others, and so is ignored. {RECOVER}")
             }
-            Standing::Suspect if report.sync_wait_ms > STUCK_MS => format!(
+            _ if self.has_certificate_ended(report) => {
+                format!("has a certificate that has ended. {RENEW_ENDED}")
+            }
+            _ if report.sync_wait_ms > STUCK_MS => format!(
                 "has waited {} s for its disk to sync. Is that failing?",
                 report.sync_wait_ms / 1000
             ),
@@ -356,6 +423,9 @@ impl Cluster<'_> {
                  them, count it as failed.",
                 report.copy_outlook()
             ),
+            Standing::Active if !report.serving => {
+                "serves no members. Does its disk hang, or does it reach no leader?".into()
+            }
             Standing::Active => return None,
         })
     }

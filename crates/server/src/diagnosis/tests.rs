@@ -24,6 +24,8 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             awaits_bootstrap: letter == 'N',
             lacks_boot_marker: false,
             requires_member_certificates: false,
+            certificate_ends: None,
+            member_certificate_ends: None,
             disputed: None,
             sync_wait_ms: if letter == 'J' { 9000 } else { 0 },
             serving: standing == Standing::Active && leader.is_some(),
@@ -124,4 +126,40 @@ fn nothing_is_said_to_be_lost_or_safe_on_the_word_of_disks_that_were_not_seen() 
         assert!(!assures(sketch), "{sketch}");
     }
     assert!(assures("FFFF---") && assures("HHFLHHF"));
+}
+
+fn diagnose(ids: &[usize], change: impl Fn(&mut Report)) -> (Health, String) {
+    let mut reports = cluster("FFFLFFF");
+    ids.iter().for_each(|id| change(reports[*id].as_mut().unwrap()));
+    let diagnosis = Diagnosis::of(&reports);
+    (diagnosis.health, format!("{diagnosis:?}"))
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_or_that_serves_nobody_is_not_counted_as_spare() {
+    let changes: [fn(&mut Report); 2] = [|it| it.sync_wait_ms = 9000, |it| it.serving = false];
+    for change in changes {
+        let (health, says) = diagnose(&[0, 1, 2], change);
+        assert!(health == Health::Degraded && says.contains("0 more may fail"), "{says}");
+    }
+}
+
+#[test]
+fn a_certificate_is_told_of_before_it_ends_and_by_the_clocks_of_a_majority() {
+    const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
+    let day = |nth: u64| Timestamp(nth * 86_400_000_000);
+    for (ends, health, words) in [
+        (131, Health::Healthy, "3 more may fail"),
+        (129, Health::Degraded, "Within 30 days"),
+        (99, Health::Stalled, "without waiting for any to be ready"),
+    ] {
+        let said = diagnose(ALL, |it| (it.at, it.certificate_ends) = (day(100), Some(day(ends))));
+        assert!(said.0 == health && said.1.contains(words), "{said:?}");
+    }
+    let only_the_leaders = diagnose(ALL, |it| {
+        (it.at, it.certificate_ends) = (day(100), Some(day(if it.id.0 == 3 { 99 } else { 999 })));
+    });
+    assert!(only_the_leaders.0 == Health::Degraded && only_the_leaders.1.contains("2 more"));
+    let ahead = diagnose(&[0, 1, 2], |it| (it.at, it.certificate_ends) = (day(999), Some(day(99))));
+    assert_eq!(ahead.0, Health::Healthy);
 }

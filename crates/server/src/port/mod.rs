@@ -124,8 +124,9 @@ impl ClientPort {
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
         tokio::select! {
-            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
+            biased;
             reason = connection.until_uncertified() => Err(reason),
+            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
         }
     }
 

@@ -1,25 +1,36 @@
-//! Whether members must show certificates.
+//! Whether members must show certificates, and when those end.
 //!
 //! A key alone pays at any one replica that does not ask for a certificate. So a replica asks for them
 //! as long as its own setting or any peer's does, and one machine with old settings opens no gap.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{MemberId, ReplicaId};
+use parking_lot::Mutex;
 use rustls::{pki_types::CertificateDer, server::danger::ClientCertVerifier};
 use tokio::sync::watch;
 
 use super::expiry_of;
 
+/// A member that has not come back this long after its certificate ended is taken to have left.
+const FORGOTTEN_AFTER: Duration = Duration::from_hours(7 * 24);
+
 pub(crate) struct MemberCertificates {
     verifier: Arc<dyn ClientCertVerifier>,
     /// One bit for each replica whose setting required them when it last reported.
     required_by: watch::Sender<u16>,
+    /// When the certificates of each member's connections end, the newest connection's last. One that is
+    /// still open holds a clone.
+    shown: Mutex<HashMap<MemberId, Vec<Arc<SystemTime>>>>,
 }
 
 impl MemberCertificates {
     pub(super) fn new(verifier: Arc<dyn ClientCertVerifier>) -> Self {
-        Self { verifier, required_by: watch::Sender::new(0) }
+        Self { verifier, required_by: watch::Sender::new(0), shown: Mutex::default() }
     }
 
     /// Takes a replica's own setting.
@@ -39,8 +50,28 @@ impl MemberCertificates {
         _ = self.required_by.subscribe().wait_for(|bits| *bits != 0).await;
     }
 
-    /// When a certificate that the handshake has verified ends.
-    pub(crate) fn expiry(&self, certificate: &CertificateDer<'_>) -> SystemTime {
-        expiry_of(&*self.verifier, certificate)
+    /// Notes a certificate that came with a good key, and says when it ends. It counts as in use until
+    /// the result is dropped and the member has shown another.
+    pub(crate) fn note(
+        &self,
+        member: MemberId,
+        certificate: &CertificateDer<'_>,
+    ) -> Arc<SystemTime> {
+        let expiry = Arc::new(expiry_of(&*self.verifier, certificate));
+        let mut shown = self.shown.lock();
+        let own = shown.entry(member).or_default();
+        own.retain(|it| Arc::strong_count(it) > 1);
+        own.push(expiry.clone());
+        expiry
+    }
+
+    /// Of the certificates in use, the one that ends first.
+    pub(crate) fn first_to_end(&self) -> Option<(SystemTime, MemberId)> {
+        let (shown, now) = (self.shown.lock(), SystemTime::now());
+        let in_use = shown.iter().flat_map(|(member, own)| {
+            let open = own.iter().filter(|it| Arc::strong_count(it) > 1);
+            open.chain(own.last()).map(|expiry| (**expiry, *member))
+        });
+        in_use.filter(|(expiry, _)| *expiry + FORGOTTEN_AFTER > now).min()
     }
 }
