@@ -78,8 +78,7 @@ async fn dial(from: Ipv4Addr, to: SocketAddr) -> Result<TcpStream> {
     Ok(socket.connect(to).await?)
 }
 
-/// An HTTP/2 connection that has acknowledged the replica's settings.
-async fn connect(cluster: &Cluster, from: Ipv4Addr) -> Result<Line> {
+async fn connect_tls(cluster: &Cluster, from: Ipv4Addr) -> Result<Line> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(cluster.profile().ca_certificate.as_bytes())?)?;
     #[expect(deprecated, reason = "the replicas use ring too")]
@@ -89,7 +88,12 @@ async fn connect(cluster: &Cluster, from: Ipv4Addr) -> Result<Line> {
     let tls = Arc::new(tls.with_root_certificates(roots).with_no_client_auth());
     let stream = dial(from, cluster.addresses(ID).clients).await?;
     let name = Profile::server_name(ID).try_into()?;
-    let mut line = TlsConnector::from(tls).connect(name, stream).await?;
+    Ok(TlsConnector::from(tls).connect(name, stream).await?)
+}
+
+/// An HTTP/2 connection that has acknowledged the replica's settings.
+async fn connect(cluster: &Cluster, from: Ipv4Addr) -> Result<Line> {
+    let mut line = connect_tls(cluster, from).await?;
     let settings = [0, ACK].map(|flags| frame(SETTINGS, flags, 0, b"")).concat();
     line.write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &settings[..]].concat()).await?;
     Ok(line)
@@ -414,6 +418,53 @@ async fn a_member_within_its_budgets_cannot_make_the_backstop_close_others() -> 
         }
     };
     assert_eq!(closed_beside(&cluster, hog).await?, 0);
+    Ok(())
+}
+
+/// The bytes that the kernel has queued, either way, on the replica's ends of its client port's connections.
+fn queued_mib(cluster: &Cluster) -> Result<u64> {
+    let port = format!(":{:04X}", cluster.addresses(ID).clients.port());
+    let table = std::fs::read_to_string("/proc/net/tcp")?;
+    let sockets = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let queues = sockets.filter(|it| it[1].ends_with(&port)).flat_map(|it| it[4].split(':'));
+    Ok(queues.map(|hex| u64::from_str_radix(hex, 16)).sum::<Result<u64, _>>()? >> 20)
+}
+
+/// Each connection uploads a little, so that Linux widens its receive buffer. It then leaves responses
+/// unread, so that the replica stops reading too, and fills that buffer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_fills_the_kernels_buffers_loses_its_own_connections() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Cluster::launch(spec()).await?;
+    let key = cluster.key(MemberId(1))?.reveal();
+    let head = format!(
+        "POST /v1/batches HTTP/1.1\r\nauthorization: Bearer {key}\r\ncontent-length: 500000\r\n\r\n"
+    );
+    let uploads = [head.as_bytes(), &[0; 500_000]].concat().repeat(8);
+    let opening = [uploads, b"GET /openapi.json HTTP/1.1\r\n\r\n".repeat(20)].concat();
+    let stall = async || {
+        let mut line = connect_tls(&cluster, HOME).await?;
+        socket2::SockRef::from(line.get_ref().0).set_send_buffer_size(1 << 18)?;
+        line.write_all(&opening).await?;
+        while let Ok(Ok(())) =
+            timeout(Duration::from_millis(50), line.write_all(&[0; 16_000])).await
+        {}
+        anyhow::Ok(line)
+    };
+    let (mut honest, block) = (connect_as(&cluster, HOME, 2).await?, ping(&cluster, Some(2)));
+    let mut stalled = Vec::new();
+    // A member may have no more connections than these rounds make.
+    for round in 1..=125 {
+        stalled.extend(join_all((0..8).map(|_| stall())).await);
+        call(&mut honest, 2 * round + 1, &block).await?;
+        let queued = queued_mib(&cluster)?;
+        assert!(queued < 256, "{} connections hold {queued} MiB", stalled.len());
+        if cluster.admin_get(ID, "/metrics").await?.1.contains("holds_too_much_socket_memory") {
+            break;
+        }
+    }
+    let is_bounded = || async { queued_mib(&cluster).ok().filter(|mib| *mib <= 128) };
+    assert!(kestrel_lab::cluster::eventually(is_bounded).await.is_some());
     Ok(())
 }
 

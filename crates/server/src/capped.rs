@@ -14,22 +14,26 @@ use tokio::{
     net::TcpStream,
 };
 
+use crate::budget::MeasuredStream;
+
 /// Room for a handshake, and for a first call's headers wherever two full TLS records cut them.
 const STRANGER_BYTES_MAX: usize = 48 << 10;
 
 /// It stops reading at the bound, and the port's deadline then closes it. Closing at once would
 /// lose the refusal that tells an honest caller about its wrong key.
-pub(crate) struct Capped {
-    pub(crate) stream: TcpStream,
+pub(crate) struct Capped<S = TcpStream> {
+    pub(crate) stream: S,
     /// `None` once the caller is known.
     bytes_left: Option<usize>,
 }
 
-impl Capped {
-    pub(crate) fn new(stream: TcpStream) -> Self {
+impl<S> Capped<S> {
+    pub(crate) fn new(stream: S) -> Self {
         Self { stream, bytes_left: Some(STRANGER_BYTES_MAX) }
     }
+}
 
+impl Capped {
     /// Lifts the bound, for a caller that has proved itself and has moved to this runtime.
     pub(crate) fn adopt(&mut self) -> io::Result<()> {
         self.bytes_left = None;
@@ -37,7 +41,15 @@ impl Capped {
     }
 }
 
-impl AsyncRead for Capped {
+impl Capped<MeasuredStream> {
+    /// Lifts the bound, for a member that has shown its key and has moved to this runtime.
+    pub(crate) fn adopt(&mut self) -> io::Result<()> {
+        self.bytes_left = None;
+        self.stream.register_here()
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Capped<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -54,7 +66,7 @@ impl AsyncRead for Capped {
     }
 }
 
-impl AsyncWrite for Capped {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Capped<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -27,7 +27,7 @@ use crate::{
     admission::SharedAdmission,
     api,
     bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
+    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
     failure, host,
     identity::Identity,
     inbox::Inbox,
@@ -119,6 +119,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
         let limit = config.memory_bytes_max();
         watching.spawn(keep_memory_under(limit, budgets.clone(), at_peer_port, release_memory));
+        watching.spawn(keep_sockets_bounded(budgets.clone()));
         let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);

@@ -17,6 +17,8 @@ use tokio::net::{TcpSocket, TcpStream};
 
 /// BBR measures the path after ten seconds, and its later versions after five.
 const RENEW_INTERVAL: Duration = Duration::from_secs(4);
+/// The longest that a caller may leave all that it is sent unread.
+pub(crate) const UNREAD_MAX: Duration = Duration::from_secs(60);
 /// A second's worth of blocks at four times the peak. It takes memory only while it is full.
 #[cfg(target_os = "linux")]
 const WINDOW_BYTES: libc::c_int = 4 << 20;
@@ -39,6 +41,36 @@ pub(crate) fn prefer_cubic(socket: &Socket) {
 pub(crate) fn limit_unsent(listener: &std::net::TcpListener) {
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(listener).set_tcp_notsent_lowat(128 << 10);
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(listener).set_tcp_user_timeout(Some(UNREAD_MAX));
+}
+
+/// The memory that the kernel holds for a socket, in bytes.
+pub(crate) struct Queued {
+    /// Received, in order or not.
+    pub(crate) unread: usize,
+    /// Written, and not yet acknowledged.
+    pub(crate) unsent: usize,
+}
+
+/// Zero where the kernel does not tell.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables, unused_mut))]
+pub(crate) fn queued(stream: &TcpStream) -> Queued {
+    // The first of Linux's `SK_MEMINFO_*` fields.
+    let mut fields = [0u32; 6];
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        let (socket, level, name) = (stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO);
+        let mut length = size_of_val(&fields) as libc::socklen_t;
+        #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps SO_MEMINFO")]
+        // SAFETY: the call writes at most `length` bytes to `fields`, and both outlive it.
+        unsafe {
+            libc::getsockopt(socket, level, name, fields.as_mut_ptr().cast(), &raw mut length)
+        };
+    }
+    let [rmem_alloc, .., wmem_queued] = fields;
+    Queued { unread: rmem_alloc as usize, unsent: wmem_queued as usize }
 }
 
 /// Has this runtime's IO driver watch a socket that another runtime accepted. Otherwise the other's

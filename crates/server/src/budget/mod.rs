@@ -9,6 +9,7 @@
 //! | CPU time | the poll of each task: [`CpuBudget`] | the payer's tasks wait |
 //! | Memory | a [`Lease`] for each call, message and unread response | new calls are refused; further over, the connection that holds the most is closed |
 //! | Connections | [`Slots`] | the oldest is closed |
+//! | The kernel's memory | measuring the [`sockets`] | the payer that holds the most loses its fullest connections |
 //!
 //! A [`backstop`] on the measured memory covers what these miss.
 //!
@@ -18,6 +19,7 @@ mod backstop;
 mod cpu;
 mod meter;
 mod slots;
+mod sockets;
 
 use std::{
     collections::HashMap,
@@ -37,6 +39,7 @@ pub(crate) use self::{
     cpu::{CpuBudget, Turn, in_turns},
     meter::{Lease, Meter, Work},
     slots::{Occupant, Slot, Slots},
+    sockets::{MeasuredStream, keep_sockets_bounded},
 };
 use crate::mailbox::Budget;
 

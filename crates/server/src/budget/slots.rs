@@ -13,14 +13,14 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     net::IpAddr,
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{net::TcpStream, sync::Notify, time::sleep};
 
 use crate::usage::Party;
 
@@ -37,6 +37,8 @@ pub(crate) struct Occupant {
     pub(crate) is_silent: AtomicBool,
     /// The memory that is leased to it.
     pub(super) held_bytes: AtomicUsize,
+    /// Set at the client port, which measures its sockets.
+    pub(super) socket: OnceLock<Weak<Mutex<TcpStream>>>,
     eviction: OnceLock<&'static str>,
     evicted: Notify,
 }
@@ -49,8 +51,8 @@ impl Occupant {
     /// One that shares with all others of this party, whatever their addresses.
     pub(crate) fn counted_as(party: Party, address: IpAddr) -> Arc<Self> {
         let (origin, since) = (party.canonical(), Instant::now());
-        let (is_silent, held_bytes, eviction, evicted) = Default::default();
-        Arc::new(Self { address, origin, since, is_silent, held_bytes, eviction, evicted })
+        let (is_silent, held_bytes, socket, eviction, evicted) = Default::default();
+        Arc::new(Self { address, origin, since, is_silent, held_bytes, socket, eviction, evicted })
     }
 
     /// Runs `work` to its end, or else says why the connection must close.
@@ -177,6 +179,10 @@ impl Slots {
 
     pub(super) fn len(&self) -> usize {
         self.taken.lock().by_arrival.len()
+    }
+
+    pub(super) fn occupants(&self) -> Vec<Arc<Occupant>> {
+        self.taken.lock().by_arrival.values().cloned().collect()
     }
 
     pub(super) fn evict_oldest(&self) {

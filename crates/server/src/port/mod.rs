@@ -42,7 +42,7 @@ use tokio::{
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
-    budget::{Capacity, Meter, Occupant, Work},
+    budget::{Capacity, MeasuredStream, Meter, Occupant, Work},
     capped::Capped,
     identity::{Identity, session},
     listener::{KnownAddresses, Limits, Listener},
@@ -89,14 +89,20 @@ impl ClientPort {
     /// A connection's whole life. This task only watches over it, so that the task that wakes for
     /// every message has nothing else to poll.
     async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
+        let stream = MeasuredStream::new(stream, &occupant);
         let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
         let connection =
             Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
         self.connections.inc();
-        let life = self.clone().live(api, stream, connection.clone());
+        let life = async {
+            self.clone().live(api, stream.clone(), connection.clone()).await?;
+            stream.drain().await;
+            Ok(())
+        };
         if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
             connection.meter.refused(reason);
         }
+        stream.close();
         connection.record_bytes();
         self.connections.dec();
     }
@@ -105,7 +111,7 @@ impl ClientPort {
     async fn live(
         self: Arc<Self>,
         api: Arc<Api>,
-        stream: TcpStream,
+        stream: MeasuredStream,
         connection: Arc<Connection>,
     ) -> Result<(), &'static str> {
         let (port, own) = (self.clone(), connection.clone());
@@ -134,7 +140,7 @@ impl ClientPort {
     async fn converse(
         &self,
         api: &Arc<Api>,
-        stream: TcpStream,
+        stream: MeasuredStream,
         connection: &Arc<Connection>,
     ) -> Result<(), &'static str> {
         let limit =

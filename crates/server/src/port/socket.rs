@@ -20,6 +20,7 @@ use tokio_rustls::server::TlsStream;
 use super::hpack::Frames;
 use crate::{
     arrival::{InputClock, Lag},
+    budget::MeasuredStream,
     capped::Capped,
 };
 
@@ -47,7 +48,7 @@ impl Valve {
 }
 
 pub(super) struct Socket {
-    pub(super) tls: TlsStream<Capped>,
+    pub(super) tls: TlsStream<Capped<MeasuredStream>>,
     pub(super) valve: Arc<Valve>,
     /// If it carries HTTP/2.
     pub(super) frames: Option<Frames>,

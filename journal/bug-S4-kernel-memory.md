@@ -1,0 +1,31 @@
+# S4: one member pinned more TCP memory than a machine has
+
+## How it showed
+
+One member, within all its budgets, made the replica's kernel hold 490 MiB for as long as it liked. A machine of the advised 4 GiB allows all its TCP
+sockets together 384 MiB, the links between the replicas included.
+
+## Cause
+
+Each HTTP/1.1 connection uploaded enough for Linux to widen its receive buffer, and then stopped reading. The replica's write blocked with no time
+limit, so it stopped reading too, and the caller filled the buffer. No budget counted the kernel's memory.
+
+## Fix
+
+Four times a second the replica asks the kernel what each socket of the client port holds. Beyond 128 MiB in all, the payer that holds the most
+loses its fullest connections. Fixed buffers were not used, because any that 1,024 connections could afford would slow a distant member.
+
+A connection that reads nothing for a minute is closed. One that has ended stays in its payer's account until its responses are read, and is
+reset if they are not, so that closing it leaves little with the kernel.
+
+## Test
+
+`a_member_that_fills_the_kernels_buffers_loses_its_own_connections` in `crates/lab/tests/hard_bounds.rs`, and a test of the order in `budget/sockets.rs`.
+
+## Cost
+
+An uncontended lock for each read and write of a client's socket, and four system calls a second for each connection. The bound needs Linux.
+
+## Still open
+
+Connections that still wait for their handshake, and those at the peer and admin ports, are not measured. Each can hold the default receive buffer of 128 KiB.
