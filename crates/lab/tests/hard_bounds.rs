@@ -30,6 +30,7 @@ const HOME: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const ACK: u8 = 1;
@@ -98,9 +99,15 @@ async fn connect(cluster: &Cluster, from: Ipv4Addr) -> Result<Line> {
 /// Reads up to the headers of the response on this stream.
 async fn response(line: &mut Line, stream: u32) -> Result<()> {
     loop {
-        let (length_and_kind, _flags) = (line.read_u32().await?, line.read_u8().await?);
+        let (length_and_kind, flags) = (line.read_u32().await?, line.read_u8().await?);
         let own = line.read_u32().await?;
-        line.read_exact(&mut vec![0; length_and_kind as usize >> 8]).await?;
+        let mut payload = vec![0; length_and_kind as usize >> 8];
+        line.read_exact(&mut payload).await?;
+        // The replica closes a connection that leaves its ping unanswered for 20 s.
+        if (length_and_kind as u8, flags) == (PING, 0) {
+            line.write_all(&frame(PING, ACK, 0, &payload)).await?;
+            line.flush().await?;
+        }
         if (length_and_kind as u8, own) == (HEADERS, stream) {
             return Ok(());
         }
