@@ -14,6 +14,12 @@ pub(super) async fn lose_disks(cluster: &Cluster, ids: &[ReplicaId]) -> Result<(
         cluster.kill(id);
         fs::rename(cluster.data_dir(id), cluster.replica_dir(id).join("data.lost"))?;
     }
+    // A survivor that still leads would order their barriers, and `recover` stops if a log grows.
+    if 2 * ids.len() > cluster.ids().len() {
+        for id in cluster.running() {
+            cluster.status_until(id, |it| !it.replica.leads()).await?;
+        }
+    }
     restart(cluster).await
 }
 
@@ -103,6 +109,25 @@ pub(super) async fn begin_to_recover(
         }
         incarnation = Incarnation(response.incarnation);
     }
+}
+
+/// The empty replicas start while the survivor still leads, so its log may grow under the command.
+/// That may stop the command, which must then say to run it again.
+#[tokio::test]
+async fn a_recovery_that_races_the_surviving_leader_loses_nothing() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (paid, survivor) = (pay_a_while(&cluster).await?, cluster.leader().await?);
+    assert_eq!(received(&cluster, survivor).await?, paid);
+    let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
+    lost.iter().for_each(|id| cluster.kill(*id));
+    lost.iter().try_for_each(|id| cluster.wipe(*id))?;
+    restart(&cluster).await?;
+    if let Err(stopped) = recover_as_advised(&cluster).await {
+        ensure!(stopped.to_string().contains("run this command again"), "{stopped}");
+        cluster.status_until(survivor, |it| !it.replica.leads()).await?;
+        recover_as_advised(&cluster).await?;
+    }
+    assert_nothing_lost(&cluster, paid).await
 }
 
 #[tokio::test]
