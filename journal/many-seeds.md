@@ -11,7 +11,7 @@ no members would be the same on every seed. Seed 0 is the old schedule. `.ci/sce
 
 On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now 65 of the 66 scenarios pass on all twenty, and CI runs them so.
 
-**`overload::forty_seeds_recover` still fails on two of them**, and CI runs it on the default seed alone. Scenario seed `s` runs the forty overloads from `40 s`. Overloads 0 to 299 pass, where
+**`overload::forty_seeds_recover` still fails on two of them**, and CI runs it on the default seed alone, while `crates/sim/tests/known_seeds.rs` expects those failures. Scenario seed `s` runs the forty overloads from `40 s`. Overloads 0 to 299 pass, where
 seven failed. Of 300 to 839 two fail, and they are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
 
 | Overload | What is wrong |

@@ -324,6 +324,32 @@ mod tests {
         assert!(names.iter().all(|name| name % 2 == 1), "{names:?}");
     }
 
+    /// Until a handshake is done, only its address tells a member from a stranger, and after a restart
+    /// every address is new.
+    #[tokio::test]
+    #[should_panic(expected = "S6: the flood has evicted the member")]
+    async fn a_member_at_a_new_address_keeps_its_place_in_a_flood_of_handshakes() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        rustix::net::listen(&socket, 1024).unwrap();
+        let (port, limits) =
+            (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0, strangers_share: 0 });
+        let listener = Listener::new(socket, limits, 1.0, Usage::default());
+        let cpu = listener.cpu.clone();
+        let busy = cpu.exclusive_turn().await;
+        tokio::spawn(listener.run(|mut stream, _| async move {
+            _ = (stream.read_u8().await, stream.write_u8(1).await);
+        }));
+        let mut streams = Vec::new();
+        for nth in 0..400 {
+            streams.push(speak(host(nth), port, 0).await);
+        }
+        let [member, stranger] = streams.get_disjoint_mut([200, 201]).unwrap();
+        _ = timeout(PATIENCE, stranger.read_u8()).await.expect("the queue overflows");
+        drop(busy);
+        let answer = timeout(PATIENCE, member.read_u8()).await.expect("it is served or evicted");
+        assert!(answer.is_ok(), "S6: the flood has evicted the member");
+    }
+
     #[test]
     fn an_address_is_known_by_the_first_key_that_it_showed_until_that_is_revoked() {
         let (known, (revoke, revocation)) = (KnownAddresses::default(), watch::channel(false));

@@ -114,12 +114,14 @@ fn a_request_that_its_payee_does_not_see_leaves_the_hash_of_the_account_alone() 
     assert_eq!(ledger.spy(), before);
 }
 
-/// This is no defence but the leak that SECURITY.md admits. Whoever closes it should correct that page.
+/// Whoever closes this leak should correct SECURITY.md, which admits it.
 #[test]
-fn on_a_quiet_ledger_a_neighbour_sees_which_two_accounts_a_payment_was_between() {
+#[should_panic(expected = "S6: the proofs show who paid whom")]
+fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_between() {
     let mut ledger = Neighbourhood::new();
     let before = ledger.siblings();
     ledger.settle(VICTIM, Operation::Transfer(transfer(VICTIM, 3, 37)));
     let after = ledger.siblings();
-    assert_eq!([0, 1, 2].map(|nth| before[nth] != after[nth]), [true, true, false]);
+    let has_changed = [0, 1, 2].map(|nth| before[nth] != after[nth]);
+    assert_ne!(has_changed, [true, true, false], "S6: the proofs show who paid whom");
 }

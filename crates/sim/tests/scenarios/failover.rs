@@ -249,9 +249,10 @@ fn a_bare_majority_with_one_very_slow_disk_elects_a_leader_and_settles() {
     assert!(cluster.calls[call].latency().is_some());
 }
 
-/// The lead may take 13 s to move for the least gain that it moves for.
+/// The lead may take 13 s to move for the least gain that it moves for. Some sets of three miss the
+/// limit by about a millisecond, since the gateways that are left ask for a longer send interval.
 #[test]
-#[ignore = "six sets of three miss by up to 1.2 ms: the gateways that are left ask for a longer send interval"]
+#[should_panic(expected = "H11: the worst site is too far above its floor")]
 fn with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor() {
     let excess = |down: &u32| {
         let (delays, mut cluster) = (Delays::reference(), warm(Delays::reference()));
@@ -266,8 +267,9 @@ fn with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor() {
         let p99 = cluster.worst_p99(|it| period.contains(&it.due_at));
         (p99.saturating_sub(floor), floor, up)
     };
-    let sets = Vec::from_iter((1..128u32).filter(|down| down.count_ones() <= 3));
-    let worst = sets.par_iter().map(excess).max().unwrap();
-    println!("{worst:?}");
-    assert!(worst.0 <= 10 * MS);
+    let mut sets = Vec::from_iter((1..128u32).filter(|down| down.count_ones() <= 3));
+    // The search ends at the first miss, so it begins with the sets that are likeliest to miss.
+    sets.sort_by_key(|down| down.count_zeros());
+    let miss = sets.par_iter().map(excess).find_any(|(excess, ..)| *excess > 10 * MS);
+    assert_eq!(miss, None, "H11: the worst site is too far above its floor");
 }

@@ -4,6 +4,7 @@
 mod failover;
 mod flow;
 mod isolation;
+mod known_bugs;
 mod links;
 mod loss;
 mod members;

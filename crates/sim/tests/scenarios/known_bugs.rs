@@ -1,0 +1,75 @@
+//! Stalls that are not fixed yet. The tests demand what is promised, and those that name a bug are
+//! expected to fail.
+
+use kestrel_sim::timed::Packets;
+use kestrel_wan::Loss;
+
+use super::*;
+
+/// On the reference network.
+const LEADER: usize = 3;
+/// "A healed majority never goes 15 s without progress."
+const STALL_MAX: Duration = Duration::from_secs(15);
+
+/// Heartbeats have a connection of their own, and still pass.
+#[test]
+#[should_panic(expected = "H1: the transfer has no answer")]
+fn a_leader_whose_blocks_do_not_arrive_makes_way() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].uplink = Some(1);
+    let call = cluster.submit(0, 1, 1);
+    cluster.run(STALL_MAX, |_| {});
+    assert!(cluster.calls[call].latency().is_some(), "H1: the transfer has no answer");
+}
+
+#[test]
+#[should_panic(expected = "H4: the transfer has no answer")]
+fn four_that_all_reach_one_of_them_elect_a_leader_whichever_has_the_best_log() {
+    let mut cluster = launch(&Tuning::default());
+    (0..3).for_each(|site| cluster.kill(site));
+    cluster.run(8000 * MS, |_| {});
+    let leader = cluster.leader(4).unwrap();
+    let others = Vec::from_iter((3..7).filter(|site| *site != leader));
+    cluster.sites[leader].cut_off = true;
+    cluster.submit(leader, 1, 1);
+    cluster.run(1000 * MS, |_| {});
+    cluster.sites[leader].cut_off = false;
+    cluster.sites[leader].unreachable.push(others[0]);
+    let call = cluster.submit(others[1], 2, 1);
+    cluster.run(STALL_MAX, |_| {});
+    assert!(cluster.calls[call].latency().is_some(), "H4: the transfer has no answer");
+}
+
+/// Each site has 10 Mbit/s, and the replicas are told so. The members send 200 transfers a second,
+/// and one of them a file too. Then the leader dies. At least half of that rate must still be answered.
+fn lose_the_leader_on_thin_links(file: u64) {
+    const LINK: u64 = 10_000_000 / 8;
+    const RATE: u64 = 200;
+    const PERIOD: Duration = Duration::from_secs(20);
+    let tuning = Tuning { link_bytes_per_second: Some(LINK), ..Tuning::default() };
+    let packets = Packets { loss: Loss::default(), has_udp: false, uplink_bytes_per_second: LINK };
+    let setup = Setup { tuning, packets: Some(packets), members: 20, ..seed::setup() };
+    let mut cluster = Cluster::with(setup);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(LINK));
+    cluster.run(3000 * MS, |it| it.offer(RATE));
+    cluster.pay(1, file);
+    cluster.run(2000 * MS, |it| it.offer(RATE));
+    cluster.kill(LEADER);
+    for _ in 0..3 {
+        cluster.run(PERIOD, |it| it.offer(RATE));
+        let goodput = cluster.goodput(PERIOD, |_| true);
+        assert!(goodput >= RATE / 2, "H7: the links are choked, with {goodput} answers a second");
+    }
+}
+
+#[test]
+#[should_panic(expected = "H7: the links are choked")]
+fn one_file_and_one_election_do_not_choke_thin_links() {
+    lose_the_leader_on_thin_links(300_000);
+}
+
+/// This shows that the demand above can be met on such links.
+#[test]
+fn an_election_alone_does_not_choke_thin_links() {
+    lose_the_leader_on_thin_links(0);
+}
