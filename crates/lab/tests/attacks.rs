@@ -7,7 +7,10 @@
 use std::process::Command;
 
 use clap::ValueEnum;
-use kestrel_lab::attack::{Kind, can_forge_packets};
+use kestrel_lab::{
+    attack::{Kind, can_forge_packets},
+    cluster::skip_outside_ci,
+};
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -161,7 +164,7 @@ fn a_members_reads_take_little_of_the_execution_thread() {
 #[test]
 fn forged_packets_take_little_of_the_peers_thread() {
     if !can_forge_packets() {
-        return eprintln!("skipped: it takes CAP_NET_RAW");
+        return skip_outside_ci("it takes CAP_NET_RAW");
     }
     // The honest load takes under a tenth, and two paths read 8,000 forgeries a second at most.
     let attack = withstands(FORGED, 4);

@@ -6,7 +6,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use kestrel_lab::cluster::{NO_NAMESPACE, eventually};
+use kestrel_lab::cluster::{NO_NAMESPACE, eventually, skip_outside_ci};
 use serde_json::Value;
 
 const SMALL: &str = "--accounts 5000 --members 20 --threads 2 --patience 120";
@@ -62,7 +62,7 @@ fn the_benchmark_answers_everything_under_packet_loss_or_says_that_it_cannot_run
     let probe = "bench --packets --wan none --replicas 1 --seconds 0 --accounts 50 --members 2";
     let refusal = String::from_utf8(lab(probe, dir.path()).output().unwrap().stderr).unwrap();
     if refusal.contains(NO_NAMESPACE) {
-        return eprintln!("skipped: {refusal}");
+        return skip_outside_ci(&refusal);
     }
     let network = "--loss 2 --jitter-ms 2 --link-mbit 100 --fault 1:isolate-leader --fault 3:heal";
     let report = report(&format!("bench {SMALL} --rate 1000 --seconds 4 {network}"), dir.path());

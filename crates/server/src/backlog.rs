@@ -187,6 +187,8 @@ mod tests {
         let both = Ipv6Addr::UNSPECIFIED.into();
         for (own, flooder) in [(four, FLOODER), (both, FLOODER), (both, six)] {
             let Some(mut backlog) = listen(flooder).and_then(|_| listen(own)).ok() else {
+                let is_ci = std::env::var("CI").is_ok_and(|it| it == "true");
+                assert!(!is_ci, "CI must run all of this test, which takes IPv6");
                 return eprintln!("the rest is skipped: it takes IPv6");
             };
             let port = backlog.socket.local_addr().unwrap().port();

@@ -2,6 +2,7 @@
 
 use std::{env, io::Write, thread};
 
+use kestrel_lab::cluster::skip_outside_ci;
 use kestrel_types::{Seq, TEXT_BYTES_MAX};
 
 use super::*;
@@ -24,7 +25,7 @@ fn enter_namespace() -> Result<bool> {
         command
     };
     if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: this machine allows no private mount namespace");
+        skip_outside_ci("this machine allows no private mount namespace");
         return Ok(false);
     }
     let (test, binary) = (thread::current(), env::current_exe()?);

@@ -50,6 +50,13 @@ use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Says why a test cannot run on this machine. Under `CI=true` every test must run, so this fails it.
+#[track_caller]
+pub fn skip_outside_ci(why: &str) {
+    assert!(!std::env::var("CI").is_ok_and(|it| it == "true"), "CI must run this test: {why}");
+    eprintln!("skipped: {why}");
+}
+
 /// Replicas, their network and their files. However the program ends, they all go away.
 pub struct Cluster {
     replicas: Vec<Mutex<Replica>>,
