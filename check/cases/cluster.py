@@ -1,0 +1,178 @@
+"""Real `kestrel` processes on loopback, driven through HTTP and the command line. Run from the project's root.
+
+`run` gives each case a network of its own. For a case that is run by hand, $PORT moves the ports (21 of them, from
+21000 by default), and KEEP=1 keeps the files.
+"""
+
+import atexit
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+KESTREL = Path("target/release/kestrel").resolve()
+HERE = Path(__file__).parent
+PORT = int(os.environ.get("PORT", 21000))
+PATIENCE_S = 60
+PASSING = ("overloaded", "catching_up", "stalled")
+signal.signal(signal.SIGTERM, lambda *_: exit(143))
+
+
+class Cluster:
+    def __init__(self, replicas=7, port=PORT, sets=(), accounts=5, init=()):
+        self.home = Path(tempfile.mkdtemp())
+        self.dir, self.port, self.replicas, self.running = self.home / "cluster", port, replicas, {}
+        self.sets = list(sets)
+        self.memory = Path(tempfile.mkdtemp(dir="/dev/shm"))  # A boot marker is believed only on a tmpfs.
+        atexit.register(self.end)
+        rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
+        (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
+        init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
+        subprocess.run(
+            [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
+        )
+        self.keys = self.dir / "keys"
+
+    def found(self):
+        """The first start. A build that has no `bootstrap` needs none."""
+        self.start(*range(self.replicas))
+        subprocess.run([KESTREL, "bootstrap", "--dir", self.dir], capture_output=True, timeout=60)
+        assert self.ready(*range(self.replicas)), "the new cluster does not serve"
+        return self
+
+    def recover(self):
+        """Runs `kestrel recover` until it advises a height, and then follows that advice."""
+        for _ in range(300):
+            said = self.cli("recover", "--dir", self.dir)[1]
+            if found := re.search(r"--continue-from (\d+)", said):
+                break
+            time.sleep(0.1)
+        assert found, said
+        code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1])
+        assert code == 0 and self.ready(*range(self.replicas)), said
+
+    def library(self, name):
+        library = self.home / f"{name}.so"
+        if not library.exists():
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, HERE / f"{name}.c", "-ldl"], check=True)
+        return str(library)
+
+    def start(self, *ids, host="a", skew_s=0, sets=(), program=KESTREL, env=None):
+        """`host` names a machine: each has its own disk and its own memory."""
+        env = dict(os.environ) | (env or {})
+        if skew_s:
+            env |= {"LD_PRELOAD": self.library("skew"), "SKEW_S": str(skew_s)}
+        for i in ids:
+            own = [f'witness_dir="{self.memory}/{host}{i}"'] + [f'data_dir="data-{host}"'] * (host != "a")
+            command = [program, "start", "--config", self.dir / f"replica-{i}/replica.toml"]
+            with open(self.home / f"{i}.log", "a") as log:
+                words = [w for s in (*own, *self.sets, *sets) for w in ("--set", s)]
+                self.running[i] = subprocess.Popen(command + words, stderr=log, env=env)
+
+    def stop(self, *ids, how=signal.SIGKILL):
+        for i in ids:
+            self.running[i].send_signal(how)
+        for i in ids:
+            self.running.pop(i).wait()
+
+    def reboot(self, *ids, host="a"):
+        """The machines of these stopped replicas lose their memory."""
+        for i in ids:
+            shutil.rmtree(self.memory / f"{host}{i}", ignore_errors=True)
+
+    def exits(self, *ids, seconds=10):
+        """Each one's exit code, or None if it still runs after that long."""
+        deadline = time.time() + seconds
+        while time.time() < deadline and any(self.running[i].poll() is None for i in ids):
+            time.sleep(0.1)
+        return [self.running[i].poll() for i in ids]
+
+    def end(self):
+        self.stop(*self.running)
+        shutil.rmtree(self.memory, ignore_errors=True)
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(self.home, ignore_errors=True)
+
+    def ready(self, *ids, seconds=PATIENCE_S):
+        deadline = time.time() + seconds
+        for i in ids:
+            while True:
+                try:
+                    urllib.request.urlopen(f"http://127.0.0.1:{self.client_port(i) + 1}/readyz", timeout=2)
+                    break
+                except OSError:
+                    if time.time() > deadline or self.running[i].poll() is not None:
+                        return False
+                    time.sleep(0.1)
+        return True
+
+    def client_port(self, i):
+        return self.port + 3 * i + 1
+
+    def data(self, i, host="a"):
+        return self.dir / f"replica-{i}" / ("data" if host == "a" else f"data-{host}")
+
+    def key(self, member):
+        return self.keys / (f"member-{member}.key" if member else "operator.key")
+
+    def last_words(self, i):
+        lines = [line for line in (self.home / f"{i}.log").read_text().splitlines() if "the replica stops" in line]
+        return lines[-1].split("the replica stops: ")[-1] if lines else ""
+
+    def rss_mb(self, i):
+        return int(Path(f"/proc/{self.running[i].pid}/statm").read_text().split()[1]) * 4096 >> 20
+
+    def cli(self, *words, member=0, seconds=60, program=KESTREL):
+        """Runs a command of a member's or the operator's. Returns its exit code and all that it printed."""
+        env = os.environ | {
+            "KESTREL_PROFILE": str(self.dir / "cluster.toml"),
+            "KESTREL_KEY_FILE": str(self.key(member)),
+            "XDG_STATE_HOME": str(self.home / "state"),
+        }
+        done = subprocess.run([program, *map(str, words)], env=env, capture_output=True, text=True, timeout=seconds)
+        return done.returncode, (done.stdout + done.stderr).strip()
+
+    def status(self):
+        try:
+            return json.loads(
+                subprocess.run([KESTREL, "status", "--json", "--dir", self.dir], capture_output=True, timeout=60).stdout
+            )
+        except ValueError:
+            return {}
+
+    def api(self, i, path, body=None, member=1):
+        """Calls again, as a client would, while the replica says that it cannot serve for the moment."""
+        deadline = time.time() + PATIENCE_S
+        while (answer := self.call(i, path, body, member)).get("code") in PASSING and time.time() < deadline:
+            time.sleep(0.1)
+        return answer
+
+    def call(self, i, path, body, member):
+        headers = {
+            "Authorization": "Bearer " + self.key(member).read_text().strip(),
+            "Content-Type": "application/json",
+        }
+        request = urllib.request.Request(
+            f"https://127.0.0.1:{self.client_port(i)}{path}", body and json.dumps(body).encode(), headers
+        )
+        context = ssl.create_default_context(cafile=self.dir / "authority/ca.pem")
+        context.verify_flags = 0
+        try:
+            return json.load(urllib.request.urlopen(request, context=context, timeout=PATIENCE_S))
+        except urllib.error.HTTPError as error:
+            return json.load(error)
+
+    def pay(self, i, seq, amount):
+        return self.api(
+            i, "/v1/transfers", {"client": "1", "seq": str(seq), "from": "101", "to": "205", "amount": str(amount)}
+        )
+
+    def balance(self, i):
+        return int(self.api(i, "/v1/accounts/101")["account"]["balance"])
