@@ -238,3 +238,22 @@ bounded, a refusal of any other member fails the test too.
 | `no_replica_shows_blocks_of_the_timeline_that_was_given_up` removes the log and damages the history, where it damaged the log | A start now reaches the blocks behind a damaged log, so there were none to give up. `certified_blocks_in_a_damaged_disks_history_are_kept` keeps the old damage | The same demands. A second test makes them after `--give-up-unreachable`. The first form cut the log short, and failed 9 runs of 20: that disk could not tell that it had gone back, so the cluster never refused to serve. Two such disks of three are beyond the promises | A second engineer, by reading: the old damage no longer strands a block, so the old test had become wrong. The new one is as strict, and the second test is stronger, since the blocks that were given up stay on its disk. The first form did ask more than is promised, but **its fault was replaced after it failed, and what it found is not fixed:** a log that is cut short cleanly can pass for sound, which [the review](seventh-recovery-review.md) lists as a limit |
 | `a_replica_that_is_killed_while_it_copies_the_best_log_starts_again` looks at `recover` once, and then runs what it prints | It looked twice, and failed when the other empty replica finished its copy in between, so that there was rightly nothing to recover | The same faults and balance. The command must now succeed in either case. It may say that nothing is left to recover, where it had to say that the cluster serves again | A second engineer, by reading: the old test was wrong, since it raced with the other copy. The new one has the same faults and balance, and no longer ignores an error at the first look, but is **not quite as strict.** It takes any successful exit, where it should demand "serves again" or "nothing to recover", and it no longer demands that a look which advises also fails and says "Nothing was changed" |
 | Three repairs after the verdicts above. The overload check allows for a handover only after a fault. `a_lost_leader_is_succeeded…` gives each site its first limit, unless that site's own floor is higher. `LastCopy` is drawn with any tuning again, as well as more often where it can end | Each was judged not as strict | All three only tighten or add | A second engineer, by reading: the forms before were too loose, and the two checks are now tighter, though **neither is as strict as its first form:** any fault, even a follower's, earns the handover's allowance, and a poor successor still raises its own floor. `LastCopy` has its lost tunings back, but **that does not only add.** It takes one more draw from the shared dice, so the seeds have other scenarios again, and a pass of the 200 does not show that the earlier ones pass |
+
+## Three changes that this page lacked
+
+The audit found these. They were judged by someone who made none of them.
+
+| Change | Was the old test wrong? | As strict? | Now |
+|---|---|---|---|
+| 1b8aaf5 added `with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor` as ignored | No. The system misses its limit, by up to 2 ms on the scenario seeds 0 to 20 | **No.** The limit was kept, but a test that never runs demands nothing | It runs on every seed, with the same limit, as an expected failure |
+| 103c869: `no_file_of_another_timeline_is_used_or_changed` lets a start succeed beside any stray file, where it allowed only a snapshot | No, but the new one asks more: it puts files back one at a time, and a lone index is rightly made again | **Not quite.** It gained a comparison of every header, but no longer demands a refusal for a file of blocks. We ran it to see which pass: only lone files of blocks whose numbers belong to indexes with no blocks at that replica. Those were left unchanged, and no header differed | Kept. A stray file that is really used is the open bug L11, which has an expected failure in `check/cases` |
+| 2344847: `an_interrupted_recovery_is_finished_by_the_next` waits for "Run \`kestrel recover" in the status, and not for "different timelines" | Yes, by reading. The empty disks now follow the survivor into its timeline, so the old words may never show | **Looser.** The status gives the same advice before the order too, so this line shows only that the advice is not withdrawn. But `begin_to_recover` checks that the survivor has moved, and a unit test of the diagnosis pins the old words | Kept |
+
+## Tests that failed now and then
+
+| Change | Why the old test had to change | Why the new one is as strict | Review |
+|---|---|---|---|
+| The HTTP/2 client of `hard_bounds.rs` answers pings | [It broke the protocol](bug-T1-unanswered-pings.md), and was rightly closed | No limit, time or load moved | Not checked yet |
+| `lose_disks` waits until no survivor leads, if a majority is lost | [It raced a refusal that is right](bug-T2-recover-races-the-leader.md) | The demands are the same, and the race has a test of its own | Not checked yet |
+| The backup of `copies_and_backups_survive…` is timed only while a majority serves | [It demanded an answer without a majority](bug-T3-backup-without-a-majority.md) | The 10 s now cover the whole backup, and not each call | Not checked yet |
+| `on_a_quiet_ledger_a_neighbour_sees…` became `…cannot_see…`, an expected failure | It passed by showing a bug | It looks for the same pattern | Not checked yet |
