@@ -8,7 +8,9 @@ import sys
 
 from cluster import Cluster
 
-answer = Cluster(replicas=1).found().api(0, "/v1/header?height=0")
+cluster = Cluster(replicas=1).found()
+assert cluster.pay(0, 1, 1)["verdict"] == "settled"  # Until a block is final, the genesis is the newest header.
+answer = cluster.api(0, "/v1/header?height=0")
 print(answer)
 if answer.get("code") == "too_old":
     print("BUG: the genesis header is called too old")

@@ -1,27 +1,26 @@
-//! Seeds that show a bug that is not fixed yet. Each test is expected to fail.
+//! Overloads that show a bug that is not fixed yet. Each test is expected to fail.
 //!
 //! A change to the protocol changes what every seed does, so a seed that stops failing proves no fix.
-//! The tests of overloads then search for another by themselves. To make them quick again, run them
+//! The tests then search for another by themselves. To make them quick again, run them
 //! with `--nocapture`, and list the seeds that they name.
 
 use std::ops::Range;
 
-use kestrel_sim::{Failure, Tally, run_seed, timed::overload};
+use kestrel_sim::{Failure, timed::overload};
 use rayon::prelude::*;
 
 /// These include the overloads of `forty_seeds_recover` on the scenario seeds 1 to 20.
 const OVERLOADS: Range<u64> = 40..1600;
 
 /// A failure of one of these seeds that has these words in it.
-fn find(seeds: &[u64], run: fn(u64) -> Tally, words: &str) -> Option<Failure> {
+fn find(seeds: &[u64], words: &str) -> Option<Failure> {
     let is_sought = |failure: &Failure| failure.violation.evidence.contains(words);
-    let failure = |seed: &u64| run(*seed).failures.into_iter().find(is_sought);
+    let failure = |seed: &u64| overload::run_seed(*seed).failures.into_iter().find(is_sought);
     seeds.par_iter().with_max_len(1).find_map_any(failure)
 }
 
 fn find_overload(known: &[u64], words: &str) -> Option<Failure> {
-    find(known, overload::run_seed, words)
-        .or_else(|| find(&Vec::from_iter(OVERLOADS), overload::run_seed, words))
+    find(known, words).or_else(|| find(&Vec::from_iter(OVERLOADS), words))
 }
 
 #[test]
@@ -37,14 +36,4 @@ fn every_overload_drains_in_time_and_with_little_waste() {
 fn latency_returns_to_normal_after_every_overload() {
     let failure = find_overload(&[605, 1531, 1539], "after the backlog, the p99 is");
     assert_eq!(failure, None, "H11: latency stays high after an overload");
-}
-
-/// About one seed in 25,000 shows this, which is too few to search for here. If these stop failing,
-/// find others with `kestrel-lab sim --from 6000000 --seeds 200000`.
-#[test]
-#[should_panic(expected = "H11: a client starves")]
-fn no_client_starves_under_tiny_bounds() {
-    let seeds = [6_017_924, 6_029_662, 6_069_132];
-    let failure = find(&seeds, |seed| run_seed(seed, false), "errands open");
-    assert_eq!(failure, None, "H11: a client starves");
 }

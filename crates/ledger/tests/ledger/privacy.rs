@@ -125,3 +125,14 @@ fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_bet
     let has_changed = [0, 1, 2].map(|nth| before[nth] != after[nth]);
     assert_ne!(has_changed, [true, true, false], "S6: the proofs show who paid whom");
 }
+
+/// Whoever has a replica's directory can put any batch into a block. This one is made from what every
+/// replica knows: the member's id and the id of its key. Only signed requests could stop it.
+#[test]
+#[should_panic(expected = "S6: a request settles with no secret of its member's")]
+fn a_replica_cannot_make_a_members_request() {
+    let effect =
+        Neighbourhood::new().send(VICTIM, Operation::Transfer(transfer(VICTIM, SPY, 1000)));
+    let settled = Effect::Recorded(Outcome::Settled);
+    assert_ne!(effect, settled, "S6: a request settles with no secret of its member's");
+}
