@@ -6,7 +6,9 @@
 //! The cluster will execute what enters a log. So a checksum is not enough for that: each block must match
 //! its header, and the headers must form a chain from the log to a certificate.
 
-use kestrel_store::{Disk, HistoryReader, Logged};
+use std::io;
+
+use kestrel_store::{Disk, History, Logged, history::Unavailable};
 use kestrel_types::{BlockId, Header, Provenance, Verifier};
 
 /// A start holds them in memory, and writes them at once. A history that leads further than this is
@@ -16,39 +18,30 @@ const BYTES_MAX: usize = 256 << 20;
 /// The blocks that lead from somewhere in `log`, which follows `start`, to beyond its end. `None` if
 /// there are too many.
 pub(crate) fn continuation<D: Disk>(
-    history: &HistoryReader<D>,
+    history: &mut History<D>,
     start: &Header,
     log: &[Logged],
     provenance: Provenance,
     verifier: &dyn Verifier,
-) -> Option<Vec<Logged>> {
-    let joins = |id: BlockId, header: Option<Header>| {
-        let is_parent = |it: Header| header.is_some_and(|header| header.hash() == it.parent);
-        history.header(id.height).is_ok_and(|it| it.id() == id)
-            || history.header(id.height.next()).is_ok_and(is_parent)
-    };
-    // No block is replaced that the log itself knows to be final.
-    let certified = log.iter().rposition(|it| it.certificate.is_some());
-    let above = log[certified.unwrap_or(0)..].iter().rev().map(|it| (it.block.id, it.header));
-    let mut points = above.chain(certified.is_none().then_some((start.id(), Some(*start))));
-    let Some((joint, logged)) = points.find(|(id, header)| joins(*id, *header)) else {
-        return Some(Vec::new());
-    };
-
-    let archived = history.header(joint.height).ok().filter(|it| it.id() == joint);
-    let parent = archived.or(logged).map(|it| it.hash());
-    let (mut blocks, mut bytes) = (Vec::new(), 0);
-    let heights = joint.height.next().0..=history.newest().0;
-    for stored in history.checked(heights).map_while(Result::ok) {
-        if blocks.is_empty() && Some(stored.header.parent) != parent {
-            break;
-        }
-        let block = stored.block();
-        bytes += size_of::<Logged>() + block.bytes.len();
+) -> io::Result<Option<Vec<Logged>>> {
+    let Some(joint) = joint(history, start, log)? else { return Ok(Some(Vec::new())) };
+    let (mut last, mut bytes) = (joint.height, 0);
+    while let Some(stored) = history.read_mending(last.next())? {
+        (last, bytes) = (last.next(), bytes + size_of::<Logged>() + stored.block().bytes.len());
         if bytes > BYTES_MAX {
-            return None;
+            return Ok(None);
         }
-        blocks.push(Logged { block, header: Some(stored.header), certificate: stored.certificate });
+    }
+    let mut blocks = Vec::new();
+    for stored in history.reader().checked(joint.height.next().0..=last.0) {
+        match stored {
+            Ok(Some(stored)) if !blocks.is_empty() || stored.header.parent == joint.hash() => {
+                let (block, header) = (stored.block(), Some(stored.header));
+                blocks.push(Logged { block, header, certificate: stored.certificate });
+            }
+            Err(Unavailable::Unreadable(why)) => return Err(io::Error::other(why)),
+            _ => break,
+        }
     }
     let is_proof =
         |it: &Logged| it.certificate.as_ref().is_some_and(|it| it.verify(verifier).is_ok());
@@ -60,5 +53,40 @@ pub(crate) fn continuation<D: Disk>(
     }
     blocks.truncate(taken);
     let end = |blocks: &[Logged]| blocks.last().map(|last| last.block.id);
-    Some(if end(&blocks) > end(log) { blocks } else { Vec::new() })
+    Ok(Some(if end(&blocks) > end(log) { blocks } else { Vec::new() }))
+}
+
+/// The header of the last block of the log that the history holds, or names as a parent.
+fn joint<D: Disk>(
+    history: &mut History<D>,
+    start: &Header,
+    log: &[Logged],
+) -> io::Result<Option<Header>> {
+    // No block is replaced that the log itself knows to be final.
+    let certified = log.iter().rposition(|it| it.certificate.is_some());
+    let above = log[certified.unwrap_or(0)..].iter().rev().map(|it| (it.block.id, it.header));
+    for (id, logged) in above.chain(certified.is_none().then_some((start.id(), Some(*start)))) {
+        let archived = history.read_mending(id.height)?.map(|it| it.header);
+        let parent = history.read_mending(id.height.next())?.map(|it| it.header.parent);
+        let named = logged.filter(|it| Some(it.hash()) == parent);
+        if let Some(header) = archived.filter(|it| it.id() == id).or(named) {
+            return Ok(Some(header));
+        }
+    }
+    Ok(None)
+}
+
+/// The highest block that the history knows to be final.
+pub(crate) fn last_archived<D: Disk>(history: &mut History<D>) -> io::Result<BlockId> {
+    let reader = history.reader();
+    loop {
+        let newest = reader.newest();
+        history.read_mending(newest)?;
+        match reader.header(newest) {
+            Err(Unavailable::Unreadable(why)) => return Err(io::Error::other(why)),
+            // Mending has taken that block.
+            Err(_) if reader.newest() < newest => {}
+            found => return Ok(found.map(|it| it.id()).unwrap_or_default()),
+        }
+    }
 }

@@ -31,7 +31,7 @@ use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verif
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
-    archived::continuation,
+    archived::{continuation, last_archived},
     divergence::Reporter,
     replay::replay,
     snapshots::{Flaw, SnapshotStore, restore},
@@ -97,7 +97,7 @@ pub fn boot<D: Disk>(
     let (blocks, has_all_that_joins) = if is_cut_off {
         (Vec::new(), false)
     } else {
-        follow(&start, &mut log, &mut contents, &reader, &*verifier)
+        follow(&start, &mut log, &mut contents, &mut history, &*verifier)?
     };
     let end = blocks.last().map_or(start.id(), |last| last.block.id);
 
@@ -116,14 +116,13 @@ pub fn boot<D: Disk>(
     }
     // A sound log holds all that the replica has signed, so what lies behind a hole in the history is as
     // good as torn off with it.
-    let last_archived = || reader.header(reader.newest()).map(|it| it.id()).unwrap_or_default();
     let may_give_up = log.provenance() != Provenance::WentBack || options.give_up_stranded;
-    if may_give_up && has_all_that_joins && last_archived() > end {
+    if may_give_up && has_all_that_joins && last_archived(&mut history)? > end {
         history.set_aside_beyond(final_header, end)?;
     }
     let cut_off = contents.cut_off.last().filter(|_| !options.give_up_stranded);
     let last_block = [cut_off.map(|it| it.block.id), contents.end().filter(|_| is_cut_off)];
-    let last_block = last_block.into_iter().flatten().fold(last_archived(), Ord::max);
+    let last_block = last_block.into_iter().flatten().fold(last_archived(&mut history)?, Ord::max);
     let headers = tail.iter().map_while(|logged| logged.header).collect();
     let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 
@@ -180,16 +179,16 @@ fn follow<D: Disk>(
     start: &Header,
     log: &mut Log<D>,
     contents: &mut LogContents,
-    history: &HistoryReader<D>,
+    history: &mut History<D>,
     verifier: &dyn Verifier,
-) -> (Vec<Logged>, bool) {
+) -> io::Result<(Vec<Logged>, bool)> {
     let mut blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
         log.append(Record::Restart(start.id()));
         Vec::new()
     };
-    let archived = continuation(history, start, &blocks, log.provenance(), verifier);
+    let archived = continuation(history, start, &blocks, log.provenance(), verifier)?;
     let (is_whole, mut unlogged) = (archived.is_some(), archived.unwrap_or_default());
     if let Some(first) = unlogged.first() {
         blocks.retain(|it| it.block.id.height < first.block.id.height);
@@ -201,7 +200,7 @@ fn follow<D: Disk>(
     }
     unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
     blocks.extend(unlogged);
-    (blocks, is_whole)
+    Ok((blocks, is_whole))
 }
 
 pub(crate) fn require_own_genesis(genesis: Ledger, options: &Options) -> Result<Ledger, Fatal> {

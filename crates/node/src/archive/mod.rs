@@ -10,7 +10,7 @@ mod resolve;
 use std::{io, mem, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
-use kestrel_store::{Disk, History, HistoryReader, history::Unavailable};
+use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height};
 
 use self::backfill::Backfill;
@@ -110,10 +110,9 @@ impl<D: Disk> ArchiveWorker<D> {
         let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
         for stored in self.reader.checked(after.0.saturating_add(1)..u64::MAX) {
             let stored = match stored {
-                Ok(stored) => stored,
-                Err(Unavailable::Unreadable(why)) => {
-                    // If the chain breaks here, nothing proves the blocks since the last certificate.
-                    tracing::warn!(why, "cannot serve a block to a peer");
+                Ok(Some(stored)) => stored,
+                Ok(None) => {
+                    // The chain breaks here, so nothing proves the blocks since the last certificate.
                     let last = highest.as_ref().or(certificates.last());
                     blocks
                         .truncate(last.map_or(0, |it| it.claim.block.height.above(after)) as usize);

@@ -42,6 +42,8 @@ struct State {
     fails_at: Option<u64>,
     syncs_fail: bool,
     capacity_bytes: Option<u64>,
+    /// The read that fails, counted as `reads` does.
+    failing_read: Option<u64>,
 }
 
 /// A creation, a renaming or a removal.
@@ -256,10 +258,17 @@ impl SimDisk {
         self.0.lock().capacity_bytes = Some(bytes);
     }
 
-    /// Ends the three faults above.
+    /// Lets this many more reads succeed, and fails the one that follows them.
+    pub fn fail_one_read_after(&self, reads: u64) {
+        let mut state = self.0.lock();
+        state.failing_read = Some(state.reads + reads + 1);
+    }
+
+    /// Ends the faults above.
     pub fn heal(&self) {
         let mut state = self.0.lock();
         (state.fails_at, state.syncs_fail, state.capacity_bytes) = (None, false, None);
+        state.failing_read = None;
     }
 
     /// How many changes and syncs there have been.
@@ -348,6 +357,9 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state()?;
         state.reads += 1;
+        if state.failing_read == Some(state.reads) {
+            return Err(io::Error::other("the simulated read failed"));
+        }
         state.bytes_read += buffer.len() as u64;
         let contents = self.inode.lock();
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

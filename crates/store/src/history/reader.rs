@@ -57,11 +57,12 @@ impl<D: Disk> HistoryReader<D> {
     }
 
     /// As [`Self::stored`], for blocks that will enter a log or go to a peer. Each must match its own
-    /// header, and the block above it, if that is here, must name it as its parent.
+    /// header, and the block above it, if that is here, must name it as its parent. If that names
+    /// another, either may be the false one, and the item is `None`.
     pub fn checked(
         &self,
         heights: impl IntoIterator<Item = u64>,
-    ) -> impl Iterator<Item = Result<StoredBlock, Unavailable>> {
+    ) -> impl Iterator<Item = Result<Option<StoredBlock>, Unavailable>> {
         // In either direction, one of the last two blocks that were read is needed again.
         let (mut visit, mut recent) = (self.visit(), Vec::<StoredBlock>::new());
         heights.into_iter().map(Height).map(move |height| {
@@ -69,18 +70,21 @@ impl<D: Disk> HistoryReader<D> {
                 let found = recent.iter().find(|it| it.header.height == height);
                 found.cloned().map_or_else(|| visit.stored(height), Ok)
             };
-            let (block, child) = (read(height)?, read(height.next()).ok());
+            let block = read(height)?;
+            let child = match read(height.next()) {
+                Err(failure @ Unavailable::Unreadable(_)) => return Err(failure),
+                child => child.ok(),
+            };
             let hash = block.header.hash();
             if block.check(hash).is_none() {
                 return Err(visit.refute(height));
             }
             if child.as_ref().is_some_and(|child| child.header.parent != hash) {
-                return Err(Unavailable::Unreadable(format!(
-                    "block {height} of the history is not the parent of the block above it"
-                )));
+                tracing::error!(%height, "a block of the history is not the parent of the next");
+                return Ok(None);
             }
             recent = child.into_iter().chain([block.clone()]).collect();
-            Ok(block)
+            Ok(Some(block))
         })
     }
 

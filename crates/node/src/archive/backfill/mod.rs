@@ -229,15 +229,15 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
     for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {
         match stored {
-            Ok(stored) => {
+            Ok(Some(stored)) => {
                 bytes += stored.size();
                 blocks.push(stored);
             }
             Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)) if blocks.is_empty() => {
                 return Note::Expired { oldest: reader.extent().oldest };
             }
-            Err(_) if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
-            Err(_) => break,
+            _ if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
+            _ => break,
         }
         if bytes >= history.options().message_bytes_max / MODESTY {
             break;
