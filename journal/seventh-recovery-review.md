@@ -62,5 +62,5 @@ a log that no snapshot leads to.
 - A sealed file of the old cluster that lies below the restore, fills a gap exactly, and is not the highest, is taken. Its blocks may be the right ones, but their receipts bear the old signatures.
 - A file of another cluster with no certificate at all is judged by its heights alone.
 - The two cases in [timelines](timelines.md).
-- A log that is cut short cleanly, across a restart that took no new generation, passes for sound. It counts among the three disks that go back unnoticed, and what lies behind a hole in its history is set aside unasked.
+- A log that is cut short cleanly, across a restart that took no new generation, passes for sound. It counts among the three disks that go back unnoticed, and what lies behind a hole in its history is set aside unasked. Since fixed, as [L7](bug-L7-log-cut-short.md).
 - A sound log's disk no longer tells `recover` of the blocks behind a hole. The command then says only that the lost disks may have certified later ones.

@@ -24,10 +24,14 @@ use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
     Disk, FOREIGN_DATA, History, HistoryReader, Keeper, Life, Lineage, Log, LogContents, Logged,
-    Nonce, Owner, Salt, left_out,
+    Nonce, Owner, Salt,
+    history::Extent,
+    left_out,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
+use kestrel_types::{
+    Certificate, Finality, Header, Height, Promise, Provenance, Record, ReplicaId, Verifier,
+};
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
@@ -79,6 +83,11 @@ pub fn boot<D: Disk>(
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
+    if log.provenance() == Provenance::Unknown
+        && has_signed_beyond(&contents, config.id, &store, &mut history)?
+    {
+        log.went_back("it holds its own signature of a block beyond the end of its log")?;
+    }
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -230,6 +239,30 @@ fn require_one_timeline<D: Disk>(log: &LogContents, store: &SnapshotStore<D>) ->
     let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
     let foreign = saved.find(|it| !log.timeline.admits_final(it));
     foreign.map_or(Ok(()), |it| Err(left_out(&snapshot::name(it.header.height))))
+}
+
+/// A replica signs only what its log has synced, and a certified block is never replaced. So such a
+/// signature shows that the log was cut short, which the log itself cannot tell from a torn write.
+fn has_signed_beyond<D: Disk>(
+    log: &LogContents,
+    replica: ReplicaId,
+    store: &SnapshotStore<D>,
+    history: &mut History<D>,
+) -> io::Result<bool> {
+    let end = log.end().unwrap_or_default().height;
+    let is_signed = |it: &Certificate| it.signatures.iter().any(|(signer, _)| *signer == replica);
+    let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
+    if saved.any(|it| it.header.height > end && is_signed(&it.certificate)) {
+        return Ok(true);
+    }
+    let Extent { oldest, newest, .. } = history.reader().extent();
+    for height in (oldest.max(end.next()).0..=newest.0).rev().map(Height) {
+        let certificate = history.read_mending(height)?.and_then(|block| block.certificate);
+        if certificate.as_ref().is_some_and(is_signed) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the log needs a later state than the one at this height.

@@ -79,12 +79,18 @@ async fn certified_blocks_in_a_damaged_disks_history_are_kept() -> Result<()> {
 
 #[tokio::test]
 async fn no_replica_shows_blocks_of_the_timeline_that_was_given_up() -> Result<()> {
-    give_up_blocks(async |cluster| lose_disks(cluster, &[SECOND]).await).await
+    give_up_blocks("rm log-*", async |cluster| lose_disks(cluster, &[SECOND]).await).await
+}
+
+#[tokio::test]
+async fn a_log_that_is_cut_short_counts_as_a_lost_disk() -> Result<()> {
+    let lose = async |cluster: &Cluster| lose_disks(cluster, &[SECOND]).await;
+    give_up_blocks("truncate -s 2000 log-*", lose).await
 }
 
 #[tokio::test]
 async fn unreachable_blocks_are_given_up_without_their_disk() -> Result<()> {
-    give_up_blocks(async |cluster| {
+    give_up_blocks("rm log-*", async |cluster| {
         cluster.kill(SECOND);
         let mut salvage = cluster.command("salvage", SECOND)?;
         for _ in 0..2 {
@@ -98,11 +104,14 @@ async fn unreachable_blocks_are_given_up_without_their_disk() -> Result<()> {
     .await
 }
 
-/// The log is gone, and the history has a hole among the blocks that the survivor missed.
-async fn give_up_blocks(give_up: impl AsyncFnOnce(&Cluster) -> Result<()>) -> Result<()> {
-    let damage = "rm log-*; file=$(ls -S history-*.blocks | head -1); \
+/// The log loses blocks, and the history has a hole among the blocks that the survivor missed.
+async fn give_up_blocks(
+    harm_log: &str,
+    give_up: impl AsyncFnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
+    let damage = "file=$(ls -S history-*.blocks | head -1); \
                   printf damage | dd of=$file bs=1 seek=$(($(wc -c <$file) * 2 / 3)) conv=notrunc";
-    let (cluster, _) = with_damage(damage).await?;
+    let (cluster, _) = with_damage(&format!("{harm_log}; {damage}")).await?;
     let end = cluster.status_until(SURVIVOR, |_| true).await?.replica.ordered;
     let (is_done, said) = recover(&cluster, &format!(" --continue-from {end}"))?;
     ensure!(!is_done && said.contains("To give those blocks up instead"), "{said}");

@@ -146,6 +146,16 @@ fn a_disk_that_is_one_sync_behind_went_back_until_it_is_trusted() {
 }
 
 #[test]
+fn a_log_that_is_cut_back_into_an_earlier_life_went_back() {
+    let mut machine = Machine { roomy: true, ..Machine::default() };
+    let end = machine.write(1..=3).segments[0].bytes;
+    machine.write(4..=6);
+    machine.write([]);
+    machine.disk.open(&machine.segments()[0]).unwrap().resize(end).unwrap();
+    assert_eq!(machine.provenance(), WentBack);
+}
+
+#[test]
 fn a_copy_cannot_pass_by_holding_writes_that_the_original_lost() {
     let mut machine = Machine::default();
     machine.write(1..=2);

@@ -50,14 +50,14 @@ impl Mark {
     }
 
     /// What this mark proves of a log. One that another life wrote last may be older than the mark,
-    /// or may have gone on elsewhere, so only its generation can tell against it.
+    /// or may have gone on elsewhere. It can have started afresh there only with a later generation.
     pub(super) fn judge(self, log: &Carried, replica: ReplicaId) -> Provenance {
         let found = Self::of(log, replica);
         if found.nonce == self.nonce {
             if found.writes >= self.writes { Provenance::Witnessed } else { Provenance::WentBack }
         } else if log.stamp.inherited == Some(self) {
             Provenance::Witnessed
-        } else if found.generation < self.generation {
+        } else if (found.generation, found.writes) < (self.generation, self.writes) {
             Provenance::WentBack
         } else {
             Provenance::Unknown
