@@ -389,3 +389,36 @@ fn a_snapshot_is_begun_only_once_the_history_is_durable_that_far() {
     let durable = History::open(archive.disk.durable(), options()).unwrap().reader();
     assert!(durable.newest() >= Height(10) && durable.gaps().is_empty());
 }
+
+/// Replica 1 has given up the oldest blocks, and only replica 2 holds them.
+#[test]
+fn a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let faults: [fn(&SimDisk); 2] = [
+        |disk| disk.fail_one_read_after(0),
+        // The offset of block 77, in the index of the blocks 77 and 78.
+        |disk| disk.flip_bit("history-0000000038.index", 8 * 256),
+    ];
+    for fault in faults {
+        let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+        let mut archives = [Archive::holding(1..=99), trimmed, Archive::holding(1..=99)];
+        run(&mut archives, |_| {});
+        archives[0] = Archive::holding(78..=99);
+        fault(&archives[2].disk);
+        run(&mut archives, |_| {});
+        archives[0].assert_whole();
+    }
+}
+
+/// Replica 2 lacks the oldest blocks when it is first asked, and has them by the time that replica 1 answers.
+#[test]
+fn history_is_not_given_up_on_an_old_refusal() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let mut archives = [Archive::holding(78..=99), trimmed, Archive::holding(78..=99)];
+    run(&mut archives, |flying| flying.retain(|one| !is_to(1, one)));
+    archives[2] = Archive::holding(1..=99);
+    run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
+    run(&mut archives, |_| {});
+    archives[0].assert_whole();
+}

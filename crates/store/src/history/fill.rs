@@ -167,7 +167,8 @@ impl<D: Disk> History<D> {
         Ok(())
     }
 
-    fn lacks(&self, height: Height) -> bool {
+    /// Whether this block is neither held nor past retention. It reads no file.
+    pub fn lacks(&self, height: Height) -> bool {
         self.shared.catalog.read().lacks(height, height)
     }
 

@@ -129,7 +129,7 @@ impl Backfill {
         let peer = route.to.replica;
         let refused = match codec::decode(bytes) {
             Ok(Note::Ask { first, last }) => {
-                out(answer(history, first..=last).send(route));
+                answer(history, first..=last).into_iter().for_each(|note| out(note.send(route)));
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {
@@ -137,7 +137,9 @@ impl Backfill {
                 return Ok(());
             }
             Ok(Note::Expired { oldest }) => {
-                self.peers_oldest.insert(peer, oldest);
+                // Until now this peer may have supplied the others, so they must be asked again.
+                let before = self.peers_oldest.insert(peer, oldest).unwrap_or_default();
+                self.peers_lacking.retain(|_, last| !(before..oldest).contains(last));
                 self.sources.on_refusal(peer, |asked| asked < oldest)
             }
             Ok(Note::Lacking { last }) => self.sources.on_refusal(peer, |asked| asked == last),
@@ -225,7 +227,9 @@ impl Backfill {
     }
 }
 
-fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note {
+/// The peer may give up history for good on the word that this replica lacks it. So a read that merely
+/// failed, or damage that has yet to be mended, gets no answer.
+fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Option<Note> {
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
     for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {
         match stored {
@@ -234,14 +238,17 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Note
                 blocks.push(stored);
             }
             Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)) if blocks.is_empty() => {
-                return Note::Expired { oldest: reader.extent().oldest };
+                return Some(Note::Expired { oldest: reader.extent().oldest });
             }
-            _ if blocks.is_empty() => return Note::Lacking { last: *wanted.end() },
+            _ if blocks.is_empty() => {
+                let last = *wanted.end();
+                return history.lacks(last).then_some(Note::Lacking { last });
+            }
             _ => break,
         }
         if bytes >= history.options().message_bytes_max / MODESTY {
             break;
         }
     }
-    Note::Blocks(blocks)
+    Some(Note::Blocks(blocks))
 }
