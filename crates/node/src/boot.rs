@@ -30,7 +30,8 @@ use kestrel_store::{
     snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{
-    Certificate, Finality, Header, Height, Promise, Provenance, Record, ReplicaId, Verifier,
+    Certificate, Finality, Header, Height, Promise, Provenance, Record, ReplicaId, Timeline,
+    Verifier,
 };
 
 use crate::{
@@ -70,12 +71,25 @@ pub fn boot<D: Disk>(
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(&config, &options, newest);
-    let scanned = Log::scan(&disk, &life)?;
-    require_one_timeline(scanned.contents(), &store)?;
+    let mut scanned = Log::scan(&disk, &life)?;
     let newest = newest.or(founding.as_ref());
-    let (cluster, timeline) = (options.cluster, &scanned.contents().timeline);
-    let own_height = newest.map(|it| it.height);
-    Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)?;
+    let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
+    let check = |log: &LogContents, timeline: &Timeline| {
+        require_one_timeline(log, timeline, &store)?;
+        Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)
+    };
+    let (logged, copy) = (scanned.contents(), Log::timeline(&disk, life.owner)?);
+    match check(logged, &logged.timeline) {
+        // A log that is cut short shows no damage, and may end before its last timeline.
+        Err(error)
+            if error.kind() == io::ErrorKind::Unsupported
+                && copy.first_term > logged.timeline.first_term
+                && check(logged, &copy).is_ok() =>
+        {
+            scanned.restore_timeline(copy);
+        }
+        result => result?,
+    }
     let keeper = keeper(&config, &options);
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
     let mut history = History::open_at(disk.clone(), options.history, keeper, newest)?;
@@ -229,15 +243,19 @@ pub(crate) fn require_own(header: &Header, options: &Options, what: &str) -> Res
 }
 
 /// Files that were put back after `kestrel recover` may hold other final blocks than this timeline's.
-fn require_one_timeline<D: Disk>(log: &LogContents, store: &SnapshotStore<D>) -> io::Result<()> {
+fn require_one_timeline<D: Disk>(
+    log: &LogContents,
+    timeline: &Timeline,
+    store: &SnapshotStore<D>,
+) -> io::Result<()> {
     let ends = [("the log", log.end()), ("`cut-log-*`", log.cut_off.last().map(|it| it.block.id))];
     for (name, end) in ends {
-        if end.is_some_and(|end| !log.timeline.admits(end)) {
+        if end.is_some_and(|end| !timeline.admits(end)) {
             return Err(left_out(name));
         }
     }
     let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
-    let foreign = saved.find(|it| !log.timeline.admits_final(it));
+    let foreign = saved.find(|it| !timeline.admits_final(it));
     foreign.map_or(Ok(()), |it| Err(left_out(&snapshot::name(it.header.height))))
 }
 

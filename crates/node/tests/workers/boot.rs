@@ -528,3 +528,17 @@ fn an_activation_stops_a_boot_only_once_it_is_certified() {
     rig.write([Record::Certificate(certify(&executed[1].header))]).unwrap();
     assert!(matches!(host.try_boot(), Err(Fatal::Upgrade(_))));
 }
+
+/// The log ends cleanly before the record of the timeline, in which the history has gone on.
+#[test]
+fn a_log_that_is_cut_short_does_not_lose_its_timeline() {
+    let mut host = gone_on(5, 32);
+    let before = host.boot().status();
+    put_back(&host, &Host::settled(0, 3), "log-");
+    host.lose_power(0);
+    for _ in 0..2 {
+        let status = host.boot().status();
+        assert_eq!((status.provenance, &status.timeline), (WentBack, &before.timeline));
+        assert_eq!(status.final_header, before.final_header);
+    }
+}

@@ -103,6 +103,12 @@ impl ScannedLog {
     pub fn contents(&self) -> &LogContents {
         &self.0.contents
     }
+
+    /// Takes up a timeline that the disk's other files show it to have entered. The log has lost that record.
+    pub fn restore_timeline(&mut self, timeline: Timeline) {
+        self.0.contents.timeline = timeline;
+        self.0.loss.get_or_insert("its log ends before the timeline that its other files are in");
+    }
 }
 
 /// An open log. After any error it must be dropped.
