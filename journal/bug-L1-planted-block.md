@@ -13,7 +13,7 @@ passed its checksum, and so did a replica that served a peer.
 
 ## Fix
 
-- Each frame begins with a tag, which is a secret 64-bit salt plus the frame's offset, and which also salts its checksum. After damage the reader
+- Each frame begins with a tag, which is a secret 64-bit salt plus the frame's offset, and which is the key of its checksum. After damage the reader
   searches for the next sound frame. The salt is in the file's head, in its first block and in the manifest, and any one of those is enough.
 - Bytes that give no block are kept in `cut-from-history-*`, unless they are all zeros or the disk is full.
 - A block enters the log, or goes to a peer, only if it matches its header and the block above it names it. A block that does not match its header
@@ -23,13 +23,20 @@ passed its checksum, and so did a replica that served a peer.
 - Each offset in an index has a checksum.
 
 The other framings are not searched. A backup's blocks and a snapshot's draft are read in order and end at the first bad frame, a tail is one frame,
-and what they hold is checked against a certified header. The log has a secret salt already.
+and what they hold is checked against a certified header.
 
 ## Test
 
 `forged::` in `crates/node/tests/workers`, and `damage::` in `crates/store/tests/history`, which flips every bit of a file in turn.
 
+## Review
+
+A reviewer moved the same money by another route. A CRC is linear, so a member can fill a page with bytes whose loss leaves the checksum unchanged,
+whatever the salt. A torn write of the log then passed, and what followed the zeros was read as another member's batch. The log's writes, the history's
+blocks and the pieces of them that lookups read now have a keyed BLAKE3 for their checksum, and `cut-log-end` has a hash. The tests are
+`a_member_cannot_hide_the_loss_of_its_bytes_…`.
+
 ## Cost
 
-The history's format is version 2, and a start refuses version 1 by name. A block takes 12 more bytes, and finding one in a sealed segment takes one
+The history's format is version 2 and the log's is 4, and a start refuses older files by name. Both are hashed with BLAKE3 in place of CRC32. A block takes 12 more bytes, and finding one in a sealed segment takes one
 more read. A replica that serves blocks to a peer now decodes and hashes them on its archive thread. That was not measured.

@@ -1,6 +1,9 @@
 //! What a replica finds on its disk.
 
-use kestrel_store::{Disk, SimDisk, frame::HEADER_BYTES};
+use kestrel_store::{
+    Disk, SimDisk,
+    frame::{HEADER_BYTES, checksum_with},
+};
 
 use crate::{host::Host, recording::RECORDING};
 
@@ -40,16 +43,15 @@ fn list(disks: &[SimDisk]) -> impl Iterator<Item = (&SimDisk, String, Vec<u8>)> 
     })
 }
 
-/// Makes each frame that has kept its place and length sound again. A CRC is linear, so the change
-/// in a checksum follows from the change in the payload alone, whatever the salt.
+/// Makes each frame that has kept its place and length sound again.
 fn mend_checksums(mut original: &[u8], mut changed: &mut [u8]) -> Option<()> {
     loop {
-        let (length, rest) = original.split_first_chunk()?;
-        let (sum, rest) = rest.split_first_chunk()?;
-        let (before, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        let (frame, changed_rest) = changed.split_at_mut_checked(HEADER_BYTES + before.len())?;
+        let length = original.first_chunk()?;
+        let size = HEADER_BYTES + u32::from_le_bytes(*length) as usize;
+        let (before, rest) = original.split_at_checked(size)?;
+        let (frame, changed_rest) = changed.split_at_mut_checked(size)?;
         let (header, after) = frame.split_at_mut(HEADER_BYTES);
-        let sum = u32::from_le_bytes(*sum) ^ crc32fast::hash(before) ^ crc32fast::hash(after);
+        let sum = checksum_with(before, after)?;
         header[length.len()..].copy_from_slice(&sum.to_le_bytes());
         (original, changed) = (rest, changed_rest);
     }

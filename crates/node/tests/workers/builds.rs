@@ -6,31 +6,19 @@ use kestrel_types::Height;
 
 use crate::rig::*;
 
-/// Rewrites the frames of a file, each from its number and its payload, and keeps their lengths. A
-/// CRC is linear, so a checksum can be kept sound without knowing its salt.
+/// Rewrites the frames of a file, each from its number and its payload, and keeps their lengths.
 fn rewrite(host: &Host, name: &str, change: impl Fn(usize, &mut [u8]) -> bool) {
-    let checksum = |payload: &[u8]| {
-        let mut bytes = Vec::new();
-        frame::append_with(&mut bytes, 0, |bytes| bytes.extend(payload));
-        u32::from_le_bytes(bytes.as_chunks().0[1])
-    };
-    let (mut bytes, mut start) = (host.disk.read(name).unwrap().unwrap(), 0);
+    let original = host.disk.read(name).unwrap().unwrap();
+    let (mut bytes, mut start) = (original.clone(), 0);
     for nth in 0.. {
-        let Some(([length, sum], rest)) =
-            bytes[start..].split_first_chunk_mut::<8>().and_then(|(head, rest)| {
-                Some((head.as_chunks_mut::<4>().0.first_chunk_mut::<2>()?, rest))
-            })
-        else {
-            break;
-        };
-        let payload = &mut rest[..u32::from_le_bytes(*length) as usize];
+        let Some((head, rest)) = bytes[start..].split_first_chunk_mut::<8>() else { break };
+        let payload = &mut rest[..u32::from_le_bytes(head.as_chunks().0[0]) as usize];
         if payload.is_empty() {
             break;
         }
-        let before = checksum(payload);
         let is_sound = change(nth, payload);
-        let mended = u32::from_le_bytes(*sum) ^ before ^ checksum(payload);
-        *sum = (mended ^ u32::from(!is_sound)).to_le_bytes();
+        let mended = frame::checksum_with(&original[start..], payload).unwrap();
+        head[4..].copy_from_slice(&(mended ^ u32::from(!is_sound)).to_le_bytes());
         start += frame::HEADER_BYTES + payload.len();
     }
     host.disk.replace(name, &bytes).unwrap();
@@ -42,8 +30,8 @@ fn what_passes_its_checksum_and_does_not_decode_is_left_as_it_is() {
     for (prefix, victim) in [("log-", 0), ("log-", 2), ("snapshot-", 0), ("history-0", 2)] {
         let (host, name) = (sound.fork(), sound.files(prefix).remove(0));
         rewrite(&host, &name, |nth, payload| {
-            // What comes before is a file's kind and version, or a write's number.
-            payload.iter_mut().skip(12).filter(|_| nth == victim).for_each(|byte| *byte = 0xff);
+            // What comes before is a file's kind and version, or a write's tag and number.
+            payload.iter_mut().skip(16).filter(|_| nth == victim).for_each(|byte| *byte = 0xff);
             true
         });
         let before = (host.files(""), host.disk.read(&name).unwrap());

@@ -84,3 +84,59 @@ fn an_archive_takes_no_false_block_from_a_peer() {
         assert_eq!(history.fill(&[StoredBlock::new(&false_block)]).unwrap(), 0);
     }
 }
+
+/// A multiple of the polynomial of CRC32. Zeros can replace it without changing that checksum, whatever
+/// comes before and after.
+const INVISIBLE: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+
+/// Block 7, with those bytes in the hash of a member's key.
+fn with_invisible_bytes() -> FinalBlock {
+    let (mut batch, mut hash) = (chain(7).executed.body.batches[0].clone(), Digest([9; 32]));
+    hash.0[..INVISIBLE.len()].copy_from_slice(&INVISIBLE);
+    let add = Admin::AddKey { member: MemberId(1), key: KeyId(1), hash };
+    batch.requests[0].operation = Operation::Admin(add.into());
+    let blocks = (1..=6).map(|height| block(2, height)).chain([block_of(2, 7, [batch])]);
+    let executed = genesis().execute(&Vec::from_iter(blocks)).remove(6);
+    FinalBlock { certificate: Some(certify(&executed.header)), executed }
+}
+
+/// As if the page that holds them had not reached the disk.
+fn lose_invisible_bytes(host: &Host, prefix: &str) {
+    let holds = |name: String| {
+        let bytes = host.disk.read(&name).unwrap().unwrap();
+        Some((name, bytes.windows(INVISIBLE.len()).position(|it| it == INVISIBLE)?))
+    };
+    let (name, at) = host.files(prefix).into_iter().find_map(holds).unwrap();
+    let file = host.disk.open(&name).unwrap();
+    file.write_at(at as u64, &[0; INVISIBLE.len()]).and_then(|()| file.sync()).unwrap();
+}
+
+#[test]
+fn a_member_cannot_hide_the_loss_of_its_bytes_from_the_log() {
+    let host = Host::settled(2, 6);
+    host.boot().write([Record::Block(with_invisible_bytes().executed.block.clone())]).unwrap();
+    lose_invisible_bytes(&host, "log-");
+    assert_eq!(host.log().end(), Some(header(6).id()));
+}
+
+#[test]
+fn a_member_cannot_hide_the_loss_of_its_bytes_from_what_was_cut_off_the_log() {
+    let host = Host::settled(2, 6);
+    host.boot().write([Record::Block(with_invisible_bytes().executed.block.clone())]).unwrap();
+    host.disk.flip_bit(&host.files("log-")[0], 0);
+    host.boot();
+    assert_eq!(host.log().cut_off.last().map(|it| it.block.id.height), Some(Height(7)));
+    lose_invisible_bytes(&host, "cut-log-end");
+    assert_eq!(host.log().cut_off, []);
+}
+
+#[test]
+fn a_member_cannot_hide_the_loss_of_its_bytes_from_the_history() {
+    let host = Host::new(2);
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    history.append(&with_invisible_bytes()).unwrap();
+    lose_invisible_bytes(&host, "history-");
+    let client = ClientId { member: MemberId(1), number: 0 };
+    assert!(history.reader().find(client, Seq(7)).is_err());
+    assert!(history.reader().block(Height(7)).is_err());
+}

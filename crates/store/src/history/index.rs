@@ -68,7 +68,7 @@ impl Index {
             self.offsets.push_front(offset);
         }
         self.postings.add(block);
-        Piece::cut(block, offset + at.bytes_start, |piece, batches, mut effects| {
+        Piece::cut(block, summary.salt, offset + at.bytes_start, |piece, batches, mut effects| {
             let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
             if !effects.iter().any(is_recorded) {
                 return;

@@ -11,8 +11,11 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::files::damaged;
-use crate::File;
+use super::{
+    files::damaged,
+    segment::{Salt, Summary},
+};
+use crate::{File, frame::keyed_checksum};
 
 /// Decoding this much takes about as long as the system calls that read it.
 const PIECE_BYTES: u32 = 1024;
@@ -38,7 +41,7 @@ pub(super) struct Piece {
     time: Timestamp,
     /// The index of its first request.
     index: u32,
-    /// Where its bytes are in the file of blocks, and their CRC32.
+    /// Where its bytes are in the file of blocks, and their checksum, keyed as a frame's is.
     offset: u32,
     length: u32,
     checksum: u32,
@@ -65,6 +68,7 @@ impl Piece {
     /// start at `offset` in the file.
     pub(super) fn cut(
         executed: &Executed,
+        salt: Salt,
         offset: u32,
         mut take: impl FnMut(&Self, &[Batch], &[Effect]),
     ) {
@@ -81,7 +85,7 @@ impl Piece {
             let bytes = &block.bytes[start as usize..own_spans[more].end as usize];
 
             (piece.offset, piece.length) = (offset + start, bytes.len() as u32);
-            piece.checksum = crc32fast::hash(bytes);
+            piece.checksum = keyed_checksum(salt.tag(piece.offset as usize), bytes);
             let between = own_spans.windows(2).map(|pair| pair[1].start - pair[0].end);
             piece.skips.clear();
             piece.skips.extend((1..).zip(between).filter(|(_, bytes)| *bytes > 0));
@@ -96,13 +100,14 @@ impl Piece {
         self.length as usize
     }
 
-    /// Reads it from a file of blocks that has this size.
-    pub(super) fn read(&self, file: &impl File, size: u32) -> io::Result<Attempts> {
-        if self.length > size {
+    /// Reads it from the file of this segment's blocks.
+    pub(super) fn read(&self, file: &impl File, segment: &Summary) -> io::Result<Attempts> {
+        if self.length > segment.bytes {
             return Err(damaged());
         }
         let bytes = file.read_vec(self.offset.into(), self.bytes())?;
-        let sound = Some(bytes).filter(|bytes| crc32fast::hash(bytes) == self.checksum);
+        let secret = segment.salt.tag(self.offset as usize);
+        let sound = Some(bytes).filter(|bytes| keyed_checksum(secret, bytes) == self.checksum);
         sound.and_then(|bytes| self.decode(&bytes)).ok_or_else(damaged)
     }
 

@@ -6,12 +6,12 @@
 //!
 //! ```text
 //! file  = frame("KSTL-BLK", version, FileHead), block, block, ...
-//! block = frame(tag u64 LE, StoredBlock)      tag = salt + the frame's offset, which also salts it
+//! block = tagged frame(StoredBlock)      the tag is FileHead.salt + its offset
 //! ```
 //!
 //! A reader that meets damage searches for the next sound frame, and so passes through bytes that members
-//! chose. The salt is secret so that they cannot put a frame there. The tag keeps that search linear, and
-//! makes the first block a second copy of the salt.
+//! chose. The salt is secret so that they cannot put a frame there. Its tag makes the first block a second
+//! copy of the salt.
 
 use std::{io, ops::Range};
 
@@ -32,26 +32,20 @@ const FORMAT: Format = Format { kind: *b"KSTL-BLK", version: 2 };
 const VERSION_1_SALT: u64 = u64::from_le_bytes(*b"history1");
 /// Where the first block's frame starts.
 pub(super) const FILE_HEAD_BYTES: u32 = 60;
-const TAG_BYTES: usize = 8;
 
 /// Makes the frames of a file of blocks unforgeable. It must be random, and never leaves the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt(pub [u8; 8]);
 
 impl Salt {
-    fn tag(self, offset: usize) -> u64 {
+    pub(super) fn tag(self, offset: usize) -> u64 {
         u64::from_le_bytes(self.0).wrapping_add(offset as u64)
     }
 
     /// The encoded block in the frame at this offset of a file, if that frame is sound.
     fn open(self, file: &[u8], offset: usize) -> Option<&[u8]> {
-        let tag = Some(self.tag(offset)).filter(|it| stated_tag(file, offset) == Some(*it))?;
-        frame::split(&file[offset..], tag)?.0.get(TAG_BYTES..)
+        Some(frame::split_tagged(&file[offset..], self.tag(offset))?.0)
     }
-}
-
-fn stated_tag(file: &[u8], offset: usize) -> Option<u64> {
-    Some(u64::from_le_bytes(*file.get(offset + frame::HEADER_BYTES..)?.first_chunk()?))
 }
 
 /// How a file of blocks begins.
@@ -190,7 +184,7 @@ pub(super) fn encode_block(
 ) -> Placement {
     let tag = salt.tag(offset as usize);
     bytes.clear();
-    frame::append(bytes, tag, &(tag.to_le_bytes(), block));
+    frame::append_tagged(bytes, tag, |bytes| codec::encode_into(block, bytes));
     Placement::of(block, offset, bytes)
 }
 
@@ -201,9 +195,7 @@ pub(super) fn read_block(
     offset: u32,
     height: Height,
 ) -> io::Result<StoredBlock> {
-    let tag = salt.tag(offset as usize);
-    let payload = frame::read(file, offset.into(), tag)?.unwrap_or_default();
-    let block = payload.strip_prefix(&tag.to_le_bytes()).and_then(|it| codec::decode(it).ok());
+    let block = frame::read_tagged(file, offset.into(), salt.tag(offset as usize))?;
     block.filter(|block: &StoredBlock| block.header.height == height).ok_or_else(damaged)
 }
 
@@ -219,7 +211,9 @@ impl<'a> Scan<'a> {
     /// The salt is the head's, or else the first block's, or else the one that is `usual` on this disk.
     pub(super) fn of(name: &str, bytes: &'a [u8], usual: Option<Salt>) -> io::Result<Self> {
         let (head, mut offset) = (FileHead::decode(name, bytes)?, FILE_HEAD_BYTES as usize);
-        let of_first_block = stated_tag(bytes, offset)
+        let of_first_block = bytes
+            .get(offset..)
+            .and_then(frame::stated_tag)
             .map(|tag| Salt(tag.wrapping_sub(offset as u64).to_le_bytes()))
             .filter(|salt| salt.open(bytes, offset).is_some());
         let salt = head.map(|head| head.salt).or(of_first_block).or(usual);
@@ -229,7 +223,7 @@ impl<'a> Scan<'a> {
                 offset += 1;
                 continue;
             };
-            let end = offset + frame::HEADER_BYTES + TAG_BYTES + block.len();
+            let end = offset + frame::TAGGED_HEADER_BYTES + block.len();
             frames.push(offset..end);
             offset = end;
         }
@@ -240,7 +234,7 @@ impl<'a> Scan<'a> {
     pub(super) fn blocks(&self) -> impl Iterator<Item = Option<(StoredBlock, Placement)>> {
         self.frames.iter().map(|frame| {
             let whole = &self.bytes[frame.clone()];
-            let block = codec::decode(&whole[frame::HEADER_BYTES + TAG_BYTES..]).ok()?;
+            let block = codec::decode(&whole[frame::TAGGED_HEADER_BYTES..]).ok()?;
             let placement = Placement::of(&block, frame.start as u32, whole);
             Some((block, placement))
         })

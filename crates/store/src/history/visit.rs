@@ -182,7 +182,7 @@ impl<'a, D: Disk> Visit<'a, D> {
             let from_file = || index::read_piece(self.files.index(of.serial)?, &summary, place);
             let piece = kept.unwrap_or_else(from_file)?;
             self.files.cost += piece.bytes();
-            piece.read(self.files.blocks(of.serial)?, summary.bytes)
+            piece.read(self.files.blocks(of.serial)?, &summary)
         };
         read().map_err(|error| self.report(of.serial, of.last, &error))
     }

@@ -8,7 +8,8 @@
 
 use std::{cell::Cell, collections::VecDeque, io};
 
-use kestrel_types::Record;
+use bytes::Bytes;
+use kestrel_types::{Digest, Record, codec};
 
 use super::{
     Life, LogContents, Logged, Owner, TIMELINE, TIMELINE_FORMAT,
@@ -19,7 +20,7 @@ use crate::{
     version::{Format, unreadable},
 };
 
-/// Holds the records of [`LogContents::cut_off`].
+/// Holds the records of [`LogContents::cut_off`] with their hash, since members chose some of the bytes.
 pub(super) const CUT_END: &str = "cut-log-end";
 const CUT_END_FORMAT: Format = Format { kind: *b"KSTL-CUT", version: 2 };
 
@@ -74,8 +75,7 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     scan.contents.generations = scan.carried.generations;
     let copy = life.owner.read(disk, &TIMELINE_FORMAT, TIMELINE)?.filter(|_| scan.loss.is_some());
     scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());
-    let mut cut_off =
-        replayed(life.owner.read(disk, &CUT_END_FORMAT, CUT_END)?.unwrap_or_default());
+    let mut cut_off = replayed(read_cut_end(disk, life.owner)?);
     if scan.is_broken {
         let mut names = Vec::from_iter(scan.segments.back().map(|last| &last.name));
         names.extend(&scan.orphans);
@@ -86,6 +86,13 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     scan.contents.cut_off = cut_off.blocks;
     scan.contents.cut_off.retain(|logged| logged.block.id.height >= life.snapshot);
     Ok(scan)
+}
+
+/// There are none if the file is missing or damaged.
+fn read_cut_end(disk: &impl Disk, owner: Owner) -> io::Result<Vec<Record>> {
+    let found: Option<(Digest, Bytes)> = owner.read(disk, &CUT_END_FORMAT, CUT_END)?;
+    let sound = found.filter(|(hash, records)| *hash == blake3::hash(records).into());
+    sound.map_or(Ok(Vec::new()), |(_, it)| codec::decode(&it).map_err(|_| unreadable(CUT_END)))
 }
 
 fn replayed(records: Vec<Record>) -> LogContents {
@@ -168,7 +175,9 @@ impl Scan {
     pub(super) fn repair<D: Disk>(&self, disk: &D, owner: Owner) -> io::Result<Option<D::File>> {
         if self.is_broken && !self.contents.cut_off.is_empty() {
             let records = Vec::from_iter(self.contents.cut_off.iter().flat_map(Logged::records));
-            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&(owner, records)))?;
+            let records = Bytes::from(codec::encode(&records));
+            let hash = Digest::from(blake3::hash(&records));
+            disk.replace(CUT_END, &CUT_END_FORMAT.encode(&(owner, hash, records)))?;
         }
         for name in &self.orphans {
             disk.rename(name, &unused_name(disk, format!("cut-{name}"))?)?;

@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! segment = frame("KSTL-LOG", version, Head), write, write, ..., zeros
-//! write   = frame(number u64 LE, Entry, Entry, ...)      salted with Head.salt + its offset
+//! write   = tagged frame(number u64 LE, Entry, Entry, ...)      the tag is Head.salt + its offset
 //! ```
 //!
 //! The head is durable before the file gets its name, and carries forward all that outlives the
 //! blocks, so that any run of the newest segments is a whole log. The salt is secret because
-//! clients choose some of the bytes, and must not be able to forge a write inside a torn one.
+//! clients choose some of the bytes, and must not be able to forge a write inside a torn one, or to make
+//! a torn one pass.
 //!
 //! A sync that makes a file longer must record that too, which takes two thirds as long again. So
 //! the file grows in strides, filled up with zeros, and most writes only replace those.
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{Life, Owner, witness::Stamp};
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 3 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 4 };
 
 const PREFIX: &str = "log-";
 
@@ -125,8 +126,9 @@ impl Segment {
         entries: &[u8],
         stride_bytes: u64,
     ) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(frame::HEADER_BYTES + size_of::<u64>() + entries.len());
-        frame::append_with(&mut bytes, self.salt.wrapping_add(self.bytes), |bytes| {
+        let mut bytes =
+            Vec::with_capacity(frame::TAGGED_HEADER_BYTES + size_of::<u64>() + entries.len());
+        frame::append_tagged(&mut bytes, self.salt.wrapping_add(self.bytes), |bytes| {
             bytes.extend(number.to_le_bytes());
             bytes.extend_from_slice(entries);
         });
@@ -148,11 +150,9 @@ impl Segment {
         offset: usize,
         wanted: impl Fn(u64) -> bool,
     ) -> Option<(&'a [u8], usize)> {
-        let number = file.get(offset + frame::HEADER_BYTES..)?.first_chunk()?;
-        if !wanted(u64::from_le_bytes(*number)) {
-            return None;
-        }
-        let (payload, rest) = frame::split(&file[offset..], self.salt.wrapping_add(offset as u64))?;
-        Some((payload.get(number.len()..)?, file.len() - rest.len()))
+        let tag = self.salt.wrapping_add(offset as u64);
+        let (payload, rest) = frame::split_tagged(&file[offset..], tag)?;
+        let (number, entries) = payload.split_first_chunk()?;
+        wanted(u64::from_le_bytes(*number)).then_some((entries, file.len() - rest.len()))
     }
 }
