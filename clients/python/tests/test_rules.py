@@ -278,3 +278,12 @@ def test_a_repeat_finds_the_one_replica_that_has_the_history() -> None:
         network.run(100)
     network.run(1000)
     assert network.gateway() == 0
+
+
+def test_a_stall_of_the_clients_own_process_closes_no_gateway() -> None:
+    network = Network([2, 10, 20])
+    network.route.replicas[0].sent(network.now_ms / 1e3, 1)
+    network.now_ms += 6000
+    assert Action.HANG_UP not in [action for _, action in network.route.poll(network.now_ms / 1e3)]
+    network.run(1000)
+    assert (network.gateway(), network.dials) == (0, [])

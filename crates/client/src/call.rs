@@ -84,6 +84,20 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
+        self.call_that_waits(Duration::ZERO, message, method).await
+    }
+
+    /// Likewise, for a call that a healthy replica holds for up to `wait`. That is added to the
+    /// deadline.
+    pub(crate) async fn call_that_waits<M: Clone, R, F>(
+        &self,
+        wait: Duration,
+        message: M,
+        method: impl Fn(Channel, Request<M>) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
         let (begun, shared) = (Instant::now(), &self.0.shared);
         let mut obstacle = Obstacle::NoReplica;
         let attempts = async {
@@ -113,7 +127,7 @@ impl Client {
                 }
             }
         };
-        let result = timeout_at(begun + shared.options.deadline, attempts).await;
+        let result = timeout_at(begun + wait + shared.options.deadline, attempts).await;
         result
             .unwrap_or_else(|_| Err(self.0.routes.borrow().view.unknown(begun.elapsed(), obstacle)))
     }

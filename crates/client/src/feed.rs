@@ -11,6 +11,8 @@ use tonic::{Response, Status, Streaming};
 
 use crate::{Client, Error, call::ledger};
 
+/// How long a replica waits for news before it sends an empty page.
+const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
 /// A replica sends a page at least once a second, so one that is silent this long is left.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
@@ -81,7 +83,7 @@ impl Feed {
     }
 
     /// The next entries, in the order of the log. It returns at least once a second while the
-    /// cluster is well, with none if there are none.
+    /// cluster is well, with none if there are none. That second is added to the client's deadline.
     ///
     /// Cancelling it loses nothing, and neither does an error: call it again.
     pub async fn next(&mut self) -> Result<Vec<FeedEntry>, Error> {
@@ -106,7 +108,7 @@ impl Feed {
     async fn open(&mut self) -> Result<pb::FeedPage, Error> {
         self.pages = None;
         let request = pb::FeedRequest { cursor: Some(self.cursor.into()), member: None };
-        let opened = self.client.call(request, |to, it| async {
+        let opened = self.client.call_that_waits(WAIT_FOR_NEWS, request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
             Ok(Response::new((read(&mut pages).await?, pages)))
         });

@@ -1,5 +1,7 @@
 """The handle that applications hold."""
 
+import math
+import operator
 import re
 import threading
 import weakref
@@ -38,6 +40,9 @@ told, and so is the first after an error that tells of the ledger, such as a con
 transfer. A number is a height to reach at least, such as another client's `token`.
 """
 
+# How long a replica waits for news before it sends an empty page of a feed.
+FEED_WAIT_S = 1.0
+
 FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
     operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "may have settled, but is past retention"),
@@ -52,7 +57,7 @@ class Client:
 
     Calls go to the replica through which a transfer takes least time. When that fails they move to
     a spare and are repeated there under the same numbers, until they have an answer or `deadline_s`
-    has passed. It runs threads of its own, so make it after any `fork`.
+    has passed, which may be `math.inf`. It runs threads of its own, so make it after any `fork`.
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
@@ -69,6 +74,8 @@ class Client:
         parts = re.fullmatch(r"kestrel_(\d+)_\d+_[0-9a-fA-F]{64}", key.strip())
         if not parts:
             raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
+        if math.isnan(deadline_s):
+            raise ValueError("a deadline is a number of seconds")
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
         self._driver = Driver(profile, parts[0], certificate)
@@ -113,6 +120,8 @@ class Client:
         self, client: int, requests: Sequence[tuple[int, Operation]]
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
+        # A bad number must raise here, and not in whichever thread sends the batch.
+        client = ledger_pb2.Batch(client=operator.index(client)).client
         wire = [model.wire_request(*request) for request in requests]
         ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
@@ -251,10 +260,10 @@ class Client:
             if not page.HasField("next"):
                 return
 
-    def _read(self, method: str, request: Message, reply: type[M]) -> M:
+    def _read(self, method: str, request: Message, reply: type[M], wait_s: float = 0.0) -> M:
         told = self._told
         try:
-            response = self._driver.read(method, request, reply, self._deadline_s)
+            response = self._driver.read(method, request, reply, self._deadline_s + wait_s)
         except errors.KestrelError as error:
             self._note_error(error)
             raise
@@ -292,10 +301,13 @@ class Feed:
         self._client, self.cursor = client, cursor
 
     def next(self) -> list[FeedEntry]:
-        """The next entries in the order of the log, or none after a short wait."""
+        """The next entries in the order of the log, or none after waiting a second for them.
+
+        That second is added to the client's deadline.
+        """
         cursor = ledger_pb2.Cursor(height=self.cursor.height, index=self.cursor.position)
         request = ledger_pb2.FeedRequest(cursor=cursor)
-        page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage)
+        page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         entries = [model.feed_entry(entry) for entry in page.entries]
         self.cursor = Place(page.next.height, page.next.index)
         if entries:

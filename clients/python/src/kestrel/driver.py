@@ -1,7 +1,7 @@
 """Runs the `Route` and the `Outbox` over gRPC, and makes reads on the route's connections.
 
 One lock guards both. Whichever thread changes them also does what follows from that: a caller, a
-stream's reader, or the one that keeps time.
+stream's reader, or the one that keeps time. The main thread never does: see interrupts.py.
 """
 
 import queue
@@ -15,6 +15,7 @@ import grpc
 from google.protobuf.message import Message
 
 from . import errors
+from .interrupts import Deadline, shielded
 from .outbox import End, Outbox
 from .profile import Profile
 from .route import Action, Replica, Route, Stream
@@ -32,6 +33,8 @@ DOUBT_AFTER_S = 0.25
 ATTEMPT_MAX_S = 8.0
 # The pause once every usable replica has been asked for a read.
 ROUND_PAUSE_S = 0.05
+# How often a caller that waits for a batch looks at its deadline, which an interrupt cuts short.
+DEADLINE_TICK_S = 0.05
 # A member that is over a limit may be told to wait for hours, but the operator can raise that.
 RETRY_AFTER_MAX_S = 1.0
 
@@ -91,6 +94,9 @@ class Driver:
         threading.Thread(target=self._keep_time, daemon=True).start()
 
     def close(self) -> None:
+        shielded(lambda _: self._close(), 0)
+
+    def _close(self) -> None:
         with self._lock:
             self._is_closed = True
             for id in list(self._links):
@@ -103,13 +109,17 @@ class Driver:
 
     def submit(self, client: int, requests: Sequence[Request], deadline_s: float) -> list[End]:
         """Sends a batch until each of its requests has an end."""
+        return shielded(lambda deadline: self._submit(client, requests, deadline), deadline_s)
+
+    def _submit(self, client: int, requests: Sequence[Request], deadline: Deadline) -> list[End]:
         with self._lock:
             if not self._outbox.batches:
                 self._got_busy.notify()
             batch = self._outbox.add(client, requests)
             self._advance()
         try:
-            batch.is_done.wait(deadline_s)
+            while (left_s := deadline.left_s()) and not batch.is_done.is_set():
+                batch.is_done.wait(min(left_s, DEADLINE_TICK_S))
         finally:
             if not batch.is_done.is_set():
                 with self._lock:
@@ -121,9 +131,11 @@ class Driver:
 
         When all that are connected have failed it, it has the route connect to one more.
         """
-        deadline, asked = time.monotonic() + deadline_s, set[int]()
-        obstacle, met_overload = "no replica has answered", False
-        while time.monotonic() < deadline:
+        return shielded(lambda deadline: self._read(method, request, reply, deadline), deadline_s)
+
+    def _read(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
+        asked, obstacle, met_overload = set[int](), "no replica has answered", False
+        while deadline.left_s():
             with self._lock:
                 if error := self._hopeless():
                     raise error
@@ -144,11 +156,11 @@ class Driver:
             else:
                 obstacle = f"replica {replica.id} said: {attempt.details()}"
                 met_overload |= _problem(attempt) == "overloaded"
-                time.sleep(_retry_after(attempt))
+                time.sleep(min(_retry_after(attempt), deadline.left_s()))
         raise self._unknown(obstacle)
 
     def _watch_over(
-        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: float
+        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: Deadline
     ) -> bool:
         """Waits for `attempt` to end. False if its replica is given up first, or time is."""
         doubt_at = time.monotonic() + DOUBT_AFTER_S
@@ -161,7 +173,7 @@ class Driver:
             except grpc.FutureTimeoutError:
                 with self._lock:
                     now = time.monotonic()
-                    if self._is_closed or not replica.is_usable() or deadline <= now:
+                    if self._is_closed or not replica.is_usable() or deadline.at <= now:
                         return False
                     if doubt_at <= now and not replica.owes():
                         doubt_at = now + DOUBT_AFTER_S

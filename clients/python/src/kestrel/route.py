@@ -245,7 +245,8 @@ class Route:
             if is_due and (is_wanted or len(replica.round_trips) < SAMPLES):
                 replica.stream, replica.quiet_since = Stream.OPENING, now
                 return Action.DIAL
-        elif replica.stream is Stream.OPENING or replica.owes():
+        # One that is not yet found silent may be the gateway, if it was this process that stalled.
+        elif replica.stream is Stream.OPENING or (replica.owes() and replica.trouble == SILENT):
             if quiet_s >= replica.hang_up_after_s:
                 replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
                 replica.close(now, "timed out")

@@ -1,6 +1,10 @@
 //! A read is right and complete, or it says that it is not.
 
+use std::time::{Duration, Instant};
+
 use futures_util::future::join_all;
+use kestrel_client::Options;
+use kestrel_lab::cluster::PATIENCE;
 use kestrel_types::*;
 
 use crate::{BANK, commands::kestrel, launch, pay};
@@ -46,4 +50,18 @@ async fn a_number_is_found_with_the_key_that_its_command_took_by_default() {
 
     std::fs::remove_file(cluster.dir().join("keys/member-1.key")).unwrap();
     assert_eq!(ask(&issued, ""), "settled 0");
+}
+
+/// A replica waits for a second before it sends an empty page.
+#[tokio::test]
+async fn a_quiet_feed_advances_under_a_deadline_of_less_than_a_second() {
+    let cluster = launch(1).await;
+    let elsewhere = cluster.client(BANK).unwrap().submit(7, Seq(1), pay(0)).await.unwrap().place;
+    let options = Options { deadline: Duration::from_millis(900), ..Options::default() };
+    let mut feed = cluster.client_at(0, MemberId(2), options).unwrap().feed(elsewhere);
+    let give_up_at = Instant::now() + PATIENCE;
+    while feed.cursor() <= elsewhere {
+        let page = feed.next().await;
+        assert!(page.is_ok() || Instant::now() < give_up_at, "{page:?}");
+    }
 }
