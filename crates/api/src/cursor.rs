@@ -1,4 +1,5 @@
-//! A cursor is a [`Place`] in the log. Any value is one, so there is nothing to check.
+//! A cursor is a [`Place`] in the log. After a recovery its index also names a timeline, which
+//! only replicas look at.
 
 use kestrel_types::{Height, Place};
 

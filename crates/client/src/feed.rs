@@ -64,14 +64,21 @@ pub struct Feed {
 
 impl Client {
     /// The member's entries from `cursor` on: a saved [`Feed::cursor`], or the start of a block.
+    ///
+    /// After `kestrel recover`, a cursor above the height that was kept is [`Error::Invalid`], unless a
+    /// feed has given it since.
     pub fn feed(&self, cursor: Place) -> Feed {
         Feed { client: self.clone(), cursor, pages: None }
     }
 
     /// The member's entries that become final from now on.
     pub async fn feed_from_now(&self) -> Result<Feed, Error> {
-        let (newest, _) = self.header(None).await?;
-        Ok(self.feed(Place { height: newest.height.next(), index: 0 }))
+        // Only a replica can make a cursor that names its timeline.
+        let request = pb::FeedRequest { cursor: None, member: None };
+        let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
+        let (_, now) = decode(page)?;
+        self.observe(now.height.previous().0);
+        Ok(self.feed(now))
     }
 }
 

@@ -235,9 +235,9 @@ class Client:
     def feed(self, cursor: Place | None = None) -> "Feed":
         """The member's requests and incoming payments from `cursor` on, or from now."""
         if cursor is None:
-            newest = ledger_pb2.GetHeaderRequest()
-            header = self._read("Ledger/GetHeader", newest, ledger_pb2.GetHeaderResponse).header
-            cursor = Place(header.height + 1, 0)
+            # Only a replica can make a cursor that names its timeline.
+            now = self._read("Ledger/ReadFeed", ledger_pb2.FeedRequest(), ledger_pb2.FeedPage).next
+            cursor = Place(now.height, now.index)
         return Feed(self, cursor)
 
     def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:

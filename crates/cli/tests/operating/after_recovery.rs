@@ -1,7 +1,7 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
 use kestrel_client::{Decision, Error};
-use kestrel_types::{Admin, Height, Seq};
+use kestrel_types::{Admin, Height, Place, Seq};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -162,5 +162,63 @@ async fn a_refused_payment_that_the_kept_log_settles_is_not_paid_twice() -> Resu
         _ = bank.submit(number, seq, operation).await?;
     }
     ensure!(!(is_paid(1).await? && is_paid(2).await?), "the invoice is paid twice, after:\n{said}");
+    Ok(())
+}
+
+/// The places of the entries from `cursor` on, up to that of the request at `last`.
+async fn read_feed(bank: &Client, cursor: Place, last: Place) -> Result<Vec<Place>, Error> {
+    let (mut feed, mut places) = (bank.feed(cursor), Vec::new());
+    while places.last() < Some(&last) {
+        places.extend(feed.next().await?.iter().map(|entry| entry.place));
+    }
+    Ok(places)
+}
+
+/// The survivor led, and has ordered blocks of its own at the heights of the first that are lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -> Result<()> {
+    let cluster = launch(3).await?;
+    let survivor = cluster.leader().await?;
+    let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
+    let (near, far) = (client(&cluster)?.pinned(survivor), client(&cluster)?.pinned(lost[0]));
+    let kept = near.feed_from_now().await?.cursor();
+    let first = near.submit(1, Seq(1), one_cent()).await?.place;
+    _ = far.submit(2, Seq(1), one_cent()).await?;
+
+    cluster.network().partition(&[survivor]);
+    let mut unanswered = Vec::new();
+    for seq in (2..20).map(Seq) {
+        unanswered.push(near.submit(1, seq, one_cent()));
+        sleep(Duration::from_millis(3)).await;
+    }
+    let mut void = Vec::new();
+    for seq in (2..30).map(Seq) {
+        let height = far.submit(2, seq, one_cent()).await?.place.height;
+        void.push(Place { height: height.next(), index: 0 });
+    }
+    drop((unanswered, near, far));
+    recover_without(&cluster, &lost).await?;
+
+    let bank = client(&cluster)?;
+    let (mut paid, mut since) = (Vec::new(), Vec::new());
+    while paid.last() <= void.last() {
+        since.push(bank.feed_from_now().await?.cursor());
+        paid.push(bank.submit(3, Seq(1 + paid.len() as u64), one_cent()).await?.place);
+    }
+    let last = paid[paid.len() - 1];
+    for cursor in void {
+        let period = Period { cursor: Some(cursor), ..Period::default() };
+        let statement = bank.statement(PAYEE, period, Freshness::Linearizable).await.map(drop);
+        for read in [read_feed(&bank, cursor, last).await.map(drop), statement] {
+            assert!(matches!(read, Err(Error::Invalid(_))), "{cursor:?}: {read:?}");
+        }
+    }
+    let all = read_feed(&bank, kept, last).await?;
+    assert!(all[0] == first && paid.iter().all(|place| all.contains(place)));
+    assert_eq!(read_feed(&bank, since[since.len() - 1], last).await?.last(), Some(&last));
+    let page = Period { limit: Some(all.len() as u32 - 1), ..Period::default() };
+    let cursor = bank.statement(PAYEE, page, Freshness::Linearizable).await?.value.next;
+    let rest = bank.statement(PAYEE, Period { cursor, ..page }, Freshness::Linearizable).await?;
+    assert_eq!(Vec::from_iter(rest.value.entries.iter().map(|entry| entry.place)), [last]);
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::{sync::Arc, thread, time::Duration};
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
 use kestrel_store::history::{self, FeedEntry, Movement, Sent, Unavailable};
-use kestrel_types::{Effect, Height, MemberId, MemberKey, Place};
+use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, timeout_at},
@@ -17,6 +17,7 @@ use tokio::{
 use super::{
     Service,
     access::{View, bad_key, is_recent},
+    cursor::{cursor_at, place_of},
     history::{History, unavailable},
     lookout::Pass,
     retryable, turned_away,
@@ -38,6 +39,8 @@ pub(crate) struct Feed {
     confirmed_at: Option<std::time::Instant>,
     member: MemberId,
     next: Place,
+    /// The one that `next` is a place in.
+    timeline: Term,
     /// A reader that gave no cursor is told at once where it stands.
     owes_cursor: bool,
     cleared: watch::Receiver<Height>,
@@ -51,15 +54,17 @@ impl Service {
         request: pb::FeedRequest,
     ) -> Result<Feed, Problem> {
         let pass = self.issue_pass(key).await?;
-        let from = request.cursor.map(Place::from);
+        let from = request.cursor.map(place_of);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
+        let timeline = self.check_cursor(key, request.cursor).await?;
         Ok(Feed {
             service: self.clone(),
             key: key.clone(),
             confirmed_at: None,
             member,
             next: from.unwrap_or(Place { height: now.next(), index: 0 }),
+            timeline,
             owes_cursor: from.is_none(),
             cleared: self.lookout.cleared(),
             pass,
@@ -93,6 +98,11 @@ impl Feed {
             let Some(cleared) = cleared else { break };
             entries = self.read(cleared).await?;
         }
+        // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
+        if self.service.gateway.current_status().timeline.first_term != self.timeline {
+            let detail = "the cluster has been recovered: resume from the last cursor";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
         if entries.is_empty() && !self.service.lookout.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
@@ -106,7 +116,7 @@ impl Feed {
         if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
-        Ok(pb::FeedPage { entries, next: Some(self.next.into()) })
+        Ok(pb::FeedPage { entries, next: Some(cursor_at(self.next, self.timeline)) })
     }
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {

@@ -12,7 +12,12 @@ use kestrel_types::{
     Outcome, Place, Receipt, Request, Seq, Timestamp, Transfer,
 };
 
-use super::{Quota, Service, access::View, not_found, retired, retryable, turned_away};
+use super::{
+    Quota, Service,
+    access::View,
+    cursor::{cursor_at, place_of},
+    not_found, retired, retryable, turned_away,
+};
 
 pub(super) type History = HistoryReader<RealDisk>;
 
@@ -182,6 +187,7 @@ impl Service {
             seen = self.view(key, None, look).await;
         }
         let (account, Header { height, .. }) = seen?;
+        let timeline = self.check_cursor(key, request.cursor).await?;
         let limit = match request.limit {
             0 => STATEMENT_ENTRIES,
             limit => limit.min(STATEMENT_ENTRIES_MAX),
@@ -201,7 +207,7 @@ impl Service {
             opening_balance: page.opening.0,
             entries: page.entries.into_iter().map(|one| statement_entry(account.id, one)).collect(),
             closing_balance: page.closing.0,
-            next: page.next.map(Into::into),
+            next: page.next.map(|next| cursor_at(next, timeline)),
             height: height.0,
         })
     }
@@ -244,7 +250,7 @@ fn period(
     let first_at = |time| Ok(history.height_at(Timestamp(time))?.min(newest.next()));
     let at = |time: Option<u64>| time.map(first_at).transpose();
     let first = request.from_height.map(Height).max(at(request.from_time_us)?);
-    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(Place::from));
+    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(place_of));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.

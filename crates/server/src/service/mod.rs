@@ -11,6 +11,7 @@
 //! state     reads of the final state
 //! history   reads of the final history
 //! feed      the history as it grows
+//! cursor    where a feed or a statement goes on, and in which timeline
 //! backup    snapshots and blocks as they are stored, for the operator
 //! lookout   one coarse tick for all long-lived streams, which also tells who uses a revoked key
 //! status    the replica's view of itself
@@ -18,6 +19,7 @@
 
 mod access;
 mod backup;
+mod cursor;
 mod feed;
 mod history;
 mod keys;
