@@ -9,7 +9,7 @@ from itertools import count
 from time import monotonic
 
 from .contract import pb, transfer
-from .load import NO_FLOOD, Plan, Worker, answers, final
+from .load import NO_FLOOD, PATIENCE_S, Plan, Worker, answers, final
 from .record import Call
 from .wire import Key
 
@@ -84,19 +84,24 @@ class Neighbours(Worker):
                 signals.flood.value = NO_FLOOD
 
     async def flood(self, replica, batches, calls):
-        """Insists on one replica for as long as that only calls it overloaded, and then settles the rest anywhere."""
+        """Insists on one replica for as long as that only calls it overloaded, and then settles the rest anywhere.
+
+        It never leaves because a reply is slow (rule 4 of `Submit`). An abandoned batch is still executed, so with a
+        timeout below the wait in its own queue, it would fill its share with repeats and never hear an answer.
+        """
         key, strays = self.cast.flooder, []
         while batches:
             if len(batches) == 1:
-                told = [await self.wire.call("SubmitBatch", replica, key, batches[0], 10)]
+                told = [await self.wire.call("SubmitBatch", replica, key, batches[0], PATIENCE_S)]
             else:
-                told = await self.wire.stream(replica, key, batches, 10)
+                told = await self.wire.stream(replica, key, batches, PATIENCE_S)
             calls += told
             unsettled = [(batch, call) for batch, call in zip(batches, told, strict=True) if not final(answers(call))]
             batches = [batch for batch, call in unsettled if overloaded(call)]
-            strays += [self.spawn(self.settle(key, batch, 4)) for batch, call in unsettled if not overloaded(call)]
+            failed = [batch for batch, call in unsettled if not overloaded(call)]
+            strays += [self.spawn(self.settle(key, batch, PATIENCE_S)) for batch in failed]
             if not await self.rest_until(monotonic() + 0.5):
-                strays += [self.spawn(self.settle(key, batch, 4)) for batch in batches]
+                strays += [self.spawn(self.settle(key, batch, PATIENCE_S)) for batch in batches]
                 break
         await asyncio.gather(*strays)
 
