@@ -22,6 +22,11 @@ A log that is cut short after a reboot, with no such signature left on the disk,
 `a_log_that_is_cut_back_into_an_earlier_life_went_back`, `its_own_signature_beyond_the_end_of_the_log_shows_that_a_disk_went_back`, and on real processes
 `a_log_that_is_cut_short_counts_as_a_lost_disk`, which has the damage that d152fd8 had taken out of its test.
 
+## Review
+
+The first fix compared heights, and so missed a log that was cut back to a deposed leader's longer end. It now compares terms first, as an election
+does. The test is `its_own_signature_of_a_later_term_shows_that_a_disk_went_back`.
+
 ## Cost
 
 After a reboot a start reads the blocks that the history holds beyond the log, which are few.

@@ -30,8 +30,7 @@ use kestrel_store::{
     snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{
-    Certificate, Finality, Header, Height, Promise, Provenance, Record, ReplicaId, Timeline,
-    Verifier,
+    Certificate, Finality, Header, Height, Promise, Provenance, Record, Timeline, Verifier,
 };
 
 use crate::{
@@ -72,13 +71,14 @@ pub fn boot<D: Disk>(
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(&config, &options, newest);
     let mut scanned = Log::scan(&disk, &life)?;
+    let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
         Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)
     };
-    let (logged, copy) = (scanned.contents(), Log::timeline(&disk, life.owner)?);
+    let (logged, copy) = (scanned.contents(), Log::timeline(&disk, owner)?);
     match check(logged, &logged.timeline) {
         // A log that is cut short shows no damage, and may end before its last timeline.
         Err(error)
@@ -98,7 +98,7 @@ pub fn boot<D: Disk>(
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     if log.provenance() == Provenance::Unknown
-        && has_signed_beyond(&contents, config.id, &store, &mut history)?
+        && has_signed_beyond(&contents, owner, &store, &mut history)?
     {
         log.went_back("it holds its own signature of a block beyond the end of its log")?;
     }
@@ -263,20 +263,24 @@ fn require_one_timeline<D: Disk>(
 /// signature shows that the log was cut short, which the log itself cannot tell from a torn write.
 fn has_signed_beyond<D: Disk>(
     log: &LogContents,
-    replica: ReplicaId,
+    Owner { cluster, replica }: Owner,
     store: &SnapshotStore<D>,
     history: &mut History<D>,
 ) -> io::Result<bool> {
-    let end = log.end().unwrap_or_default().height;
+    let end = log.end().unwrap_or_default();
     let is_signed = |it: &Certificate| it.signatures.iter().any(|(signer, _)| *signer == replica);
     let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
-    if saved.any(|it| it.header.height > end && is_signed(&it.certificate)) {
+    if saved.any(|it| it.header.id() > end && is_signed(&it.certificate)) {
         return Ok(true);
     }
     let Extent { oldest, newest, .. } = history.reader().extent();
-    for height in (oldest.max(end.next()).0..=newest.0).rev().map(Height) {
-        let certificate = history.read_mending(height)?.and_then(|block| block.certificate);
-        if certificate.as_ref().is_some_and(is_signed) {
+    for height in (oldest.0..=newest.0).rev().map(Height) {
+        let Some(block) = history.read_mending(height)? else { continue };
+        // What a restore has inherited has the old cluster's terms.
+        if block.header.id() <= end || block.header.cluster != cluster {
+            break;
+        }
+        if block.certificate.as_ref().is_some_and(is_signed) {
             return Ok(true);
         }
     }
