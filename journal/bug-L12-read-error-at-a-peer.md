@@ -19,6 +19,10 @@ and is asked again. When a peer first reports those blocks as expired, earlier r
 
 `a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up` and `history_is_not_given_up_on_an_old_refusal`.
 
+## Review
+
+One damaged block at the only keeper still made another replica give up all below it. That is fixed with [L13](bug-L13-one-lost-block.md).
+
 ## Cost
 
 A request that meets a failed read waits for its timeout, usually under a second, before another peer is asked.

@@ -190,7 +190,7 @@ pub fn boot<D: Disk>(
         execution,
         history: history.reader(),
         resolver: Resolver::new(history.reader()),
-        archive: ArchiveWorker::new(history, verifier.replicas(), start.height),
+        archive: ArchiveWorker::new(history, verifier.clone(), start.height),
         snapshot_reader: store.reader(),
         snapshots: SnapshotWorker::new(store, verifier, supported_rules, &options, save)?,
     })

@@ -7,11 +7,11 @@
 mod backfill;
 mod resolve;
 
-use std::{io, mem, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
 use kestrel_store::{Disk, History, HistoryReader};
-use kestrel_types::{Certificate, Height};
+use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
 pub use self::resolve::Resolver;
@@ -50,9 +50,10 @@ pub struct ArchiveWorker<D: Disk> {
 }
 
 impl<D: Disk> ArchiveWorker<D> {
-    /// The worker of one replica in a cluster of this many, which booted from this snapshot.
-    pub fn new(history: History<D>, replicas: usize, snapshot: Height) -> Self {
-        let (reader, backfill) = (history.reader(), Backfill::new(replicas));
+    /// The worker of one replica in the cluster that has these keys, which booted from this snapshot.
+    pub fn new(history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
+        let replicas = verifier.replicas();
+        let (reader, backfill) = (history.reader(), Backfill::new(verifier));
         // Until they are heard from, the peers may keep everything.
         history.set_kept_elsewhere((replicas > 1).then_some(Height(1)));
         Self { history, reader, backfill, snapshot, waiting: Vec::new(), keeps_from: Height(1) }
@@ -91,7 +92,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.history.seal_slice()?;
                 self.history.expire(self.snapshot)?;
                 self.history.finish_filling()?;
-                self.backfill.tick(&self.history, tick.peers, now);
+                self.backfill.tick(&self.history, tick.peers, now, out);
             }
         }
         Ok(())

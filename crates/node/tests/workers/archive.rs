@@ -1,4 +1,4 @@
-use std::{mem, ops::RangeInclusive, time::Duration};
+use std::{mem, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kestrel_node::{ArchiveWork, ArchiveWorker, Resolver, SnapshotWork, Work, Worker};
 use kestrel_replica::{
@@ -9,7 +9,7 @@ use kestrel_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::rig::{block, chain, genesis, header};
+use crate::rig::{Credulous, block, chain, genesis, header};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -44,7 +44,7 @@ impl Archive {
             now: Duration::ZERO,
             disk,
             reader: history.reader(),
-            worker: ArchiveWorker::new(history, 3, Height(99)),
+            worker: ArchiveWorker::new(history, Arc::new(Credulous), Height(99)),
         }
     }
 
@@ -377,7 +377,7 @@ fn a_snapshot_is_begun_only_once_the_history_is_durable_that_far() {
         now: Duration::ZERO,
         disk,
         reader: history.reader(),
-        worker: ArchiveWorker::new(history, 3, Height(0)),
+        worker: ArchiveWorker::new(history, Arc::new(Credulous), Height(0)),
     };
     let append = |heights: RangeInclusive<u64>| {
         ArchiveWork::Job(ArchiveJob::Append(heights.map(chain).cloned().collect()))
@@ -421,4 +421,40 @@ fn history_is_not_given_up_on_an_old_refusal() {
     run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
     run(&mut archives, |_| {});
     archives[0].assert_whole();
+}
+
+/// Block 80 is lost everywhere. Block 78 is the highest below it that has a certificate.
+#[test]
+fn the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same() {
+    let survivor = Archive::holding((1..=79).chain(81..=99));
+    let mut archives = [Archive::holding([]), Archive::holding([]), survivor];
+    run(&mut archives, |_| {});
+    assert_eq!(archives.each_ref().map(Archive::gaps), [[79..=80], [79..=80], [80..=80]]);
+    (1..=78).for_each(|at| assert_eq!(&archives[0].reader.block(Height(at)).unwrap(), chain(at)));
+}
+
+/// Replica 1 has given up the oldest blocks, and one bit costs their only keeper the highest of them.
+#[test]
+fn one_lost_block_does_not_make_another_replica_give_up_all_below_it() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let mut archives = [Archive::holding(1..=99), trimmed, Archive::holding(1..=99)];
+    run(&mut archives, |_| {});
+    archives[0] = Archive::holding(78..=99);
+    archives[2].disk.flip_bit("history-0000000038.blocks", 8 * 200);
+    run(&mut archives, |_| {});
+    assert_eq!(
+        (archives[0].reader.extent().oldest, archives[0].gaps()),
+        (Height(1), vec![76..=77])
+    );
+}
+
+#[test]
+fn a_block_below_a_hole_is_taken_only_on_a_certificate_that_verifies() {
+    let unsigned = Certificate { signatures: Vec::new(), ..chain(78).certificate.clone().unwrap() };
+    let mut archives = [81..=99, 81..=99, 81..=99].map(Archive::holding);
+    let block = FinalBlock { certificate: Some(unsigned), ..chain(78).clone() };
+    archives[2].send(ArchiveJob::Append([block].into()));
+    run(&mut archives, |_| {});
+    assert_eq!(archives[0].gaps(), [1..=80]);
 }

@@ -19,7 +19,7 @@ use std::{
     thread,
 };
 
-use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height};
+use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height, Verifier};
 use serde::{Deserialize, Serialize};
 
 use super::{History, HistoryReader, StoredBlock};
@@ -124,6 +124,20 @@ impl<D: Disk> History<D> {
                 self.append_stored(stored, &block.executed).map(|()| filled + 1)
             })
         })
+    }
+
+    /// Adds a block anywhere in a gap, if its own certificate proves it.
+    pub fn fill_certified(
+        &mut self,
+        stored: &StoredBlock,
+        verifier: &dyn Verifier,
+    ) -> io::Result<()> {
+        let certificate = stored.certificate.as_ref().filter(|it| it.verify(verifier).is_ok());
+        let Some(block) = certificate.and_then(|it| stored.check(it.claim.header)) else {
+            return Ok(());
+        };
+        self.shared.catalog.write().has_unsynced_fill = true;
+        self.append_stored(stored, &block.executed)
     }
 
     /// Makes the filled blocks durable once no gap is left. Only then does the history count as

@@ -108,6 +108,24 @@ impl<D: Disk> HistoryReader<D> {
         }
     }
 
+    /// The highest block below this height that is held, and has a certificate of its own.
+    pub fn certified_below(&self, mut height: Height) -> Result<Option<Height>, Unavailable> {
+        let mut visit = self.visit();
+        loop {
+            let catalog = self.shared.catalog.read();
+            let is_held = catalog.segment(height.previous()).is_ok();
+            height =
+                if is_held { height.previous() } else { catalog.held_below(height.previous()) };
+            if height <= catalog.floor {
+                return Ok(None);
+            }
+            drop(catalog);
+            if visit.stored(height)?.certificate.is_some() {
+                return Ok(Some(height));
+            }
+        }
+    }
+
     /// The first height whose time is not before `time`, or else the height after the newest.
     pub fn height_at(&self, time: Timestamp) -> Result<Height, Unavailable> {
         let catalog = self.shared.catalog.read();

@@ -8,6 +8,9 @@
 //! fetched from several peers at once ([`window`], [`sources`]). Requests are paced, because the
 //! answers share this replica's link with the leader's blocks. Peers keep no state, and an answer is
 //! good whenever it comes, if it fits a piece.
+//!
+//! A block that no peer has breaks that chain. The copying then starts again from an *anchor*: the highest
+//! block below the hole that has a certificate of its own.
 
 mod meter;
 mod sources;
@@ -17,6 +20,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     ops::RangeInclusive,
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,7 +29,7 @@ use kestrel_store::{
     Disk, History, HistoryOptions,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, TokenBucket, codec};
+use kestrel_types::{Height, ReplicaId, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -50,8 +54,10 @@ enum Note {
     Blocks(Vec<StoredBlock>),
     /// The sender has given up everything before this height.
     Expired { oldest: Height },
-    /// The sender has a gap of its own at the highest.
+    /// The sender has a gap of its own at the highest, and no anchor below it.
     Lacking { last: Height },
+    /// The sender has such a gap, and holds a block with a certificate at `anchor`.
+    Hole { last: Height, anchor: Height },
 }
 
 impl Note {
@@ -61,7 +67,7 @@ impl Note {
 }
 
 pub(super) struct Backfill {
-    replicas: usize,
+    verifier: Arc<dyn Verifier>,
     /// Over the highest gap that is not `postponed`.
     window: Option<Window>,
     sources: Sources,
@@ -76,12 +82,16 @@ pub(super) struct Backfill {
     peers_oldest: BTreeMap<ReplicaId, Height>,
     /// The last top of a gap that each peer said it lacks.
     peers_lacking: BTreeMap<ReplicaId, Height>,
+    /// The highest anchor that a peer has offered, in case none has the top of the gap.
+    offered_anchor: Option<(Height, Route)>,
+    /// The anchor that was last asked for.
+    awaited_anchor: Option<Height>,
 }
 
 impl Backfill {
-    pub(super) fn new(replicas: usize) -> Self {
+    pub(super) fn new(verifier: Arc<dyn Verifier>) -> Self {
         Self {
-            replicas,
+            verifier,
             window: None,
             sources: Sources::new(),
             postponed: Default::default(),
@@ -90,11 +100,19 @@ impl Backfill {
             meter: Meter::default(),
             peers_oldest: BTreeMap::new(),
             peers_lacking: BTreeMap::new(),
+            offered_anchor: None,
+            awaited_anchor: None,
         }
     }
 
     /// Gives up on late answers, chooses the gap to work on, and publishes the progress.
-    pub(super) fn tick<D: Disk>(&mut self, history: &History<D>, peers: Vec<Route>, now: Duration) {
+    pub(super) fn tick<D: Disk>(
+        &mut self,
+        history: &History<D>,
+        peers: Vec<Route>,
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) {
         self.sources.routes = peers;
         let (overdue, gaps) = (self.sources.review(now), history.reader().gaps());
         let (postponed, retry_at) = &mut self.postponed;
@@ -102,6 +120,10 @@ impl Backfill {
             overdue.into_iter().for_each(|(peer, last)| window.on_failure(peer, last));
             if window.take_exhausted(self.sources.peers()) {
                 postponed.extend(window.range().map(|gap| *gap.end()));
+                if let Some((anchor, route)) = self.offered_anchor.take() {
+                    self.awaited_anchor = Some(anchor);
+                    out(Note::Ask { first: anchor, last: anchor }.send(route));
+                }
             }
         }
         if now >= *retry_at || gaps.iter().all(|gap| postponed.contains(gap.end())) {
@@ -133,6 +155,11 @@ impl Backfill {
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {
+                if let [block] = &blocks[..]
+                    && self.awaited_anchor.take_if(|it| *it == block.header.height).is_some()
+                {
+                    history.fill_certified(block, &*self.verifier)?;
+                }
                 self.on_blocks(peer, blocks, now);
                 return Ok(());
             }
@@ -142,7 +169,13 @@ impl Backfill {
                 self.peers_lacking.retain(|_, last| !(before..oldest).contains(last));
                 self.sources.on_refusal(peer, |asked| asked < oldest)
             }
-            Ok(Note::Lacking { last }) => self.sources.on_refusal(peer, |asked| asked == last),
+            Ok(Note::Hole { last, anchor }) if history.lacks(anchor) => {
+                self.on_hole(route, last, anchor);
+                return Ok(());
+            }
+            Ok(Note::Lacking { last } | Note::Hole { last, .. }) => {
+                self.sources.on_refusal(peer, |asked| asked == last)
+            }
             Err(codec::Malformed) => return Ok(()),
         };
         let Some(window) = &mut self.window else { return Ok(()) };
@@ -209,6 +242,19 @@ impl Backfill {
         }
     }
 
+    /// The peer lacks the block at `last`, but holds lower ones that are wanted here.
+    fn on_hole(&mut self, route: Route, last: Height, anchor: Height) {
+        let peer = route.to.replica;
+        self.sources.on_refusal(peer, |asked| asked == last);
+        self.peers_lacking.remove(&peer);
+        let Some(window) = &mut self.window else { return };
+        window.on_failure(peer, last);
+        let is_top = window.range().is_some_and(|gap| *gap.end() == last && gap.contains(&anchor));
+        if is_top && self.offered_anchor.is_none_or(|(offered, _)| offered <= anchor) {
+            self.offered_anchor = Some((anchor, route));
+        }
+    }
+
     /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
     /// While one is silent, the blocks may still come.
     fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
@@ -217,8 +263,9 @@ impl Backfill {
         let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
         let expired = |peer: &ReplicaId| self.peers_oldest.get(peer) > Some(gap.end());
         let useless = |peer: &_| expired(peer) || self.peers_lacking.get(peer) == Some(gap.end());
-        let peers = || (0..self.replicas as u8).map(ReplicaId);
-        let hopeless = peers().filter(useless).count() + 1 >= self.replicas;
+        let replicas = self.verifier.replicas();
+        let peers = || (0..replicas as u8).map(ReplicaId);
+        let hopeless = peers().filter(useless).count() + 1 >= replicas;
         let past_retention = peers().any(|peer| expired(&peer));
         if hopeless && past_retention && *gap.start() == reader.extent().oldest {
             history.give_up_through(*gap.end())?;
@@ -241,8 +288,11 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
                 return Some(Note::Expired { oldest: reader.extent().oldest });
             }
             _ if blocks.is_empty() => {
-                let last = *wanted.end();
-                return history.lacks(last).then_some(Note::Lacking { last });
+                let last = Some(*wanted.end()).filter(|last| history.lacks(*last))?;
+                let anchor = reader.certified_below(last).ok()?;
+                return Some(
+                    anchor.map_or(Note::Lacking { last }, |anchor| Note::Hole { last, anchor }),
+                );
             }
             _ => break,
         }
