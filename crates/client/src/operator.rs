@@ -95,7 +95,26 @@ impl Client {
         from: Height,
         through: Height,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        let request = pb::ExportHistoryRequest { from_height: from.0, to_height: through.0 };
+        self.export_page(from, through, None).await
+    }
+
+    /// Likewise, but it starts after any blocks that the replica which answers lacks.
+    pub async fn export_history_at_hand(
+        &self,
+        from: Height,
+        through: Height,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        self.export_page(from, through, Some(true)).await
+    }
+
+    async fn export_page(
+        &self,
+        from: Height,
+        through: Height,
+        skip_missing: Option<bool>,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let (from_height, to_height) = (from.0, through.0);
+        let request = pb::ExportHistoryRequest { from_height, to_height, skip_missing };
         let call = self.call(request, |to, it| async { operator(to).export_history(it).await });
         Ok(call.await?.blocks)
     }

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_cli::{Backup, progress};
 use kestrel_client::{Client, Error};
 use kestrel_store::{
@@ -33,6 +33,10 @@ pub(crate) struct Args {
     /// Only its manifest is read.
     #[arg(long, value_name = "BACKUP", conflicts_with = "recent")]
     after: Option<PathBuf>,
+    /// Go on without old blocks that no replica sends by the deadline, as when those that keep them
+    /// are down. The backup then begins after them. Without this it fails.
+    #[arg(long, conflicts_with = "after")]
+    accept_missing: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -52,7 +56,12 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
-    let first = copy_blocks(client, &disk, from, end.header.height).await?;
+    let (first, is_whole) =
+        copy_blocks(client, &disk, from, end.header.height, args.accept_missing).await?;
+    ensure!(
+        is_whole || first <= newest.next(),
+        "blocks that follow the newest snapshot are missing too: try again"
+    );
     ensure!(
         first <= newest.next(),
         "retention has dropped blocks that follow the newest snapshot: keep more history"
@@ -80,7 +89,10 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     // Until it has its manifest it counts as unfinished, and nothing is built upon it.
     manifest.write(&disk)?;
-    let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest });
+    if !is_whole {
+        eprintln!("The backup is not whole: a replica may keep blocks below {first}.");
+    }
+    let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest, "whole": is_whole });
     let text = format!(
         "Backed up the ledger at height {height}, with its history from height \
          {first}, in {}.\nIt shows every member's accounts: guard it as you do a replica's disk.",
@@ -122,19 +134,31 @@ async fn copy_snapshot(client: &Client, disk: &RealDisk, summary: &Summary) -> R
     Ok(draft.publish(&snapshot::name(height))?)
 }
 
-/// Copies as many of these blocks as the cluster keeps, and returns the height of the first.
+/// Copies as many of these blocks as the cluster keeps, and returns the height of the first. Also
+/// says whether that is all, as it is unless missing blocks were accepted.
 async fn copy_blocks(
     client: &Client,
     disk: &RealDisk,
     from: Height,
     through: Height,
-) -> Result<Height> {
+    accept_missing: bool,
+) -> Result<(Height, bool)> {
     let (mut writer, mut first, mut next) = (BlockWriter::create(disk)?, from, from);
-    let bar = progress("history", through.next().above(from));
+    let (bar, mut is_whole) = (progress("history", through.next().above(from)), true);
     while next <= through {
-        let page = match client.export_history(next, through).await {
+        let mut page = client.export_history(next, through).await;
+        let may_skip = accept_missing && matches!(page, Err(Error::Unknown(_)));
+        if may_skip {
+            page = client.export_history_at_hand(next, through).await;
+        }
+        let page = match page {
             // Retention took a segment from under the page. The next page starts after it.
             Err(Error::TooOld) => continue,
+            Err(error @ Error::Unknown(_)) => bail!(
+                "the backup would not be whole, since no replica sent the blocks from {next} on \
+                 ({error}). Try again once `kestrel status` says healthy. If a replica that may \
+                 keep them stays down, --accept-missing leaves them out"
+            ),
             page => page?,
         };
         let blocks: Vec<StoredBlock> =
@@ -143,11 +167,12 @@ async fn copy_blocks(
         ensure!(start >= next, "a replica sent block {start} in place of {next}");
         if start > next {
             (writer, first) = (BlockWriter::create(disk)?, start);
+            is_whole &= !may_skip;
         }
         writer.append(&blocks)?;
         next = Height(start.0 + blocks.len() as u64);
         bar.set_position(next.above(from));
     }
     writer.finish()?;
-    Ok(first)
+    Ok((first, is_whole))
 }

@@ -111,8 +111,7 @@ async fn ask_for_the_first_payment(bank: &Client) -> [Result<(), Error>; 4] {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn under_load_a_payment_is_too_old_only_while_no_replica_that_keeps_it_serves() -> Result<()>
-{
+async fn under_load_a_payment_is_too_old_only_once_no_replica_keeps_it() -> Result<()> {
     let cluster = with_one_replica_trimmed().await?;
     let (load, keepers) = (Load::start(&cluster).await?, [4, 5, 6].map(ReplicaId));
     for id in [1, 2, 3] {
@@ -127,11 +126,14 @@ async fn under_load_a_payment_is_too_old_only_while_no_replica_that_keeps_it_ser
         );
         cluster.kill(id);
     }
-    // Each says so itself, so no client has to search for the lowest floor.
+    let backup = "backup --profile cluster.toml --deadline-ms 5000 --out";
+    let refusal = kestrel_json(&cluster.dir(), &format!("{backup} whole")).unwrap_err();
+    assert!(format!("{refusal:#}").contains("would not be whole"), "{refusal:#}");
     for id in cluster.running() {
-        let answers = ask_for_the_first_payment(&client(&cluster)?.pinned(id)).await;
-        assert_eq!(answers, [const { Err(Error::TooOld) }; 4], "at {id}");
+        assert!(!remembers(&cluster, id, 7).await?, "at {id}");
     }
+    let partial = kestrel_json(&cluster.dir(), &format!("{backup} partial --accept-missing"))?;
+    assert!(partial["whole"] == false && partial["first_height"].as_u64() > Some(1), "{partial}");
     cluster.start(keepers[2])?;
     cluster.serving(keepers[2]).await?;
     for id in cluster.running() {
@@ -140,6 +142,18 @@ async fn under_load_a_payment_is_too_old_only_while_no_replica_that_keeps_it_ser
             .expect("it hears of it");
     }
     assert_eq!(ask_for_the_first_payment(&client(&cluster)?).await, [const { Ok(()) }; 4]);
+
+    keepers.iter().for_each(|id| cluster.set(*id, "storage.retention_mib=16"));
+    for id in &keepers[..2] {
+        cluster.start(*id)?;
+        cluster.serving(*id).await?;
+    }
+    restart_in_turn(&cluster, [keepers[2]]).await?;
+    // Each says so itself, so no client has to search for the lowest floor.
+    for id in cluster.running() {
+        let answers = ask_for_the_first_payment(&client(&cluster)?.pinned(id)).await;
+        assert_eq!(answers, [const { Err(Error::TooOld) }; 4], "at {id}");
+    }
     load.finish().await.map(drop)
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Height, ReplicaId, quorum};
+use kestrel_types::{Height, ReplicaId};
 
 use super::{Replica, report_resent};
 use crate::{
@@ -125,15 +125,13 @@ impl Replica {
         self.farthest = farthest.map(|(gateway, _)| gateway);
     }
 
-    /// Tells the archive worker how far back the peers' histories reach. Only those that serve count,
-    /// or one dead replica would keep every old request from its final answer. A minority cannot speak
-    /// for the cluster, so it assumes that the others keep everything.
+    /// Tells the archive worker how far back the peers' histories may reach. `too old` is a final
+    /// answer, so a peer that is down counts by its last word, and one that has said nothing as
+    /// keeping everything.
     fn review_kept_elsewhere(&mut self) {
         let cx = &mut self.shell.context();
-        let serving = || cx.peers.live(cx.now).map(|(_, it)| it).filter(|it| it.is_serving);
-        let is_majority = serving().count() + 1 >= quorum(cx.peers.replicas());
-        let lowest = serving().map(|heartbeat| heartbeat.keeps_from).min();
-        let from = lowest.filter(|_| is_majority).unwrap_or(Height(1));
+        let keeps_from = |id| cx.peers.last_heartbeat(id).map_or(Height(1), |it| it.keeps_from);
+        let from = cx.peers.others().map(keeps_from).min().unwrap_or(Height(1));
         if std::mem::replace(&mut self.kept_elsewhere, from) != from {
             cx.command(Command::Archive(ArchiveJob::KeptElsewhere(from)));
         }

@@ -66,10 +66,14 @@ impl Service {
         key: &MemberKey,
         request: pb::ExportHistoryRequest,
     ) -> Result<pb::ExportHistoryResponse, Problem> {
-        let pb::ExportHistoryRequest { from_height, to_height } = request;
+        let pb::ExportHistoryRequest { from_height, to_height, skip_missing } = request;
         self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
         self.look_up(key, Height(to_height), move |history| {
-            let (from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
+            let (mut from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
+            if skip_missing == Some(true) {
+                let gap = history.gaps().into_iter().rfind(|gap| gap.start().0 <= to_height);
+                from = from.max(gap.map_or(history.extent().oldest, |gap| gap.end().next()).0);
+            }
             let mut blocks = Vec::new();
             for stored in history.stored(from..=to_height) {
                 let encoded = codec::encode(&stored?);

@@ -6,7 +6,7 @@ use kestrel_store::{
     History, HistoryOptions, HistoryReader, Retention, SimDisk,
     history::{Extent, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, quorum};
+use kestrel_types::{Height, ReplicaId};
 
 use crate::{
     Mark,
@@ -16,6 +16,12 @@ use crate::{
 
 fn highest_lacking(history: &HistoryReader<SimDisk>) -> Height {
     history.gaps().last().map_or(history.extent().oldest.previous(), |gap| *gap.end())
+}
+
+fn lacks_all_through(history: &HistoryReader<SimDisk>) -> Height {
+    let oldest = history.extent().oldest;
+    let lowest = history.gaps().into_iter().next().filter(|gap| *gap.start() == oldest);
+    lowest.map_or(oldest.previous(), |gap| *gap.end())
 }
 
 impl World {
@@ -78,7 +84,7 @@ impl World {
     }
 
     /// However old its news of its peers, a replica may call a block too old only if it has given it up,
-    /// and a majority each have a retention or have at some time lacked that block or a later one.
+    /// and all others each have a retention or have at some time lacked that block or a later one.
     pub(crate) fn too_old_below(&self, replica: ReplicaId) -> Height {
         let process = self.machines[replica.index()].process.as_ref().expect("it is running");
         let own = process.node.history.extent().oldest;
@@ -86,22 +92,24 @@ impl World {
             true => self.lacked[id.index()].next().min(own),
             false => own,
         };
-        let mut bounds = Vec::from_iter(self.replicas().map(bound));
-        bounds.sort_unstable();
-        bounds[bounds.len() - quorum(bounds.len())]
+        self.replicas().map(bound).min().unwrap_or(own)
     }
 
-    /// How many of the blocks that it has given up a replica gives the wrong answer for, if all are
-    /// well. It must refer clients elsewhere for what a replica without retention holds with no gap
-    /// above it, and must call the rest too old: floors under the same setting do not count.
-    pub(crate) fn misjudged_blocks(&self, history: &HistoryReader<SimDisk>) -> u64 {
+    /// How many of the blocks that it has given up a replica gives the wrong answer for. It must refer
+    /// clients elsewhere from the first block that a replica without retention holds. If `all_are_well`,
+    /// it must call the rest too old: floors under the same setting do not count.
+    pub(crate) fn misjudged_blocks(
+        &self,
+        history: &HistoryReader<SimDisk>,
+        all_are_well: bool,
+    ) -> u64 {
         let keepers = self.replicas().filter(|id| self.keeps_everything(*id));
         let keepers = keepers.flat_map(|id| &self.machines[id.index()].process);
-        let kept_above = keepers.map(|it| highest_lacking(&it.node.history)).min();
+        let kept_above = keepers.map(|it| lacks_all_through(&it.node.history)).min();
         let is_right = |height: &u64| {
             let is_kept = kept_above.is_some_and(|lacking| *height > lacking.0);
             match history.stored([*height]).next() {
-                Some(Err(Unavailable::Elsewhere(_))) => is_kept,
+                Some(Err(Unavailable::Elsewhere(_))) => is_kept || !all_are_well,
                 Some(Err(Unavailable::Expired { .. })) => !is_kept,
                 _ => false,
             }

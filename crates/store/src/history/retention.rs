@@ -80,7 +80,7 @@ impl<D: Disk> History<D> {
         self.manifest.write(&disk, floor)
     }
 
-    /// Where the history begins that peers may refer their clients to. It has no gap, and leaves out
+    /// Where the history begins that peers may refer their clients to. It may have gaps. It leaves out
     /// the segment that retention takes next. Each replica cuts its own segments, so floors differ by
     /// that much under the same setting, and clients would otherwise have to search for the lowest.
     pub fn keeps_from(&self) -> Height {
@@ -88,7 +88,8 @@ impl<D: Disk> History<D> {
         let cutoff = catalog.tip.map_or(Timestamp(0), |tip| cutoff(options.retention, &tip));
         let oldest = catalog.segments_from(Height(0)).next().map_or(0, Segment::bytes);
         let mut bytes = catalog.extent().bytes + oldest.max(options.segment_bytes_max.into());
-        let mut left_out = catalog.gaps().last().map_or(catalog.floor, |gap| *gap.end());
+        let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
+        let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
         for segment in catalog.segments_from(Height(0)) {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes > max);
             if !too_large && segment.summary.first_time >= cutoff {

@@ -29,6 +29,7 @@ struct Machine {
     synced: Vec<Record>,
     headers: Vec<Header>,
     history: Vec<FinalBlock>,
+    kept_elsewhere: Height,
     has_halted: bool,
 }
 
@@ -52,7 +53,16 @@ impl Machine {
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config, disk, Clock::default());
         let (sync_time, history, has_halted) = Default::default();
-        Self { replica, sync_time, unsynced, synced, headers, history, has_halted }
+        Self {
+            replica,
+            sync_time,
+            unsynced,
+            synced,
+            headers,
+            history,
+            kept_elsewhere: Height(1),
+            has_halted,
+        }
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
@@ -84,6 +94,7 @@ impl Machine {
                     let run = FinalBlocks { after, blocks, certificates };
                     sent.push(back.carry(Message::FinalBlocks(run)));
                 }
+                Command::Archive(ArchiveJob::KeptElsewhere(from)) => self.kept_elsewhere = from,
                 Command::Halt(_) => self.has_halted = true,
                 _ => {}
             }
@@ -418,6 +429,20 @@ fn a_process_that_was_replaced_makes_no_majority_although_it_does_not_know() {
         );
         assert!(!after.serving);
     }
+}
+
+#[test]
+fn a_peer_that_is_absent_keeps_what_it_last_said_and_one_that_was_never_heard_keeps_everything() {
+    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    [90, 80, 30].into_iter().enumerate().for_each(|(id, from)| {
+        cluster.tell(id, Event::KeepsFrom(Height(from)));
+    });
+    cluster.run_with(3 * SECOND, without(2));
+    assert_eq!((cluster.serving()[0], cluster.machines[0].kept_elsewhere), (true, Height(1)));
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.machines[0].kept_elsewhere, Height(30));
+    cluster.run_with(3 * SECOND, without(2));
+    assert_eq!((cluster.serving()[0], cluster.machines[0].kept_elsewhere), (true, Height(30)));
 }
 
 /// A settled cluster's two followers, of which only the candidate runs from now on.
