@@ -74,7 +74,10 @@ pub fn boot<D: Disk>(
     Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)?;
     let keeper = keeper(&config, &options);
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
-    let mut history = History::open_at(disk.clone(), options.history, keeper, newest)?;
+    // It does not go by a snapshot from the future, which wrong clocks may have left.
+    let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
+    let mut history = History::open_at(disk.clone(), options.history, keeper, as_of.as_ref())?;
+    history.age_until(as_of.map(|it| it.time).unwrap_or_default());
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 

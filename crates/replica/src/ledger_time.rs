@@ -13,6 +13,11 @@
 //! A block's time is then at most [`LEAD_MAX`] ahead of the true time, and its holds count their
 //! lifetimes from that much beyond the interval's end. So none expires early, however wide the
 //! interval is and whatever ledger time does next. A wide interval only makes them late.
+//!
+//! The two sources contradict each other when a majority of the clocks is set to another time, as by a
+//! bad time source. Ledger time never goes back, so such a step is believed only once it has lasted for
+//! as long as it is large (compare NTP's *stepout*). No fault then moves the time by more than it lasted,
+//! unless it lasts for [`STEP_WAIT_MAX`].
 
 use std::time::Duration;
 
@@ -26,6 +31,10 @@ const DRIFT_DIVISOR: u32 = 5000;
 /// How far a block's time may lie beyond the earliest that the true time can be. An exact clock lies
 /// [`ERROR_MAX`] and one message's delay beyond that, so its leader usually stamps what it says.
 const LEAD_MAX: Duration = Duration::from_millis(250);
+/// Clocks that were far off when all replicas started must be believed some day after they are set right.
+const STEP_WAIT_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+/// Retention's clock makes up for the time in which its replica was down, at this many times the true rate.
+const RETENTION_SPEED_MAX: u32 = 2;
 
 /// An interval that contains the true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,8 +59,14 @@ pub(crate) struct LedgerClock {
     /// By replica: where the true time lies if the clock was right when it was last read.
     walls: Vec<TimeBounds>,
     known: TimeBounds,
-    /// The moment that `walls` and `known` are true of.
+    /// By peer: what it last said that it knew.
+    heard: Vec<TimeBounds>,
+    /// The moment that all these are true of.
     as_of: Duration,
+    /// Since when the wall clocks have contradicted `known`.
+    contradicted_since: Option<Duration>,
+    /// The earliest that the true time could be at the start, going by the last block.
+    floor: Duration,
 }
 
 impl LedgerClock {
@@ -59,7 +74,8 @@ impl LedgerClock {
     pub(crate) fn new(me: ReplicaId, replicas: usize, last: Timestamp, now: Duration) -> Self {
         let earliest = Duration::from_micros(last.0).saturating_sub(LEAD_MAX);
         let known = TimeBounds { earliest, ..TimeBounds::UNKNOWN };
-        Self { me, walls: vec![TimeBounds::UNKNOWN; replicas], known, as_of: now }
+        let (walls, floor) = (vec![TimeBounds::UNKNOWN; replicas], earliest);
+        Self { me, heard: walls.clone(), walls, known, as_of: now, contradicted_since: None, floor }
     }
 
     /// Reads this replica's own wall clock, and returns what to tell the peers.
@@ -81,13 +97,14 @@ impl LedgerClock {
         self.advance(now);
         self.walls[from.index()] = TimeBounds::around(report.wall).aged(Duration::ZERO, age);
         let theirs = report.bounds.aged(Duration::ZERO, age);
+        self.heard[from.index()] = theirs;
         self.known = self.known.intersection(theirs).unwrap_or(self.known);
         self.consult_walls();
     }
 
     /// Whether blocks can be stamped. That takes one report from a peer that can, or from a majority.
     pub(crate) fn is_set(&self) -> bool {
-        self.known.latest < TimeBounds::UNKNOWN.latest
+        self.known.is_set()
     }
 
     /// The times for a block that is cut now.
@@ -102,13 +119,11 @@ impl LedgerClock {
 
     fn advance(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.as_of, now);
-        for bounds in self.walls.iter_mut().chain([&mut self.known]) {
+        for bounds in self.walls.iter_mut().chain(&mut self.heard).chain([&mut self.known]) {
             *bounds = bounds.aged(elapsed, elapsed);
         }
     }
 
-    /// Where the wall clocks contradict what was known, an assumption has failed: a majority was set
-    /// to another time, or this machine was suspended. The clocks then have the last word.
     fn consult_walls(&mut self) {
         let majority = quorum(self.walls.len());
         let sorted = |end: fn(&TimeBounds) -> Duration| {
@@ -120,12 +135,60 @@ impl LedgerClock {
         let latest = sorted(|it| it.latest)[majority - 1];
         assert!(earliest <= latest, "two majorities have a clock in common");
         let agreed = TimeBounds { earliest, latest };
-        self.known = self.known.intersection(agreed).unwrap_or(agreed);
+        match self.known.intersection(agreed) {
+            Some(both) => (self.known, self.contradicted_since) = (both, None),
+            None if self.believes_step(agreed) => {
+                (self.known, self.contradicted_since) = (agreed, None);
+            }
+            None => {}
+        }
+    }
+
+    /// Whether wall clocks that contradict what is known have the last word by now. They have it at
+    /// once if what is known is in doubt itself: it lies before the last block, or a majority with this
+    /// replica knows better, as when this machine was suspended.
+    fn believes_step(&mut self, agreed: TimeBounds) -> bool {
+        let (known, since) = (self.known, *self.contradicted_since.get_or_insert(self.as_of));
+        let knows_better = |theirs: &&TimeBounds| {
+            theirs.intersection(known).is_none() && theirs.intersection(agreed).is_some()
+        };
+        let witnesses = self.heard.iter().filter(knows_better).count();
+        let step = known.earliest.max(agreed.earliest) - known.latest.min(agreed.latest);
+        !known.is_set()
+            || known.latest < self.floor
+            || witnesses + 1 >= quorum(self.walls.len())
+            || self.as_of - since >= step.min(STEP_WAIT_MAX)
+    }
+}
+
+/// The time that retention by age may go by. A deletion cannot be undone, so it trusts neither the
+/// ledger's time nor the wall clock to have jumped ahead.
+#[derive(Default)]
+pub(crate) struct RetentionClock {
+    /// The time of the first block that was seen, as carried forward to a moment of the monotonic clock.
+    carried: Option<(Duration, Duration)>,
+}
+
+impl RetentionClock {
+    /// `last` is the time of the newest final block, which is zero at the genesis.
+    pub(crate) fn read(&mut self, last: Timestamp, wall: Timestamp, now: Duration) -> Timestamp {
+        if last == Timestamp(0) {
+            return last;
+        }
+        let wall = Duration::from_micros(wall.0);
+        let (time, as_of) = self.carried.unwrap_or((Duration::from_micros(last.0), now));
+        let time = wall.clamp(time, time + (now - as_of) * RETENTION_SPEED_MAX);
+        self.carried = Some((time, now));
+        timestamp(time.min(wall))
     }
 }
 
 impl TimeBounds {
     const UNKNOWN: Self = Self { earliest: Duration::ZERO, latest: Duration::MAX };
+
+    fn is_set(self) -> bool {
+        self.latest < Self::UNKNOWN.latest
+    }
 
     fn around(wall: Timestamp) -> Self {
         let wall = Duration::from_micros(wall.0);

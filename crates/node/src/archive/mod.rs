@@ -84,6 +84,7 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
+            ArchiveJob::AgeUntil(time) => self.history.age_until(time),
             ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {
                 self.history.repair()?;

@@ -411,6 +411,25 @@ fn a_full_disk_stops_the_node_with_a_clear_message_and_loses_nothing() {
     }
 }
 
+/// The host's clock says zero, so all its blocks are from the future.
+#[test]
+fn a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later() {
+    let mut host = Host::new(0);
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=80).unwrap();
+    host.options.history.retention.age_max = Some(std::time::Duration::from_secs(10));
+    let mut rig = host.boot();
+    let oldest_after_ticks = |rig: &mut Rig| {
+        let tick = Tick { now: rig.now, peers: Vec::new() };
+        (0..20)
+            .for_each(|_| rig.command(Command::Archive(ArchiveJob::Tick(tick.clone()))).unwrap());
+        rig.node.history.extent().oldest
+    };
+    assert_eq!(oldest_after_ticks(&mut rig), Height(1));
+    rig.command(Command::Archive(ArchiveJob::AgeUntil(header(40).time))).unwrap();
+    assert!((22..=30).contains(&oldest_after_ticks(&mut rig).0));
+}
+
 #[test]
 fn a_retention_frees_a_disk_with_no_byte_left_wherever_the_start_is_interrupted() {
     let mut base = Host::new(0);

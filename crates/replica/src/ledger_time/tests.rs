@@ -4,6 +4,7 @@ use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 const ROUND_TRIP: Duration = Duration::from_millis(160);
 /// What docs/guarantees.md allows a hold to be late by, before any drift.
 const LATE_MAX: Duration = Duration::from_millis(650 + 2 * 160);
@@ -169,11 +170,59 @@ fn after_all_have_restarted_a_wrong_clock_makes_a_hold_late_until_four_are_right
 }
 
 #[test]
-fn a_majority_of_wall_clocks_has_the_last_word() {
+fn a_majority_of_wall_clocks_has_the_last_word_once_its_step_has_lasted_as_long_as_it_is_large() {
+    for (step_ms, wait_s) in [(5000, 5), (HOUR_MS, 3600), (YEAR_MS, 86_400)] {
+        let mut cluster = Cluster::new();
+        cluster.errors_ms[..4].fill(step_ms);
+        cluster.run(wait_s - 2);
+        assert!(cluster.cut(6).time <= timestamp(cluster.now + LEAD_MAX), "{step_ms} ms");
+        cluster.run(4);
+        assert!(cluster.cut(6).time.0.abs_diff(cluster.wall(0).0) < 300_000, "{step_ms} ms");
+    }
+}
+
+/// Each replica also restarts while its clock is wrong.
+#[test]
+fn clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold() {
+    for error_ms in [YEAR_MS, -YEAR_MS] {
+        let mut cluster = Cluster::new();
+        let before = cluster.hold(0, 100);
+        cluster.errors_ms.fill(error_ms);
+        for id in 0..7 {
+            cluster.start(id..id + 1);
+            cluster.run(10);
+            assert!(cluster.cut(id).time <= timestamp(cluster.now + LEAD_MAX));
+        }
+        let during = cluster.hold(0, 60);
+        cluster.errors_ms.fill(0);
+        for hold in [before, during] {
+            assert!(cluster.lateness(0, &hold) <= LATE_MAX);
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_was_suspended_takes_the_time_from_the_others_at_once() {
     let mut cluster = Cluster::new();
-    cluster.errors_ms[..4].fill(HOUR_MS);
+    cluster.stop(4..7);
+    let mut asleep = cluster.clocks[0].take().unwrap();
+    cluster.run(3600);
+    asleep.as_of = cluster.now;
+    cluster.clocks[0] = Some(asleep);
     cluster.run(1);
-    assert!(cluster.cut(6).time.0.abs_diff(cluster.wall(0).0) < 300_000);
+    assert!(cluster.cut(0).time.0.abs_diff(cluster.wall(0).0) < 300_000);
+}
+
+#[test]
+fn clocks_that_started_before_the_last_block_are_believed_as_soon_as_they_are_set() {
+    let mut cluster = Cluster::new();
+    cluster.cut(0);
+    cluster.errors_ms.fill(-50 * YEAR_MS);
+    cluster.start(0..7);
+    cluster.run(5);
+    cluster.errors_ms.fill(0);
+    cluster.run(1);
+    assert!(cluster.cut(0).time.0.abs_diff(cluster.wall(0).0) < 300_000);
 }
 
 #[test]
@@ -184,4 +233,15 @@ fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
             .aged(day.mul_f64(rate), day.mul_f64(rate));
         assert!((later.earliest..=later.latest).contains(&(start + day)), "{rate}");
     }
+}
+
+#[test]
+fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
+    let at = |seconds: u32| timestamp(1_800_000_000 * SECOND + seconds * SECOND);
+    let (mut clock, year) = (RetentionClock::default(), 365 * 86_400);
+    assert_eq!(clock.read(at(0), at(100), Duration::ZERO), at(0));
+    assert_eq!(clock.read(at(0), at(200), 100 * SECOND), at(200));
+    assert_eq!(clock.read(at(year), at(year), 105 * SECOND), at(210));
+    assert_eq!(clock.read(at(year), at(220), 120 * SECOND), at(220));
+    assert_eq!(RetentionClock::default().read(at(year), at(230), Duration::ZERO), at(230));
 }

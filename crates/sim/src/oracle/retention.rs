@@ -79,6 +79,13 @@ impl World {
         Ok(())
     }
 
+    /// Whether a replica rightly keeps more than its retention by age asks, since its own clock or
+    /// the ledger's may be wrong.
+    pub(crate) fn is_retention_held_back(&self) -> bool {
+        self.replicas().any(|id| self.scenario.retention(id).age_max.is_some())
+            && self.machines.iter().any(|machine| machine.wall.was_ever_wrong())
+    }
+
     fn keeps_everything(&self, replica: ReplicaId) -> bool {
         self.scenario.retention(replica) == Retention::default()
     }

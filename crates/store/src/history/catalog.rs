@@ -79,6 +79,8 @@ pub(super) struct Catalog {
     pub(super) floor: Height,
     /// The first height that some peer may keep, unless there is no peer.
     pub(super) kept_elsewhere: Option<Height>,
+    /// Retention counts ages up to this time at most, if it is given.
+    pub(super) age_until: Option<Timestamp>,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.

@@ -13,9 +13,10 @@ use super::{
 use crate::Disk;
 
 /// Blocks before this time are too old to keep.
-fn cutoff(retention: Retention, tip: &Header) -> Timestamp {
+fn cutoff(catalog: &Catalog, retention: Retention, tip: &Header) -> Timestamp {
+    let now = catalog.age_until.map_or(tip.time, |limit| limit.min(tip.time));
     let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
-    Timestamp(age_max_us.map_or(0, |age| tip.time.0.saturating_sub(age)))
+    Timestamp(age_max_us.map_or(0, |age| now.0.saturating_sub(age)))
 }
 
 /// The end of the oldest segment, or of the gap before it, if that is past retention as of `tip`.
@@ -28,7 +29,7 @@ fn expired(
 ) -> Option<Height> {
     let oldest = catalog.segments_from(Height(0)).next()?;
     let Summary { first, last, first_time, last_time, .. } = oldest.summary;
-    let cutoff = cutoff(retention, tip);
+    let cutoff = cutoff(catalog, retention, tip);
     let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
     if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
         Some(last)
@@ -85,7 +86,8 @@ impl<D: Disk> History<D> {
     /// that much under the same setting, and clients would otherwise have to search for the lowest.
     pub fn keeps_from(&self) -> Height {
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
-        let cutoff = catalog.tip.map_or(Timestamp(0), |tip| cutoff(options.retention, &tip));
+        let cutoff =
+            catalog.tip.map_or(Timestamp(0), |tip| cutoff(&catalog, options.retention, &tip));
         let oldest = catalog.segments_from(Height(0)).next().map_or(0, Segment::bytes);
         let mut bytes = catalog.extent().bytes + oldest.max(options.segment_bytes_max.into());
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
@@ -99,6 +101,11 @@ impl<D: Disk> History<D> {
             left_out = left_out.max(segment.summary.last);
         }
         left_out.next()
+    }
+
+    /// Has retention count the age of blocks up to this time at most, and not up to the newest block's.
+    pub fn age_until(&self, time: Timestamp) {
+        self.shared.catalog.write().age_until = Some(time);
     }
 
     /// Takes note of the first height that some peer may keep. Readers call nothing from there on
@@ -120,7 +127,8 @@ impl<D: Disk> History<D> {
             let kept = limit.saturating_mul(blocks.into()).checked_div(used.into())?;
             u64::try_from(kept).ok()
         };
-        let (blocks, span_us) = (tip.height.above(first), tip.time.0.saturating_sub(first_time.0));
+        let now = catalog.age_until.map_or(tip.time, |limit| limit.min(tip.time));
+        let (blocks, span_us) = (tip.height.above(first), now.0.saturating_sub(first_time.0));
         let by_age = retention.age_max.and_then(|age| scale(blocks, age.as_micros(), span_us));
         let (blocks, bytes) = (catalog.held_blocks(), catalog.extent().bytes);
         let by_size = retention.bytes_max.and_then(|max| scale(blocks, max.into(), bytes));

@@ -1,0 +1,34 @@
+# L4: Clocks that were ahead for some seconds deleted the history
+
+## How it showed
+
+A majority of the clocks was a year ahead for a few seconds. Every replica deleted a history that was a minute old under `retention_days = 30`. The ledger's time then
+stood still, so no hold would have expired for a year.
+
+## Cause
+
+Where the wall clocks contradicted the time that a replica had carried forward, the clocks won at once. Retention counted ages from the newest block's time.
+
+## Fix
+
+- A step of the wall clocks is believed only once it has lasted for as long as it is large, or for a day. Until then the replicas go on by their monotonic clocks, so
+  holds keep their lifetimes, which slewing would have shortened. With three wrong clocks at most there is no contradiction, and nothing has changed.
+  A replica whose own time is in doubt still follows at once: one that was suspended, or whose time lies before the last block.
+- Retention has a clock of its own. It begins at the last block's time, runs at twice the rate of the monotonic clock at most, and never passes the wall clock.
+  That guards the history even if the ledger's time does jump.
+
+## Test
+
+In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold` and
+`retention_follows_no_jump_ahead_and_makes_up_for_a_downtime`. In `crates/node/tests/workers/boot.rs`:
+`a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later`.
+
+## Cost
+
+If all replicas started with clocks that were behind, the ledger's time follows their correction only after as long as they were off, a day at most, or after a
+restart of all. A replica whose clock is behind, or that was down, keeps more history than its setting for a while.
+
+## Still open
+
+If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The ledger's time then jumps, and
+holds stop expiring until the true time has caught up. A replica that starts again after that, with its clock still wrong, deletes by that time.
