@@ -29,10 +29,11 @@ def is_interrupted(call: Callable[[], object], nth: int) -> bool:
     try:
         call()
     except KeyboardInterrupt:
-        return True
+        pass
     finally:
         sys.settrace(None)
-    return False
+    # A destructor swallows the exception, so only the count tells.
+    return next(entries) > nth
 
 
 def on_another_thread(call: Callable[[], object]) -> object:
@@ -42,8 +43,8 @@ def on_another_thread(call: Callable[[], object]) -> object:
 
 
 def test_an_interrupt_anywhere_in_a_call_holds_up_no_other(cluster: Dev) -> None:
-    bank, seqs = cluster.client(1), itertools.count(1)
-    calls = [lambda: bank.balance(101), lambda: bank.submit(7, next(seqs), PAY)]
+    bank = cluster.client(1)
+    calls = [lambda: bank.balance(101), lambda: bank.submit(7, 1, PAY)]
     for call in calls:
         for nth in itertools.count():
             was_interrupted = is_interrupted(call, nth)
