@@ -7,7 +7,7 @@ from unittest.mock import Mock, patch
 import pytest
 
 from kestrel import Client, Logbook, LogbookError
-from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse
+from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse, SeqRange
 
 
 def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
@@ -20,7 +20,7 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
         synced_sizes[status.st_ino] = status.st_size
 
     monkeypatch.setattr(os, "fsync", note_sync)
-    bank = Mock(member=1, next_seq=lambda _: 1)
+    bank = Mock(member=1, _used=lambda _: GetClientResponse(next_seq=1))
     for seq, name in enumerate("abc", 1):
         with Logbook(bank, 7, path) as logbook:
             assert logbook.seq(name) == seq
@@ -31,7 +31,8 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
 def test_a_logbook_is_checked_against_no_replica_that_lags(tmp_path: Path) -> None:
     def read(method: str, request: GetClientRequest, *_: object) -> GetClientResponse:
         """A replica that has reached the client's token, and has missed the payment after it."""
-        return GetClientResponse(next_seq=1 if request.HasField("token") else 2, height=5)
+        used = [] if request.HasField("token") else [SeqRange(first=1, last=1)]
+        return GetClientResponse(next_seq=len(used) + 1, used=used, height=5)
 
     with patch("kestrel.client.Driver", return_value=Mock(read=read)):
         bank = Client(Mock(), "kestrel_1_1_" + "0" * 64)

@@ -6,39 +6,56 @@
 //! applied with the first outcome, and applies the rest.
 //!
 //! ```text
-//! kestrel logbook v2 member 1 client 7 id 5f0c…     the heading, with 32 random hex digits
-//! invoice-17                                        has number 1
-//! invoice-18                                        has number 2
-//! invoi                                             torn, so never sent: dropped on opening
+//! kestrel logbook v3 member 1 client 7 id 5f0c…     the heading, with 32 random hex digits
+//! 3fa81c02 + invoice-17                             has number 1, and begins a group
+//! 91b7d4e0 = invoice-18                             has number 2, in the same group
+//! 07c55a9d + invoi                                  torn, so never sent: dropped on opening
 //! ```
+//!
+//! A line starts with 8 hex digits of its *link*: the BLAKE3 hash of the link before it, in hex, and
+//! the rest of the line. The link before the first line is the file's id.
 //!
 //! A client number belongs to one file for ever. Before the file gives out any number, it *claims*
 //! the client number: it sends its id under sequence number 0, as the reference of a transfer of
 //! nothing, which the ledger refuses and records. A file that was emptied or deleted gets a new id,
 //! so its claim is a conflict, even while all the old file's payments are still in flight.
 //!
+//! A copy of the file makes the same claim. So before a payment is sent, its name is *bound* to its
+//! number in the ledger, together with all that were written meanwhile: see [`binder`].
+//!
 //! The file and the memory grow by a name for each payment. When no old name can come up again, as
 //! after the close of a business day, start a new file with a new client number.
+
+mod binder;
 
 use std::{
     collections::HashMap,
     fs::File,
     io::{self, Write},
     path::Path,
+    sync::Arc,
 };
 
+use kestrel_api::pb;
 use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
+use parking_lot::Mutex;
 
+pub(crate) use self::binder::Binder;
+use self::binder::{BINDINGS, Groups};
 use crate::{Client, Error, Freshness, Numbered, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
 const CLAIM: Seq = Seq(0);
+const CHECK_DIGITS: usize = 8;
+const NEW_GROUP: &str = " + ";
+const SAME_GROUP: &str = " = ";
 
 /// A file that maps the application's names for its payments to one client's sequence numbers.
 pub struct Logbook {
     client: Client,
     number: u64,
     names: Names,
+    binder: Binder,
     is_retired: bool,
 }
 
@@ -55,8 +72,14 @@ pub enum LogbookError {
     #[error("another process is using this logbook")]
     Locked,
     /// It is of another member, client number or version.
-    #[error("this is not a logbook of this member and client number")]
+    #[error("this is not a version 3 logbook of this member and client number")]
     Foreign,
+    /// A line does not match its checksum, so some payment's name may have changed.
+    #[error(
+        "line {0} of the logbook is damaged. Its payments may have been made: find them in the \
+         feed before you pay any again"
+    )]
+    Damaged(usize),
     /// The client number has been used in ways that the file does not record, so names may be
     /// missing from it.
     #[error(
@@ -90,21 +113,31 @@ impl Logbook {
     ) -> Result<Self, LogbookError> {
         let owner = format!("member {} client {number}", client.identity().member);
         let names = Names::open(path.as_ref(), &owner)?;
-        let (is_behind, is_retired) = match client.next_seq(number).await {
+        let (own_names, own_groups) = (names.seqs.len() as u64, names.groups.lock().len());
+        let (is_behind, bound, is_retired) = match client.used(number).await {
             Err(Error::Retired) if names.seqs.is_empty() => return Err(LogbookError::UnknownName),
             // This finds most old copies, but an unused number says nothing of those after it.
             Err(Error::Retired) => {
-                match client.status(number, names.next(), Freshness::Linearizable).await {
-                    Err(Error::Retired | Error::TooOld) => (false, true),
-                    used => (used?.is_some(), true),
+                let mut is_behind = false;
+                for seq in [own_names + 1, BINDINGS + own_groups + 1] {
+                    match client.status(number, Seq(seq), Freshness::Linearizable).await {
+                        Err(Error::Retired | Error::TooOld) => {}
+                        used => is_behind |= used?.is_some(),
+                    }
                 }
+                (is_behind, own_groups, true)
             }
-            next => (next? > names.next(), false),
+            used => {
+                let used = used?.used;
+                let bound = used.last().map_or(0, |range| range.last.saturating_sub(BINDINGS));
+                let is_unknown = |it: &pb::SeqRange| it.first <= BINDINGS && it.last > own_names;
+                (bound > own_groups || used.iter().any(is_unknown), bound, false)
+            }
         };
         if is_behind {
             return Err(LogbookError::Behind);
         }
-        match client.submit(number, CLAIM, names.claim()).await {
+        match client.submit(number, CLAIM, remark(format!("logbook {}", names.id))).await {
             Ok(_) => {}
             // The ledger no longer knows whose the claim was, but names follow only a won claim.
             Err(Error::TooOld) if !names.seqs.is_empty() => {}
@@ -112,19 +145,34 @@ impl Logbook {
             Err(Error::Retired) => return Err(LogbookError::UnknownName),
             Err(error) => return Err(error.into()),
         }
-        Ok(Self { client: client.clone(), number, names, is_retired })
+        let binder = match Binder::start(client, number, names.groups.clone(), bound).await {
+            Err(Error::Conflict) => return Err(LogbookError::Behind),
+            binder => binder?,
+        };
+        Ok(Self { client: client.clone(), number, names, binder, is_retired })
     }
 
     /// Binds `operation` to the number of `name`: one line of up to 256 bytes. A new name is first
     /// synced to the file, which blocks the thread. A known name with a different operation ends
     /// in [`Error::Conflict`] if the first was applied.
+    ///
+    /// Send it only with [`Numbered::send`], which first binds the name in the ledger. That ends in
+    /// [`Error::Conflict`] too if a copy of this file has bound other names. The copy may then have
+    /// made this payment, and this file is of no more use.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Numbered, LogbookError> {
         if self.is_retired && !self.names.seqs.contains_key(name) {
             return Err(LogbookError::UnknownName);
         }
         let seq = self.names.seq(name)?;
-        Ok(Numbered { client: self.client.clone(), number: self.number, seq, operation })
+        let (client, binder) = (self.client.clone(), Some(self.binder.clone()));
+        Ok(Numbered { client, number: self.number, seq, operation, binder })
     }
+}
+
+/// A transfer of nothing, which the ledger refuses and records with this reference.
+fn remark(reference: String) -> Operation {
+    let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
+    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
 }
 
 /// The file, all of which is durable.
@@ -134,12 +182,13 @@ struct Names {
     id: String,
     /// The numbers from 1 up, with no gap.
     seqs: HashMap<Box<str>, Seq>,
+    groups: Arc<Mutex<Groups>>,
 }
 
 impl Names {
     fn open(path: &Path, owner: &str) -> Result<Self, LogbookError> {
         let (mut file, mut bytes) = LockedFile::open(path)?.ok_or(LogbookError::Locked)?;
-        let prefix = format!("kestrel logbook v2 {owner} id ");
+        let prefix = format!("kestrel logbook v3 {owner} id ");
         if !bytes.starts_with(prefix.as_bytes()) && !prefix.as_bytes().starts_with(&bytes) {
             return Err(LogbookError::Foreign);
         }
@@ -154,20 +203,21 @@ impl Names {
 
         let text = text + &heading;
         let mut lines = text[prefix.len()..].split_terminator('\n');
-        let id = lines.next().unwrap_or_default().into();
-        let mut names = Self { file: Some(file), id, seqs: HashMap::new() };
-        for name in lines {
-            if names.seqs.insert(name.into(), names.next()).is_some() {
-                return Err(LogbookError::Foreign);
+        let id = lines.next().unwrap_or_default();
+        let (mut seqs, mut groups) = (HashMap::new(), Groups::default());
+        for (line, seq) in lines.zip((1..).map(Seq)) {
+            let damaged = || LogbookError::Damaged(seq.0 as usize + 1);
+            let (check, rest) = line.split_at_checked(CHECK_DIGITS).ok_or_else(damaged)?;
+            let (mark, name) = rest.split_at_checked(NEW_GROUP.len()).ok_or_else(damaged)?;
+            let link = link(groups.last_link().unwrap_or(id), rest);
+            if !link.starts_with(check) || seqs.insert(name.into(), seq).is_some() {
+                return Err(damaged());
             }
+            groups.add(seq, link, mark == NEW_GROUP);
         }
-        Ok(names)
-    }
-
-    fn claim(&self) -> Operation {
-        let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
-        let reference = Some(format!("logbook {}", self.id).into());
-        Operation::Transfer(Transfer { reference, ..nothing })
+        // The last process may have sent its binding.
+        groups.close();
+        Ok(Self { file: Some(file), id: id.into(), seqs, groups: Arc::new(Mutex::new(groups)) })
     }
 
     fn next(&self) -> Seq {
@@ -182,12 +232,24 @@ impl Names {
             return Err(LogbookError::InvalidName);
         }
         let mut file = self.file.take().ok_or_else(|| io::Error::other("a write has failed"))?;
-        append(&mut file, &format!("{name}\n"))?;
+        // The lock keeps the group from being closed between the choice of the mark and its entry.
+        let (seq, mut groups) = (self.next(), self.groups.lock());
+        let is_new_group = !groups.is_open();
+        let rest = [if is_new_group { NEW_GROUP } else { SAME_GROUP }, name].concat();
+        let link = link(groups.last_link().unwrap_or(&self.id), &rest);
+        let length = file.0.metadata()?.len();
+        // The group may yet be bound without this name, and the file would then differ from that.
+        append(&mut file, &format!("{}{rest}\n", &link[..CHECK_DIGITS]))
+            .inspect_err(|_| _ = file.0.set_len(length))?;
         self.file = Some(file);
-        let seq = self.next();
+        groups.add(seq, link, is_new_group);
         self.seqs.insert(name.into(), seq);
         Ok(seq)
     }
+}
+
+fn link(before: &str, rest_of_line: &str) -> String {
+    blake3::hash([before, rest_of_line].concat().as_bytes()).to_string()
 }
 
 /// A name that a power cut took back would get a second number, and be paid twice.
@@ -210,17 +272,22 @@ mod tests {
         let path = directory.path().join("logbook");
         let mut names = Names::open(&path, OWNER).unwrap();
         assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [1, 2, 1]);
-        let heading = format!("kestrel logbook v2 member 1 client 7 id {}\n", names.id);
+        let heading = format!("kestrel logbook v3 member 1 client 7 id {}\n", names.id);
+        let first = link(&names.id, " + a");
+        let second = link(&first, " = bb");
         drop(names);
         let whole = fs::read_to_string(&path).unwrap();
-        assert_eq!(whole, format!("{heading}a\nbb\n"));
+        assert_eq!(whole, format!("{heading}{first:.8} + a\n{second:.8} = bb\n"));
 
         for length in 0..=whole.len() {
             fs::write(&path, &whole[..length]).unwrap();
             let mut names = Names::open(&path, OWNER).unwrap();
             assert_eq!(["a", "bb"].map(|name| names.seq(name).unwrap().0), [1, 2]);
             let (text, kept_its_id) = (fs::read_to_string(&path).unwrap(), length >= heading.len());
-            assert_eq!((&text[heading.len()..], text == whole), ("a\nbb\n", kept_its_id));
+            let written = Vec::from_iter(text.lines().skip(1).map(|line| &line[11..]));
+            assert_eq!((written, text.starts_with(&heading)), (vec!["a", "bb"], kept_its_id));
+            drop(names);
+            assert_eq!(Names::open(&path, OWNER).unwrap().next(), Seq(3));
         }
     }
 
@@ -229,12 +296,13 @@ mod tests {
     fn a_name_gets_no_number_until_it_is_written_and_then_synced() {
         let (reader, writer) = io::pipe().unwrap();
         let file = Some(LockedFile(OwnedFd::from(writer).into()));
-        let mut names = Names { file, id: String::new(), seqs: HashMap::new() };
+        let mut names =
+            Names { file, id: String::new(), seqs: HashMap::new(), groups: Arc::default() };
         for name in ["a", "a", "b"] {
             assert!(matches!(names.seq(name), Err(LogbookError::Io(_))));
         }
         drop(names);
-        assert_eq!(io::read_to_string(reader).unwrap(), "a\n");
+        assert_eq!(io::read_to_string(reader).unwrap(), format!("{:.8} + a\n", link("", " + a")));
     }
 
     #[test]
@@ -247,8 +315,18 @@ mod tests {
         assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Locked)));
         drop(names);
         assert!(matches!(Names::open(&path, "member 1 client 70"), Err(LogbookError::Foreign)));
-        assert!(Names::open(&path, OWNER).is_ok());
-        fs::write(&path, fs::read_to_string(&path).unwrap() + "a\n").unwrap();
+        let last = Names::open(&path, OWNER).unwrap().groups.lock().last_link().unwrap().to_owned();
+        let whole = fs::read_to_string(&path).unwrap();
+        let repeated = format!("{whole}{:.8} = a\n", link(&last, " = a"));
+        for (text, line) in [(repeated, 3), (whole.replace("+ a", "+ `"), 2)] {
+            fs::write(&path, text).unwrap();
+            assert!(
+                matches!(Names::open(&path, OWNER), Err(LogbookError::Damaged(at)) if at == line)
+            );
+        }
+        let older = whole.replace("v3", "v2") + "torn";
+        fs::write(&path, &older).unwrap();
         assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Foreign)));
+        assert_eq!(fs::read_to_string(&path).unwrap(), older);
     }
 }

@@ -182,12 +182,17 @@ impl Client {
     /// That number may be taken all the same, by a request that is in flight or was lost in a
     /// restore. Use this to check your own record of numbers, never in place of one.
     pub async fn next_seq(&self, number: u64) -> Result<Seq, Error> {
+        Ok(Seq(self.used(number).await?.next_seq))
+    }
+
+    /// The numbers that the member's client `number` has used, read linearizably.
+    pub(crate) async fn used(&self, number: u64) -> Result<pb::GetClientResponse, Error> {
         let read = self.begin_read(Freshness::Linearizable);
         let request = pb::GetClientRequest { client: number, member: None, token: read.token };
         let response =
             self.call(request, |to, it| async { ledger(to).get_client(it).await }).await?;
         self.finish_read(read, response.height);
-        Ok(Seq(response.next_seq))
+        Ok(response)
     }
 
     /// The header, and so the state digest, at a final height or the newest. Every header but that

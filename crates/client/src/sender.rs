@@ -5,11 +5,11 @@
 //! has not seen what is still in flight, and after a restore it has forgotten what came last. It
 //! can show that a number is taken, but never that one is free.
 
-use std::time::UNIX_EPOCH;
+use std::{pin::Pin, time::UNIX_EPOCH};
 
 use kestrel_types::{Operation, Seq};
 
-use crate::{Client, Decision, Error, Lease};
+use crate::{Client, Decision, Error, Lease, logbook::Binder};
 
 /// The random part of a new client number. With the day above it, the whole stays below 2^53, and so
 /// is exact in any JSON reader.
@@ -36,6 +36,8 @@ pub struct Numbered {
     pub(crate) number: u64,
     pub(crate) seq: Seq,
     pub(crate) operation: Operation,
+    /// What sends it, if it has a name in a logbook.
+    pub(crate) binder: Option<Binder>,
 }
 
 impl Client {
@@ -92,7 +94,7 @@ impl Sender {
         if let Some(lease) = &mut self.lease {
             lease.numbers = Some((self.number, self.next));
         }
-        Numbered { client: self.client.clone(), number: self.number, seq, operation }
+        Numbered { client: self.client.clone(), number: self.number, seq, operation, binder: None }
     }
 }
 
@@ -109,6 +111,11 @@ impl Numbered {
 
     /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
     pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        self.client.submit(self.number, self.seq, self.operation.clone())
+        let operation = self.operation.clone();
+        let answer: Pin<Box<dyn Future<Output = _> + Send>> = match &self.binder {
+            Some(binder) => Box::pin(binder.submit(self.seq, operation)),
+            None => Box::pin(self.client.submit(self.number, self.seq, operation)),
+        };
+        answer
     }
 }

@@ -172,10 +172,14 @@ class Client:
         That number may be taken all the same, by a request that is in flight or was lost in a
         restore. Use this to check your own record of numbers, never in place of one.
         """
+        return self._used(client).next_seq
+
+    def _used(self, client: int) -> ledger_pb2.GetClientResponse:
+        """The numbers that `client` has used, read linearizably."""
         request = ledger_pb2.GetClientRequest(client=client)
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)
-        return reply.next_seq
+        return reply
 
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""

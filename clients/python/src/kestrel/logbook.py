@@ -1,16 +1,26 @@
 """Sequence numbers that survive a crash. The file is the same as the Rust client's:
 
-kestrel logbook v2 member 1 client 7 id 5f0c...   the heading, with 32 random hex digits
-invoice-17                                        has number 1
-invoice-18                                        has number 2
-invoi                                             torn, so never sent: dropped on opening
+kestrel logbook v3 member 1 client 7 id 5f0c...   the heading, with 32 random hex digits
+3fa81c02 + invoice-17                             has number 1, and begins a group
+91b7d4e0 = invoice-18                             has number 2, in the same group
+07c55a9d + invoi                                  torn, so never sent: dropped on opening
+
+A line starts with 8 hex digits of its link: the BLAKE3 hash of the link before it, in hex, and the
+rest of the line. The link before the first line is the file's id.
 
 A client number belongs to one file for ever. Before the file gives out any number, it claims the
 client number: it sends its id under sequence number 0, as the reference of a transfer of nothing,
 which the ledger refuses and records. A file that was emptied or deleted gets a new id, so its claim
 is a conflict, even while all the old file's payments are still in flight.
+
+A copy of the file makes the same claim. So a number is given out only once its group is bound. The
+binding of the nth group is a transfer of nothing under number BINDINGS + n, whose reference holds
+the link of the group's last line, and so stands for the whole file up to there. Each binding is
+sent only once the one before it is recorded. Where two copies differ, the ledger records one's
+binding and tells the other "conflict", so that one sends nothing from there on.
 """
 
+import contextlib
 import fcntl
 import os
 import secrets
@@ -18,10 +28,17 @@ import threading
 from pathlib import Path
 from typing import Self
 
+from blake3 import blake3
+
 from .client import Client
 from .errors import Conflict, LogbookError, Retired, TooOld
 from .model import Decision, Operation, Transfer
 
+# Far above the number of any name, and exact in any JSON reader.
+BINDINGS = 1 << 52
+CHECK_DIGITS, NEW_GROUP, SAME_GROUP = 8, b" + ", b" = "
+
+FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
 # The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
 # is current. `Retired` would be a licence to pay under another number.
 UNKNOWN_NAME = (
@@ -39,21 +56,27 @@ class Logbook:
     has already applied with the first outcome, and applies the rest. Nothing else may ever have
     used the client number. When no old name can come up again, start a new file with a new one.
 
+    If a copy of the file is used too, the first that takes a new name goes on. Any new name of the
+    other is a `LogbookError`.
+
     If the operator has retired the client number, the ledger still says what became of the names
     in the file. Any other name is a `LogbookError`.
     """
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
         self._client, self._number, self._lock = client, number, threading.Lock()
-        self._is_retired = False
+        self._path, self._pid, self._is_retired = path, os.getpid(), False
+        self._seqs = dict[bytes, int]()
+        # The number and the link of each group's last name.
+        self._groups = list[tuple[int, str]]()
+        # The last group takes more names until its binding is first sent.
+        self._is_group_open = False
+        # How many groups the ledger is known to have bound.
+        self._bound = 0
         self._file = open(path, "a+b")
         try:
-            if not self._claim(self._load(Path(path))):
-                raise LogbookError(
-                    f"{path} was emptied or is an old copy, or something else has used client "
-                    f"number {number}. Its payments may have been made: find them in the feed "
-                    "before you pay any again"
-                )
+            self._load(Path(path))
+            self._claim()
         except Retired:
             self._file.close()
             raise LogbookError(UNKNOWN_NAME) from None
@@ -61,16 +84,16 @@ class Logbook:
             self._file.close()
             raise
 
-    def _load(self, path: Path) -> str:
-        """Reads the names, makes the file durable, and returns its id."""
+    def _load(self, path: Path) -> None:
+        """Reads the names, and makes the file durable."""
         try:
             fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise LogbookError(f"another process is using {path}") from None
         owner = f"member {self._client.member} client {self._number}"
-        prefix, data = f"kestrel logbook v2 {owner} id ".encode(), path.read_bytes()
+        prefix, data = f"kestrel logbook v3 {owner} id ".encode(), path.read_bytes()
         if not (data.startswith(prefix) or prefix.startswith(data)):
-            raise LogbookError(f"{path} is not a logbook of {owner}")
+            raise LogbookError(f"{path} is not a version 3 logbook of {owner}")
         data = data[: data.rfind(b"\n") + 1]
         self._file.truncate(len(data))
         heading = b"" if data else prefix + f"{secrets.token_hex(16)}\n".encode()
@@ -82,47 +105,115 @@ class Logbook:
         finally:
             os.close(directory)
 
-        id, *names = (data + heading)[len(prefix) : -1].decode().split("\n")
-        self._seqs = {name: seq for seq, name in enumerate(names, 1)}
-        if len(self._seqs) != len(names):
-            raise LogbookError(f"{path} is not a logbook of {owner}")
-        return id
+        id, *lines = (data + heading)[len(prefix) : -1].split(b"\n")
+        self._id = id.decode("ascii", "replace")
+        for nth, line in enumerate(lines, 2):
+            check, rest = line[:CHECK_DIGITS], line[CHECK_DIGITS:]
+            link = self._link(rest)
+            if check != link[:CHECK_DIGITS].encode() or rest[len(NEW_GROUP) :] in self._seqs:
+                raise LogbookError(f"line {nth} of {path} is damaged. {FIND_THEM}")
+            self._enter(rest, link)
+        # The last process may have sent its binding.
+        self._is_group_open = False
 
-    def _claim(self, id: str) -> bool:
-        """Whether the client number is this file's, and the file has all that the ledger has."""
-        if self._is_behind():
-            return False
+    def _link(self, rest_of_line: bytes) -> str:
+        before = self._groups[-1][1] if self._groups else self._id
+        return blake3(before.encode() + rest_of_line).hexdigest()
+
+    def _enter(self, rest_of_line: bytes, link: str) -> None:
+        self._seqs[rest_of_line[len(NEW_GROUP) :]] = len(self._seqs) + 1
+        # One step, so that an interrupt cannot leave a group out.
+        kept = len(self._groups) - (not rest_of_line.startswith(NEW_GROUP))
+        self._groups[kept:] = [(len(self._seqs), link)]
+        self._is_group_open = True
+
+    def _behind(self) -> LogbookError:
+        return LogbookError(
+            f"{self._path} was emptied or is an old copy, or something else has used client number "
+            f"{self._number}. {FIND_THEM}"
+        )
+
+    def _remark(self, seq: int, reference: str) -> None:
         try:
-            self._client.submit(self._number, 0, Transfer(0, 0, 0, f"logbook {id}"))
+            self._client.submit(self._number, seq, Transfer(0, 0, 0, reference))
         except Conflict:
-            return False
+            raise self._behind() from None
+
+    def _claim(self) -> None:
+        """Checks that the client number is this file's, and the file has all the ledger has."""
+        last_bound = self._last_bound()
+        try:
+            self._remark(0, f"logbook {self._id}")
         except TooOld:
             # The ledger no longer knows whose the claim was, but names follow only a won claim.
-            return bool(self._seqs)
-        return True
+            if not self._seqs:
+                raise self._behind() from None
+        for nth in range(last_bound, 0, -1):
+            try:
+                self._bind(nth)
+            except Retired:
+                # The client number was retired before this group was bound.
+                continue
+            except TooOld:
+                # The ledger can no longer compare, but the file has as many groups as it has.
+                self._bound = nth
+            break
 
-    def _is_behind(self) -> bool:
+    def _last_bound(self) -> int:
+        """The last group that the ledger may have bound. Raises if the file lacks a used number."""
+        names, groups = len(self._seqs), len(self._groups)
         try:
-            return self._client.next_seq(self._number) > len(self._seqs) + 1
+            used = self._client._used(self._number).used
         except Retired:
             if not self._seqs:
                 raise
-        self._is_retired = True
-        # This finds most old copies, but an unused number says nothing of those after it.
+            self._is_retired = True
+            # This finds most old copies, but an unused number says nothing of those after it.
+            for seq in names + 1, BINDINGS + groups + 1:
+                with contextlib.suppress(Retired, TooOld):
+                    if self._client.status(self._number, seq, "linearizable"):
+                        raise self._behind() from None
+            return groups
+        bound = max(used[-1].last - BINDINGS, 0) if used else 0
+        if bound > groups or any(it.first <= BINDINGS and it.last > names for it in used):
+            raise self._behind()
+        return bound
+
+    def _bind(self, nth: int) -> None:
+        """Binds a group, counted from 1. Threads may do so at once: they send the same request."""
+        with self._lock:
+            if self._is_group_open and nth == len(self._groups):
+                # After a failed write, the file may have one more name in this group.
+                self._require_open()
+                self._is_group_open = False
+            _, link = self._groups[nth - 1]
+        self._remark(BINDINGS + nth, f"logbook names {link[:32]}")
+        with self._lock:
+            self._bound = max(self._bound, nth)
+
+    def _require_open(self) -> None:
+        if self._file.closed:
+            raise LogbookError(f"{self._path} is closed, or a write has failed: open it again")
+
+    def _add(self, name: bytes) -> None:
+        if self._is_retired:
+            raise LogbookError(UNKNOWN_NAME)
+        self._require_open()
+        rest = (SAME_GROUP if self._is_group_open else NEW_GROUP) + name
+        link = self._link(rest)
         try:
-            return bool(self._client.status(self._number, len(self._seqs) + 1, "linearizable"))
-        except (Retired, TooOld):
-            return False
+            self._append(link[:CHECK_DIGITS].encode() + rest + b"\n")
+            self._enter(rest, link)
+        except BaseException:
+            # The file may hold what the memory lacks, so nothing more may be added.
+            self._file.close()
+            self._seqs.pop(name, None)
+            raise
 
     def _append(self, data: bytes) -> None:
-        try:
-            self._file.write(data)
-            self._file.flush()
-            os.fsync(self._file.fileno())
-        except BaseException:
-            # Part of a line may be there, so nothing more may be added before it is opened again.
-            self._file.close()
-            raise
+        self._file.write(data)
+        self._file.flush()
+        os.fsync(self._file.fileno())
 
     def __enter__(self) -> Self:
         return self
@@ -135,16 +226,24 @@ class Logbook:
         self._file.close()
 
     def seq(self, name: str) -> int:
-        """The number of `name`, which is one line of up to 256 bytes."""
-        if not 1 <= len(name.encode()) <= 256 or "\n" in name:
+        """The number of `name`, which is one line of up to 256 bytes.
+
+        A new name is first bound in the ledger, so this may raise what `Client.submit` does.
+        """
+        key = name.encode()
+        if not 1 <= len(key) <= 256 or "\n" in name:
             raise ValueError("a payment's name is one line of 1 to 256 bytes")
-        with self._lock:
-            if name not in self._seqs:
-                if self._is_retired:
-                    raise LogbookError(UNKNOWN_NAME)
-                self._append(f"{name}\n".encode())
-                self._seqs[name] = len(self._seqs) + 1
-            return self._seqs[name]
+        # A child shares the file and its lock, but not the memory.
+        if os.getpid() != self._pid:
+            raise LogbookError("a logbook cannot be used after a fork: open one in each process")
+        while True:
+            with self._lock:
+                if key not in self._seqs:
+                    self._add(key)
+                seq, bound = self._seqs[key], self._bound
+                if bound and seq <= self._groups[bound - 1][0]:
+                    return seq
+            self._bind(bound + 1)
 
     def submit(self, name: str, operation: Operation) -> Decision:
         """Sends `operation` under the number of `name`. Calling it again is always safe."""

@@ -1,9 +1,9 @@
 //! No two payments get one number, and no payment gets two.
 
-use std::{fs, os::unix::fs::symlink, time::Duration};
+use std::{fs, os::unix::fs::symlink, process::Command, time::Duration};
 
 use kestrel_client::{Client, Error, Freshness, Lease, Logbook, LogbookError};
-use kestrel_lab::cluster::Cluster;
+use kestrel_lab::cluster::{Cluster, eventually};
 use kestrel_types::{Admin, MemberId, Operation, Outcome, ReplicaId, Seq};
 
 use crate::{BANK, FUNDS, PAYER, launch, pay};
@@ -202,4 +202,88 @@ async fn a_replica_that_lags_does_not_vouch_for_an_old_logbook() {
     };
     let (opened, ()) = tokio::join!(Logbook::open(&restarted, 7, &path), heal);
     assert!(matches!(opened, Err(LogbookError::Behind)));
+}
+
+async fn pay_invoice(logbook: &mut Logbook, name: &str) -> Result<Outcome, Error> {
+    Ok(logbook.number(name, pay(5)).unwrap().send().await?.outcome)
+}
+
+#[tokio::test]
+async fn of_two_holders_of_a_logbook_only_one_pays() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let [path, copy] = ["active", "standby"].map(|name| cluster.dir().join(name));
+    let mut active = Logbook::open(&bank, 7, &path).await.unwrap();
+    assert_eq!(pay_invoice(&mut active, "shared").await, Ok(Outcome::Settled));
+    fs::copy(&path, &copy).unwrap();
+    let mut standby = Logbook::open(&bank, 7, &copy).await.unwrap();
+
+    assert_eq!(pay_invoice(&mut active, "a").await, Ok(Outcome::Settled));
+    // The first would have the number of `a`, and the second would pay `a` again under the next.
+    for name in ["b", "a", "c"] {
+        assert_eq!(pay_invoice(&mut standby, name).await, Err(Error::Conflict), "{name}");
+    }
+    assert_eq!(pay_invoice(&mut standby, "shared").await, Ok(Outcome::Settled));
+    assert_eq!(pay_invoice(&mut active, "b").await, Ok(Outcome::Settled));
+    drop(standby);
+    assert!(matches!(Logbook::open(&bank, 7, &copy).await, Err(LogbookError::Behind)));
+    assert_eq!(paid(&bank).await, 15);
+}
+
+#[tokio::test]
+async fn an_old_copy_of_a_logbook_takes_no_number_that_may_be_in_flight() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let sent = logbook.number("sent", pay(5)).unwrap();
+    let old_copy = fs::read(&path).unwrap();
+    let in_flight = logbook.number("in flight", pay(5)).unwrap();
+    assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
+    drop(logbook);
+
+    fs::write(&path, old_copy).unwrap();
+    assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
+    assert_eq!(in_flight.send().await.unwrap().outcome, Outcome::Settled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logbook_sends_even_if_nobody_waits_for_the_answer() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    (1..100).for_each(|nth| drop(logbook.number(&nth.to_string(), pay(1)).unwrap().send()));
+    drop(logbook);
+    let has_paid_all = || async { (paid(&bank).await == 99).then_some(()) };
+    assert!(eventually(has_paid_all).await.is_some());
+}
+
+#[tokio::test]
+async fn a_copy_of_a_lease_gives_out_no_number_of_the_original() {
+    let cluster = launch(1).await;
+    let (bank, home) = (cluster.client(BANK).unwrap(), cluster.dir());
+    let number = async |directory: &str| {
+        let lease = Lease::take(&bank, home.join(directory)).unwrap();
+        bank.leased_sender(lease).await.unwrap().number(pay(5))
+    };
+    let copy = |from: &str, to: &str| {
+        assert!(
+            Command::new("cp")
+                .args(["-a", from, to])
+                .current_dir(&home)
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    assert_eq!(number("leases").await.send().await.unwrap().outcome, Outcome::Settled);
+    copy("leases", "twin");
+    copy("leases", "backup");
+    let mut payments = vec![number("leases").await, number("twin").await];
+    // This writes into the files that are there, so they keep their inodes.
+    copy("backup/.", "leases");
+    payments.push(number("leases").await);
+    for payment in payments {
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+    }
+    assert_eq!(paid(&bank).await, 20);
 }
