@@ -424,7 +424,7 @@ impl Cluster<'_> {
                 report.copy_outlook()
             ),
             Standing::Active if !report.serving => {
-                "serves no members. Does its disk hang, or does it reach no leader?".into()
+                "votes, but serves no members: it is out of touch, behind or stuck.".into()
             }
             Standing::Active => return None,
         })
