@@ -24,3 +24,8 @@ The last two tests of `crates/server/src/diagnosis/tests.rs` and of `crates/cli/
 
 Reports have two new fields. `status` says degraded from 30 days before a certificate ends. A replica cannot warn of the certificate of a member that has not
 connected to it since it started.
+
+## Review
+
+A review hung only the history's files of one replica, and `status` still said healthy, since its log went on syncing. The wait for the disk now
+also counts how long final blocks have waited with none entering the history. `status_does_not_count_on_a_replica_whose_history_hangs` shows it.

@@ -71,7 +71,7 @@ pub struct Report {
     pub execute_wait_ms: f64,
     /// Recent time from a block's arrival until it and its header are synced.
     pub durable_wait_ms: f64,
-    /// How long its oldest write that is not synced has been waiting.
+    /// How long its oldest write has been waiting: for the log's sync, or to enter the history.
     #[serde(default)]
     pub sync_wait_ms: u64,
     /// How long blocks have waited without any of them becoming final.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Status, Unresolved};
+use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -56,6 +56,8 @@ pub(crate) struct Switchboard {
     pub(crate) bootstrap: Option<Bootstrap>,
     /// When a block last became final, or there was last nothing to do.
     moved: Mutex<Instant>,
+    /// Likewise for the history.
+    archive_moved: Mutex<Instant>,
 }
 
 impl Switchboard {
@@ -83,6 +85,7 @@ impl Switchboard {
             status: watch::Sender::new(status),
             bootstrap,
             moved: Mutex::new(Instant::now()),
+            archive_moved: Mutex::new(Instant::now()),
         }
     }
 
@@ -174,10 +177,23 @@ impl Switchboard {
             if height > known.final_header.height || height >= status.ordered {
                 *self.moved.lock() = Instant::now();
             }
+            if status.archived > known.archived
+                || status.archived >= height
+                || status.standing != Standing::Active
+            {
+                *self.archive_moved.lock() = Instant::now();
+            }
             let is_news = gist(known) != gist(&status);
             *known = status;
             is_news
         });
+    }
+
+    /// How long the oldest write to the log has waited, or final blocks with none entering the history.
+    pub(crate) fn disk_wait(&self, status: &Status) -> Duration {
+        let is_behind = status.archived < status.final_header.height;
+        let archive = is_behind.then(|| self.archive_moved.lock().elapsed());
+        status.sync_wait.max(archive.unwrap_or_default())
     }
 
     /// How long blocks have waited without any of them becoming final.

@@ -236,7 +236,7 @@ async fn a_replica_whose_disk_hangs_does_not_serve_an_empty_feed() {
     let hung = ReplicaId((leader.0 + 1) % 3);
     let (payer, payee) = (Caller::new(&cluster, leader.0, 1), Caller::new(&cluster, hung.0, 2));
     payee.balance(20).await;
-    cluster.hang_disk(hung).unwrap();
+    cluster.hang_history(hung).unwrap();
     let height = number(&payer.pay(1, 10, 20, 1).await["height"]) as u64;
     cluster.status_until(hung, |it| it.replica.final_height().0 >= height).await.unwrap();
     let page = payee.send("GET", &format!("/v1/feed?cursor.height={height}"), Vec::new()).await;

@@ -135,3 +135,18 @@ async fn the_admin_port_answers_only_to_an_address_or_a_name_of_its_own() -> Res
     }
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn status_does_not_count_on_a_replica_whose_history_hangs() -> Result<()> {
+    let cluster = Cluster::init(spec(3))?;
+    cluster.wire_power()?;
+    cluster.start_all()?;
+    let leader = cluster.ready().await?;
+    let hung = ReplicaId((leader.0 + 1) % 3);
+    cluster.hang_history(hung)?;
+    received(&cluster, leader).await?;
+    status_says(&cluster, &format!("Replica {hung} has waited")).await;
+    status_says(&cluster, "0 more may fail").await;
+    Ok(())
+}

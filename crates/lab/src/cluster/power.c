@@ -3,7 +3,7 @@
  * While a file has writes that no sync has covered, $KESTREL_LAB_POWER holds two entries for it:
  * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
  * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
- * While it holds `hung`, no write at an offset begins.
+ * While it holds `hung`, a symbolic link, no write at an offset begins to a file whose path has its text.
  * While it holds `slow`, a symbolic link, each sync takes as many milliseconds longer as its text says.
  *
  * For each directory that has been synced, names/INODE holds a link to each file that it had then,
@@ -17,6 +17,7 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -78,8 +79,16 @@ static void note_write(int descriptor, off64_t offset) {
     }
 }
 
+static int is_hung(int descriptor) {
+    char text[64] = {0}, link[32], path[4096];
+    if (readlinkat(notes, "hung", text, sizeof text - 1) <= 0) return 0;
+    sprintf(link, "/proc/self/fd/%d", descriptor);
+    ssize_t length = readlink(link, path, sizeof path);
+    return length > 0 && memmem(path, length, text, strlen(text));
+}
+
 ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
-    while (faccessat(notes, "hung", F_OK, 0) == 0) {
+    while (is_hung(descriptor)) {
         usleep(1000);
     }
     note_write(descriptor, offset);

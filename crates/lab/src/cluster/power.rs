@@ -147,9 +147,9 @@ impl Cluster {
         Ok(fs::write(self.machine(id).notes().join("stuck"), [])?)
     }
 
-    /// No write to this replica's log or history ends until its power is cut.
-    pub fn hang_disk(&self, id: ReplicaId) -> Result<()> {
-        Ok(fs::write(self.machine(id).notes().join("hung"), [])?)
+    /// No write to this replica's history ends until its power is cut.
+    pub fn hang_history(&self, id: ReplicaId) -> Result<()> {
+        Ok(symlink("/history-", self.machine(id).notes().join("hung"))?)
     }
 
     /// Reboots a replica, and [takes back](Machine::cut_power) what it had not synced.

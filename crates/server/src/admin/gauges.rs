@@ -41,6 +41,8 @@ impl Collector for Gauges {
         role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;
         pipeline(&mut page, &status)?;
+        let help = "How long its oldest write has waited for the disk.";
+        page.gauge("sync_wait_seconds", help, self.board.disk_wait(&status).as_secs_f64())?;
         let stuck = self.board.stuck_for().as_secs_f64();
         page.gauge(
             "stuck_seconds",
@@ -100,8 +102,6 @@ fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {
         ("final", status.final_wait.as_secs_f64()),
     ];
     page.gauges("stage_wait_seconds", "Recent time from a block's arrival.", "stage", waits)?;
-    let help = "How long its oldest write has waited for the disk.";
-    page.gauge("sync_wait_seconds", help, status.sync_wait.as_secs_f64())?;
     let depth = status.executed.above(header.height) as f64;
     page.gauge("speculation_depth_blocks", "Blocks executed but not final.", depth)?;
     page.counter("final_requests", "Requests in the final log.", header.requests_total)

@@ -186,7 +186,7 @@ impl Admin {
             requests_total: status.final_header.requests_total,
             execute_wait_ms: status.execute_wait.as_secs_f64() * 1e3,
             durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
-            sync_wait_ms: status.sync_wait.as_millis() as u64,
+            sync_wait_ms: board.disk_wait(&status).as_millis() as u64,
             stuck_ms: board.stuck_for().as_millis() as u64,
             wait_ms,
             late: board.metrics.latencies.lock().late(),
