@@ -25,11 +25,18 @@ pub(crate) struct Capped<S = TcpStream> {
     pub(crate) stream: S,
     /// `None` once the caller is known.
     bytes_left: Option<usize>,
+    fails_at_bound: bool,
 }
 
 impl<S> Capped<S> {
     pub(crate) fn new(stream: S) -> Self {
-        Self { stream, bytes_left: Some(STRANGER_BYTES_MAX) }
+        Self { stream, bytes_left: Some(STRANGER_BYTES_MAX), fails_at_bound: false }
+    }
+
+    /// One that fails at the bound, for a port that has no refusal to tell and does not measure what
+    /// a caller goes on to leave in the kernel.
+    pub(crate) fn failing(stream: S) -> Self {
+        Self { fails_at_bound: true, ..Self::new(stream) }
     }
 }
 
@@ -56,7 +63,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Capped<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.bytes_left == Some(0) {
-            return Poll::Pending;
+            let failure = || Err(io::Error::other("too many bytes for a handshake"));
+            return if self.fails_at_bound { Poll::Ready(failure()) } else { Poll::Pending };
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
@@ -117,5 +125,12 @@ mod tests {
         assert!(capped.read_u8().now_or_never().is_none());
         capped.adopt().unwrap();
         assert_eq!(capped.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn one_that_fails_at_the_bound_does_so_at_once() {
+        let mut capped = Capped::failing(tokio::io::repeat(7));
+        capped.read_exact(&mut vec![0; STRANGER_BYTES_MAX]).await.unwrap();
+        assert!(capped.read_u8().now_or_never().is_some_and(|read| read.is_err()));
     }
 }

@@ -47,6 +47,12 @@ const FAIR_CHANCE: Duration = Duration::from_secs(1);
 const SILENT_SHARES: usize = 64;
 /// All addresses whose keys were revoked count as this one, so that a thief cannot take its victim's share.
 const REVOKED: Party = Party::Address(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+/// A caller sends only its ClientHello before it is answered. One that waits with more than this unread,
+/// in bytes or in the kernel's buffers for them, is closed: thousands could otherwise fill the memory
+/// that all TCP sockets share.
+const UNREAD_BYTES_MAX: u64 = 8 << 10;
+const UNREAD_BUFFERS_MAX: usize = 32 << 10;
+const UNREAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
@@ -240,7 +246,11 @@ impl Gate {
             occupant.is_silent.store(false, Relaxed);
             queue.places.acquire().await.ok()
         };
-        let _place = occupant.unless_evicted(reach_head).await?.ok_or(HUNG_UP)?;
+        let _place = tokio::select! {
+            biased;
+            place = occupant.unless_evicted(reach_head) => place?.ok_or(HUNG_UP)?,
+            () = until_overfull(stream) => return Err("sent_too_much"),
+        };
         // The head of the queue is the oldest, and would be evicted before its turn came.
         drop(slot);
         drop(self.cpu.turn().await);
@@ -248,6 +258,17 @@ impl Gate {
         self.strangers.until_room(FAIR_CHANCE).await;
         let is_open = stream.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed());
         (is_open && stream.set_nodelay(true).is_ok()).then_some(()).ok_or(HUNG_UP)
+    }
+}
+
+async fn until_overfull(stream: &TcpStream) {
+    loop {
+        tokio::time::sleep(UNREAD_CHECK_INTERVAL).await;
+        if rustix::io::ioctl_fionread(stream).is_ok_and(|bytes| bytes > UNREAD_BYTES_MAX)
+            || tcp::queued(stream).unread > UNREAD_BUFFERS_MAX
+        {
+            return;
+        }
     }
 }
 
@@ -350,6 +371,30 @@ mod tests {
         drop(busy);
         let answer = timeout(PATIENCE, member.read_u8()).await.expect("it is served or evicted");
         assert!(answer.is_ok(), "S6: the flood has evicted the member");
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_sends_more_than_a_greeting_while_it_waits_is_closed() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (port, limits) =
+            (socket.local_addr().unwrap(), Limits { silent: 32, strangers: 9, strangers_share: 9 });
+        let listener = Listener::new(socket, limits, 1.0, Usage::default());
+        let (cpu, (sender, mut served)) = (listener.cpu.clone(), mpsc::unbounded_channel());
+        let busy = cpu.exclusive_turn().await;
+        tokio::spawn(listener.run(move |mut stream, _| {
+            let sender = sender.clone();
+            async move { _ = sender.send(stream.read_u8().await.unwrap()) }
+        }));
+        // The first takes the one place at the head of the queue.
+        let (_first, mut honest) = (speak(host(0), port, 0).await, speak(host(1), port, 1).await);
+        honest.write_all(&[0; 4000]).await.unwrap();
+        let mut hostile = speak(host(2), port, 2).await;
+        hostile.write_all(&[0; 40_000]).await.unwrap();
+        assert!(timeout(PATIENCE, hostile.read_u8()).await.expect("it stays open").is_err());
+        drop(busy);
+        let mut names = [served.recv().await, served.recv().await];
+        names.sort_unstable();
+        assert_eq!(names, [Some(0), Some(1)]);
     }
 
     /// Both find the port empty, and then wait for the CPU.

@@ -93,7 +93,7 @@ impl Peers {
     }
 
     pub(super) async fn greet(&self, stream: TcpStream) -> Result<Greeted, Broken> {
-        let mut stream = self.tls.accept_peer.accept(Capped::new(stream)).await?;
+        let mut stream = self.tls.accept_peer.accept(Capped::failing(stream)).await?;
         let greeting = Greeting::read(&mut stream).await;
         // Answered even if they share no version, so that the other end can say so too.
         let lane = greeting.as_ref().map_or(Lane::Urgent, |greeting| greeting.lane);
