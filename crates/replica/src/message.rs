@@ -139,6 +139,8 @@ pub struct Pulse {
     /// The `sent` of the receiver's latest pulse, plus the time that the sender has held it. `None`
     /// says that the sender has not heard from the receiver lately.
     pub echo: Option<Duration>,
+    /// That `sent` alone. It shows what this pulse was sent after, however either clock runs.
+    pub answers: Option<Duration>,
     /// What the sender can do.
     pub standing: Standing,
     /// The rules that it can run.

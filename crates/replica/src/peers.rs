@@ -185,9 +185,10 @@ impl Peers {
             peer.doubted = false;
             let heard = peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence);
             let echo = heard.map(|(theirs, at)| theirs.sent.saturating_add(now - *at));
+            let answers = heard.map(|(theirs, _)| theirs.sent);
             let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
             let message = match peer.incarnation {
-                Some(_) => Message::Pulse(Box::new(Pulse { echo, ..heartbeat(to) })),
+                Some(_) => Message::Pulse(Box::new(Pulse { echo, answers, ..heartbeat(to) })),
                 None => Message::Hello(peer.challenge),
             };
             let route = Route { from: self.me, to, timeline: self.timeline.first_term };

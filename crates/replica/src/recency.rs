@@ -3,8 +3,11 @@
 //! A read at a minimum height asks no other replica, and so checks its key against a state of any age. To
 //! bound that age costs no message and no block. Whatever was acknowledged before some moment is in
 //! the log of one of any majority of trusted replicas. Their heartbeats say where their logs end, and
-//! by their echoes that they were sent after that moment. Once the replica is final that far, it
-//! has it all.
+//! by the heartbeats that they answer that they were sent after that moment. Once the replica is final
+//! that far, it has it all.
+//!
+//! Linearizable reads rest on this too, so it must hold whatever the clocks do. It compares only readings
+//! of this replica's own clock, which may stand still while its machine is paused, but never goes back.
 
 use std::time::Duration;
 
@@ -48,7 +51,7 @@ impl Recency {
 /// Asks the majority whose logs are shortest, so that a stale tail holds nobody up.
 fn survey(own_end: Option<Height>, cx: &Context<'_>) -> Option<Survey> {
     let trusted = cx.peers.live(cx.now).filter(|(_, it)| it.standing != Standing::Suspect);
-    let theirs = trusted.filter_map(|(_, heartbeat)| Some((heartbeat.ordered, heartbeat.echo?)));
+    let theirs = trusted.filter_map(|(_, heartbeat)| Some((heartbeat.ordered, heartbeat.answers?)));
     let mut logs = Vec::from_iter(theirs.chain(own_end.map(|end| (end, cx.now))));
     logs.sort_unstable();
     let majority = logs.get(..cx.quorum())?;

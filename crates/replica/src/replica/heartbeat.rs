@@ -152,6 +152,7 @@ impl Replica {
             sent: now,
             time: self.ledger_clock.report(clock.wall, now),
             echo: None,
+            answers: None,
             standing: self.standing(),
             is_serving: self.is_serving(now),
             provenance: self.disks.provenance(),

@@ -168,13 +168,13 @@ impl Service {
             if status.final_header.height > height {
                 (height, moved_at) = (status.final_header.height, now);
             }
-            if status.current_at > Some(asked) && !gateway.admission().is_stale(now) {
+            if status.current_at > Some(asked) && !gateway.admission().is_stale(asked) {
                 break Freshness::AtLeast(height);
             }
             if now >= (moved_at + STANDSTILL_MAX).min(asked + HEARTBEATS_WAIT_MAX) {
                 return Err(Retry::Stalled);
             }
-            if gateway.admission().admit_free_barrier(now) {
+            if gateway.admission().admit_free_barrier(now, asked) {
                 break Freshness::Linearizable;
             }
             sleep(POLL_INTERVAL).await;

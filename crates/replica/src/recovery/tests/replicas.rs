@@ -215,6 +215,19 @@ fn disk_with(blocks: u64) -> Recovered {
     Recovered { promise, blocks: (1..=blocks).map(block).collect(), ..disk(Unknown) }
 }
 
+/// Its peers go on sending heartbeats, which may have waited in a socket while its clock stood still.
+#[test]
+fn a_replica_is_current_only_as_of_a_heartbeat_that_its_peers_have_seen() {
+    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    cluster.run(2 * SECOND);
+    let unheard_from = cluster.now;
+    cluster.run_with(SECOND / 5, |it| (it.route.from.replica != ReplicaId(2)).then_some(it));
+    let current_at = cluster.statuses()[2].current_at.expect("it has been in touch");
+    assert!(current_at <= unheard_from, "{current_at:?} is after {unheard_from:?}");
+    cluster.run(SECOND);
+    assert!(cluster.statuses()[2].current_at > Some(unheard_from));
+}
+
 #[test]
 fn a_round_waits_for_a_slow_disk_however_slow_and_says_nothing_that_is_not_on_it() {
     for sync_time in [SECOND / 10, 3 * SECOND + SECOND / 5, 40 * SECOND] {
