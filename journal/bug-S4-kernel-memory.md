@@ -29,8 +29,8 @@ An uncontended lock for each read and write of a client's socket, and four syste
 ## Review
 
 A review had strangers fill the sockets that were not measured: those that await their handshake, and those at the peer port. They took 374 MiB at each
-port. On every port, a waiting connection is now looked at twice a second, and closed if it has over 8 KiB unread, since an honest one has sent only its
-ClientHello. The peer port also closes a handshake as soon as it passes its bound of 48 KiB. The tests are
+port. On every port, a waiting connection is now looked at twice a second, and in a long queue also as soon as it speaks. It is closed if it has over 8 KiB unread, since an honest one has sent only its
+ClientHello. Both public ports also close a handshake as soon as it passes its bound of 48 KiB. The tests are
 `a_caller_that_sends_more_than_a_greeting_while_it_waits_is_closed` in `listener.rs`, and the last of `capped.rs`.
 
 These bounds are checked at intervals, so a caller can exceed them by what its link carries in half a second.

@@ -475,6 +475,28 @@ async fn a_member_that_fills_the_kernels_buffers_loses_its_own_connections() -> 
     Ok(())
 }
 
+/// Each sends a ClientHello that is longer than a stranger may send, and fills its socket behind it.
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_that_send_long_greetings_hold_little_of_the_kernels_memory() -> Result<()> {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Cluster::launch(spec()).await?;
+    let hello = [&[1, 0, 0xff, 0][..], &[0; 127_996]].concat();
+    let records = hello.chunks(16_000).flat_map(|it| [&[22, 3, 1, 0x3e, 0x80], it].concat());
+    let (opening, mut held) = (Vec::from_iter(records), Vec::new());
+    for nth in 1..=6000 {
+        let mut stream = dial(hostile_address(nth), cluster.addresses(ID).clients).await?;
+        _ = timeout(Duration::from_millis(1), stream.write_all(&opening)).await;
+        held.push(stream);
+        if nth % 1000 == 0 {
+            // Its turn comes after the replica has accepted all of those.
+            connect_as(&cluster, HOME, 2).await?;
+            let queued = queued_mib(&cluster)?;
+            assert!(queued < 64, "{nth} strangers hold {queued} MiB");
+        }
+    }
+    Ok(())
+}
+
 /// What `h2` keeps of streams and frames after their calls have ended.
 mod leftovers {
     use super::*;

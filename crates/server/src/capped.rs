@@ -25,7 +25,8 @@ pub(crate) struct Capped<S = TcpStream> {
     pub(crate) stream: S,
     /// `None` once the caller is known.
     bytes_left: Option<usize>,
-    fails_at_bound: bool,
+    /// Set during a handshake, when there is no refusal to lose.
+    pub(crate) fails_at_bound: bool,
 }
 
 impl<S> Capped<S> {
@@ -33,8 +34,7 @@ impl<S> Capped<S> {
         Self { stream, bytes_left: Some(STRANGER_BYTES_MAX), fails_at_bound: false }
     }
 
-    /// One that fails at the bound, for a port that has no refusal to tell and does not measure what
-    /// a caller goes on to leave in the kernel.
+    /// One that fails at the bound, so that the caller cannot go on to fill the kernel's buffer.
     pub(crate) fn failing(stream: S) -> Self {
         Self { fails_at_bound: true, ..Self::new(stream) }
     }

@@ -53,6 +53,9 @@ const REVOKED: Party = Party::Address(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 const UNREAD_BYTES_MAX: u64 = 8 << 10;
 const UNREAD_BUFFERS_MAX: usize = 32 << 10;
 const UNREAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// In a queue that is longer, a caller is also checked as soon as it speaks.
+const UNCHECKED_QUEUE_MAX: usize = 128;
+const OVERFULL: &str = "sent_too_much";
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
@@ -242,14 +245,17 @@ impl Gate {
     ) -> Result<(), &'static str> {
         let reach_head = async {
             occupant.is_silent.store(true, Relaxed);
-            stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1)?;
+            stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1).ok_or(HUNG_UP)?;
             occupant.is_silent.store(false, Relaxed);
-            queue.places.acquire().await.ok()
+            if queue.waiting.len() > UNCHECKED_QUEUE_MAX && is_overfull(stream) {
+                return Err(OVERFULL);
+            }
+            queue.places.acquire().await.map_err(|_| HUNG_UP)
         };
         let _place = tokio::select! {
             biased;
-            place = occupant.unless_evicted(reach_head) => place?.ok_or(HUNG_UP)?,
-            () = until_overfull(stream) => return Err("sent_too_much"),
+            place = occupant.unless_evicted(reach_head) => place??,
+            () = until_overfull(stream) => return Err(OVERFULL),
         };
         // The head of the queue is the oldest, and would be evicted before its turn came.
         drop(slot);
@@ -264,12 +270,15 @@ impl Gate {
 async fn until_overfull(stream: &TcpStream) {
     loop {
         tokio::time::sleep(UNREAD_CHECK_INTERVAL).await;
-        if rustix::io::ioctl_fionread(stream).is_ok_and(|bytes| bytes > UNREAD_BYTES_MAX)
-            || tcp::queued(stream).unread > UNREAD_BUFFERS_MAX
-        {
+        if is_overfull(stream) {
             return;
         }
     }
+}
+
+fn is_overfull(stream: &TcpStream) -> bool {
+    rustix::io::ioctl_fionread(stream).is_ok_and(|bytes| bytes > UNREAD_BYTES_MAX)
+        || tcp::queued(stream).unread > UNREAD_BUFFERS_MAX
 }
 
 #[cfg(test)]

@@ -177,7 +177,7 @@ impl Slots {
         Slot { arrival: taken.arrivals, slots: self.clone() }
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.taken.lock().by_arrival.len()
     }
 

@@ -149,8 +149,9 @@ impl ClientPort {
             true => &self.tls.accept_certified,
             false => &self.tls.accept_anyone,
         };
-        let handshake = Box::pin(acceptor.accept_with(Capped::new(stream), limit));
+        let handshake = Box::pin(acceptor.accept_with(Capped::failing(stream), limit));
         let mut tls = handshake.await.map_err(|_| "failed_handshake")?;
+        tls.get_mut().0.fails_at_bound = false;
         connection.keep_certificate(tls.get_ref().1);
         let is_http2 = match tls.get_ref().1.alpn_protocol() {
             Some(PROVEN_HTTP2) => {
