@@ -182,7 +182,10 @@ impl Client {
     /// That number may be taken all the same, by a request that is in flight or was lost in a
     /// restore. Use this to check your own record of numbers, never in place of one.
     pub async fn next_seq(&self, number: u64) -> Result<Seq, Error> {
-        Ok(Seq(self.used(number).await?.next_seq))
+        match self.used(number).await?.next_seq {
+            0 => Err(Error::Invalid("this client has used the highest sequence number".into())),
+            next => Ok(Seq(next)),
+        }
     }
 
     /// The numbers that the member's client `number` has used, read linearizably.

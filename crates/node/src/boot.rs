@@ -23,15 +23,20 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Life, Lineage, Log, LogContents, Logged, Nonce,
-    Owner, left_out,
+    Disk, FOREIGN_DATA, History, HistoryReader, Keeper, Life, Lineage, Log, LogContents, Logged,
+    Nonce, Owner, Salt,
+    history::Extent,
+    left_out,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{Finality, Header, Height, Promise, Provenance, Record, Verifier};
+use kestrel_types::{
+    Certificate, Finality, Header, Height, Promise, Provenance, Record, ReplicaId, Timeline,
+    Verifier,
+};
 
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
-    archived::continuation,
+    archived::{continuation, last_archived},
     divergence::Reporter,
     replay::replay,
     snapshots::{Flaw, SnapshotStore, restore},
@@ -66,18 +71,37 @@ pub fn boot<D: Disk>(
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(&config, &options, newest);
-    let scanned = Log::scan(&disk, &life)?;
-    require_one_timeline(scanned.contents(), &store)?;
+    let mut scanned = Log::scan(&disk, &life)?;
     let newest = newest.or(founding.as_ref());
-    let (cluster, timeline) = (options.cluster, &scanned.contents().timeline);
-    let own_height = newest.map(|it| it.height);
-    Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)?;
+    let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
+    let check = |log: &LogContents, timeline: &Timeline| {
+        require_one_timeline(log, timeline, &store)?;
+        Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)
+    };
+    let (logged, copy) = (scanned.contents(), Log::timeline(&disk, life.owner)?);
+    match check(logged, &logged.timeline) {
+        // A log that is cut short shows no damage, and may end before its last timeline.
+        Err(error)
+            if error.kind() == io::ErrorKind::Unsupported
+                && copy.first_term > logged.timeline.first_term
+                && check(logged, &copy).is_ok() =>
+        {
+            scanned.restore_timeline(copy);
+        }
+        result => result?,
+    }
+    let keeper = keeper(&config, &options);
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
-    let mut history = History::open_at(disk.clone(), options.history, newest)?;
+    let mut history = History::open_at(disk.clone(), options.history, keeper, newest)?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
     let (verifier, reader) = (config.verifier.clone(), history.reader());
+    if log.provenance() == Provenance::Unknown
+        && has_signed_beyond(&contents, config.id, &store, &mut history)?
+    {
+        log.went_back("it holds its own signature of a block beyond the end of its log")?;
+    }
     // A certificate reaches the history before the log, and binds this build just the same.
     if let Ok(finality) = reader.finality(reader.newest()) {
         contents.apply(Record::Certificate(finality.certificate));
@@ -96,7 +120,7 @@ pub fn boot<D: Disk>(
     let (blocks, has_all_that_joins) = if is_cut_off {
         (Vec::new(), false)
     } else {
-        follow(&start, &mut log, &mut contents, &reader)
+        follow(&start, &mut log, &mut contents, &mut history, &*verifier)?
     };
     let end = blocks.last().map_or(start.id(), |last| last.block.id);
 
@@ -115,14 +139,13 @@ pub fn boot<D: Disk>(
     }
     // A sound log holds all that the replica has signed, so what lies behind a hole in the history is as
     // good as torn off with it.
-    let last_archived = || reader.header(reader.newest()).map(|it| it.id()).unwrap_or_default();
     let may_give_up = log.provenance() != Provenance::WentBack || options.give_up_stranded;
-    if may_give_up && has_all_that_joins && last_archived() > end {
+    if may_give_up && has_all_that_joins && last_archived(&mut history)? > end {
         history.set_aside_beyond(final_header, end)?;
     }
     let cut_off = contents.cut_off.last().filter(|_| !options.give_up_stranded);
     let last_block = [cut_off.map(|it| it.block.id), contents.end().filter(|_| is_cut_off)];
-    let last_block = last_block.into_iter().flatten().fold(last_archived(), Ord::max);
+    let last_block = last_block.into_iter().flatten().fold(last_archived(&mut history)?, Ord::max);
     let headers = tail.iter().map_while(|logged| logged.header).collect();
     let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 
@@ -179,15 +202,16 @@ fn follow<D: Disk>(
     start: &Header,
     log: &mut Log<D>,
     contents: &mut LogContents,
-    history: &HistoryReader<D>,
-) -> (Vec<Logged>, bool) {
+    history: &mut History<D>,
+    verifier: &dyn Verifier,
+) -> io::Result<(Vec<Logged>, bool)> {
     let mut blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
         log.append(Record::Restart(start.id()));
         Vec::new()
     };
-    let archived = continuation(history, start, &blocks);
+    let archived = continuation(history, start, &blocks, log.provenance(), verifier)?;
     let (is_whole, mut unlogged) = (archived.is_some(), archived.unwrap_or_default());
     if let Some(first) = unlogged.first() {
         blocks.retain(|it| it.block.id.height < first.block.id.height);
@@ -199,7 +223,7 @@ fn follow<D: Disk>(
     }
     unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
     blocks.extend(unlogged);
-    (blocks, is_whole)
+    Ok((blocks, is_whole))
 }
 
 pub(crate) fn require_own_genesis(genesis: Ledger, options: &Options) -> Result<Ledger, Fatal> {
@@ -219,16 +243,44 @@ pub(crate) fn require_own(header: &Header, options: &Options, what: &str) -> Res
 }
 
 /// Files that were put back after `kestrel recover` may hold other final blocks than this timeline's.
-fn require_one_timeline<D: Disk>(log: &LogContents, store: &SnapshotStore<D>) -> io::Result<()> {
+fn require_one_timeline<D: Disk>(
+    log: &LogContents,
+    timeline: &Timeline,
+    store: &SnapshotStore<D>,
+) -> io::Result<()> {
     let ends = [("the log", log.end()), ("`cut-log-*`", log.cut_off.last().map(|it| it.block.id))];
     for (name, end) in ends {
-        if end.is_some_and(|end| !log.timeline.admits(end)) {
+        if end.is_some_and(|end| !timeline.admits(end)) {
             return Err(left_out(name));
         }
     }
     let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
-    let foreign = saved.find(|it| !log.timeline.admits_final(it));
+    let foreign = saved.find(|it| !timeline.admits_final(it));
     foreign.map_or(Ok(()), |it| Err(left_out(&snapshot::name(it.header.height))))
+}
+
+/// A replica signs only what its log has synced, and a certified block is never replaced. So such a
+/// signature shows that the log was cut short, which the log itself cannot tell from a torn write.
+fn has_signed_beyond<D: Disk>(
+    log: &LogContents,
+    replica: ReplicaId,
+    store: &SnapshotStore<D>,
+    history: &mut History<D>,
+) -> io::Result<bool> {
+    let end = log.end().unwrap_or_default().height;
+    let is_signed = |it: &Certificate| it.signatures.iter().any(|(signer, _)| *signer == replica);
+    let mut saved = store.kept().filter_map(|file| file.summary().anchor.finality());
+    if saved.any(|it| it.header.height > end && is_signed(&it.certificate)) {
+        return Ok(true);
+    }
+    let Extent { oldest, newest, .. } = history.reader().extent();
+    for height in (oldest.max(end.next()).0..=newest.0).rev().map(Height) {
+        let certificate = history.read_mending(height)?.and_then(|block| block.certificate);
+        if certificate.as_ref().is_some_and(is_signed) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the log needs a later state than the one at this height.
@@ -245,6 +297,12 @@ fn life(config: &Config, options: &Options, snapshot: Option<&Header>) -> Life {
         boot_id: options.boot_id.clone(),
         nonce: Nonce(u128::from_le_bytes(nonce.as_bytes().as_chunks().0[0])),
     }
+}
+
+fn keeper(config: &Config, options: &Options) -> Keeper {
+    let key = blake3::derive_key("kestrel history salt v1", &config.entropy);
+    let salt = Salt(key.as_chunks().0[0]);
+    Keeper { cluster: Some(options.cluster), replica: Some(config.id), salt }
 }
 
 /// The state from which to replay the log.

@@ -172,7 +172,8 @@ class Client:
         That number may be taken all the same, by a request that is in flight or was lost in a
         restore. Use this to check your own record of numbers, never in place of one.
         """
-        return self._used(client).next_seq
+        # Zero stands for the one number that does not fit into the field.
+        return self._used(client).next_seq or 2**64
 
     def _used(self, client: int) -> ledger_pb2.GetClientResponse:
         """The numbers that `client` has used, read linearizably."""

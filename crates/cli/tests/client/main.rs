@@ -4,6 +4,7 @@ mod answers;
 mod commands;
 mod endings;
 mod failover;
+mod impostor;
 mod missing_history;
 mod numbering;
 mod reading;

@@ -107,9 +107,19 @@ impl<D: Disk> ArchiveWorker<D> {
     fn blocks_after(&self, after: Height) -> FinalBlocks {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
-        let (mut bytes, mut highest, mut began) = (0, None, None);
-        for stored in self.reader.stored(after.0.saturating_add(1)..u64::MAX).map_while(Result::ok)
-        {
+        let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
+        for stored in self.reader.checked(after.0.saturating_add(1)..u64::MAX) {
+            let stored = match stored {
+                Ok(Some(stored)) => stored,
+                Ok(None) => {
+                    // The chain breaks here, so nothing proves the blocks since the last certificate.
+                    let last = highest.as_ref().or(certificates.last());
+                    blocks
+                        .truncate(last.map_or(0, |it| it.claim.block.height.above(after)) as usize);
+                    break;
+                }
+                Err(_) => break,
+            };
             bytes += stored.size();
             blocks.push(stored.block());
             let span_us =

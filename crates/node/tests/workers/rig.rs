@@ -173,6 +173,17 @@ impl Host {
         self.try_boot().unwrap()
     }
 
+    pub(crate) fn salvage(&self) -> Result<Option<Header>, Fatal> {
+        salvage(
+            &self.disk,
+            &self.options,
+            self.id,
+            Default::default(),
+            &Credulous,
+            || Ok(genesis()),
+        )
+    }
+
     pub(crate) fn trusted(&self) -> Rig {
         let mut rig = self.boot();
         rig.command(Command::Log(LogJob::Trust(WriteId(1)))).unwrap();

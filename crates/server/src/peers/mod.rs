@@ -45,7 +45,9 @@ use self::{
     exchange::Exchange, outbox::Outbox, paths::Awaited, quic::Invitation, trickle::Trickle,
     wire::Lane,
 };
-use crate::{Report, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls};
+use crate::{
+    Report, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls,
+};
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(2);
@@ -56,6 +58,7 @@ const REPORT_AGE_MAX: Duration = Duration::from_millis(1500);
 pub(crate) struct Peers {
     cluster: ClusterId,
     id: ReplicaId,
+    identity: Arc<Identity>,
     tls: Arc<Tls>,
     inbox: Arc<Inbox>,
     /// For each lane, what has been read but not yet handled.
@@ -75,6 +78,12 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     address: String,
+    /// What `address` last resolved to.
+    found_at: Mutex<Vec<SocketAddr>>,
+    /// Rung when a link to it fails: it may have moved.
+    lookup_wanted: Notify,
+    /// For each lane, how much longer than usual the next handshake may take.
+    extra_patience: [Mutex<Duration>; Lane::ALL.len()],
     outboxes: [Outbox; Lane::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
@@ -106,13 +115,13 @@ pub(crate) struct LinkState {
 impl Peers {
     /// `addresses` says where to dial each replica of the cluster.
     pub(crate) fn new(
-        cluster: ClusterId,
-        id: ReplicaId,
+        identity: Arc<Identity>,
         addresses: &[String],
         link_mbit: u32,
         tls: Arc<Tls>,
         inbox: Arc<Inbox>,
     ) -> Self {
+        let (cluster, id) = (identity.keys.cluster, identity.id);
         let peer = |address: &String| Peer { address: address.clone(), ..Peer::default() };
         let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
@@ -120,6 +129,7 @@ impl Peers {
         Self {
             cluster,
             id,
+            identity,
             tls,
             inbox,
             unhandled,
@@ -147,6 +157,7 @@ impl Peers {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));
             }
+            tokio::spawn(self.clone().keep_looking_up(peer, listener.known.clone()));
             tokio::spawn(self.clone().keep_path(peer, local));
         }
         tokio::spawn(self.clone().keep_time());

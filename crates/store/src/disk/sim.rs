@@ -42,6 +42,8 @@ struct State {
     fails_at: Option<u64>,
     syncs_fail: bool,
     capacity_bytes: Option<u64>,
+    /// The read that fails, counted as `reads` does.
+    failing_read: Option<u64>,
 }
 
 /// A creation, a renaming or a removal.
@@ -55,7 +57,7 @@ struct Relink {
 struct Contents {
     bytes: Vec<u8>,
     durable: Vec<u8>,
-    /// What turns `durable` into `bytes`.
+    /// What turns `durable` into `bytes`, but for the writes that a failed sync has dropped.
     unsynced: Vec<Change>,
 }
 
@@ -124,6 +126,10 @@ impl Contents {
     }
 }
 
+fn sync_failed() -> io::Error {
+    io::Error::other("the simulated sync failed")
+}
+
 fn survival_odds(rng: &mut ChaCha8Rng) -> f64 {
     [0.0, 0.5, 0.95, 1.0][rng.random_range(0..4)]
 }
@@ -140,7 +146,7 @@ impl State {
 
     fn operate_sync(&mut self) -> io::Result<()> {
         self.operate()?;
-        if self.syncs_fail { Err(io::Error::other("the simulated sync failed")) } else { Ok(()) }
+        if self.syncs_fail { Err(sync_failed()) } else { Ok(()) }
     }
 
     fn find(&self, name: &str) -> io::Result<Inode> {
@@ -241,7 +247,8 @@ impl SimDisk {
         state.fails_at = Some(state.operations + operations);
     }
 
-    /// Fails every sync from now on.
+    /// Fails every sync from now on. As in Linux, the bytes that such a sync covered can still be read,
+    /// but count as clean: no later sync writes them, unless they are written again.
     pub fn fail_syncs(&self) {
         self.0.lock().syncs_fail = true;
     }
@@ -251,10 +258,17 @@ impl SimDisk {
         self.0.lock().capacity_bytes = Some(bytes);
     }
 
-    /// Ends the three faults above.
+    /// Lets this many more reads succeed, and fails the one that follows them.
+    pub fn fail_one_read_after(&self, reads: u64) {
+        let mut state = self.0.lock();
+        state.failing_read = Some(state.reads + reads + 1);
+    }
+
+    /// Ends the faults above.
     pub fn heal(&self) {
         let mut state = self.0.lock();
         (state.fails_at, state.syncs_fail, state.capacity_bytes) = (None, false, None);
+        state.failing_read = None;
     }
 
     /// How many changes and syncs there have been.
@@ -343,6 +357,9 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state()?;
         state.reads += 1;
+        if state.failing_read == Some(state.reads) {
+            return Err(io::Error::other("the simulated read failed"));
+        }
         state.bytes_read += buffer.len() as u64;
         let contents = self.inode.lock();
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
@@ -371,8 +388,13 @@ impl File for SimFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.state()?.operate_sync()?;
+        let mut state = self.state()?;
+        state.operate()?;
         let contents = &mut *self.inode.lock();
+        if state.syncs_fail {
+            contents.unsynced = vec![Change::Resize(contents.bytes.len())];
+            return Err(sync_failed());
+        }
         contents.unsynced.drain(..).for_each(|change| change.apply(&mut contents.durable));
         Ok(())
     }
