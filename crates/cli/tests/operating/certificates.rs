@@ -73,3 +73,86 @@ fn init_can_require_certificates_and_then_writes_one_for_each_member() -> Result
     assert!(config.tls.require_member_certificates);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_machine_with_old_settings_requires_certificates_because_its_peers_do() -> Result<()> {
+    let (cluster, replaced) = (launch(3).await?, ReplicaId(2));
+    kestrel_json(&cluster.dir(), "certificate member 0 1")?;
+    let thief = cluster.direct(replaced, &cluster.key(MemberId(1))?)?;
+    let mut feed = thief.feed().await?;
+    for id in [0, 1].map(ReplicaId) {
+        cluster.set(id, "tls.require_member_certificates=true");
+        restart_in_turn(&cluster, [id]).await?;
+    }
+    let is_closed = async { while let Ok(Some(_)) = feed.message().await {} };
+    assert!(tokio::time::timeout(PATIENCE, is_closed).await.is_ok(), "an open connection stays");
+
+    cluster.reboot(replaced)?;
+    cluster.wipe(replaced)?;
+    cluster.start(replaced)?;
+    cluster.serving(replaced).await?;
+    let payment = kestrel_types::Request { seq: kestrel_types::Seq(1), operation: one_cent() };
+    let thief = cluster.direct(replaced, &cluster.key(MemberId(1))?)?;
+    assert!(thief.submit(1, &[payment]).await.is_err(), "a key alone has paid");
+    pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+    status_says(&cluster, "Replica 2 asks for members' certificates only because").await;
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_connection_does_not_outlast_its_certificate() -> Result<()> {
+    let (cluster, id) = (Cluster::init(spec(1))?, ReplicaId(0));
+    kestrel_json(&cluster.dir(), "certificate member 1 --days 1")?;
+    cluster.wire_power()?;
+    cluster.start(id)?;
+    cluster.ready().await?;
+    cluster.set(id, "tls.require_member_certificates=true");
+    restart_in_turn(&cluster, [id]).await?;
+    let (key, own) = (cluster.key(MemberId(1))?, certificate(&cluster, 1)?);
+    let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
+    let member = Client::with_certificate(cluster.profile(), key, &own, options)?;
+    let read = || member.balance(PAYEE, Freshness::Linearizable);
+    assert!(eventually(|| async { read().await.ok() }).await.is_some());
+    cluster.set_clock(id, 2 * 86_400_000)?;
+    let has_ended = |error: &Error| error.to_string().contains("CertificateExpired");
+    assert!(eventually(|| async { read().await.err().filter(has_ended) }).await.is_some());
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_replica_whose_certificate_has_ended_is_neither_ready_nor_healthy() -> Result<()> {
+    let (cluster, id) = (Cluster::init(spec(1))?, ReplicaId(0));
+    kestrel_json(&cluster.dir(), "certificate renew --replica 0 --days 1")?;
+    cluster.wire_power()?;
+    cluster.start(id)?;
+    cluster.ready().await?;
+    assert_eq!(status_says(&cluster, "Within 30 days").await, Some(0));
+    cluster.set_clock(id, 2 * 86_400_000)?;
+    let is_unready =
+        || async { cluster.admin_get(id, "/readyz").await.ok().filter(|it| it.0 == 503) };
+    assert!(eventually(is_unready).await.is_some_and(|(_, why)| why.contains("certificate")));
+    assert!(cluster.admin_get(id, "/metrics").await?.1.contains("kestrel_serving 0"));
+    assert_eq!(status_says(&cluster, "certificates that have ended").await, Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn status_and_the_metrics_tell_of_a_members_certificate_until_it_is_renewed() -> Result<()> {
+    let (cluster, id) = (launch(1).await?, ReplicaId(0));
+    cluster.set(id, "tls.require_member_certificates=true");
+    restart_in_turn(&cluster, [id]).await?;
+    for (days, words) in [(20, "The certificate of member 1 lasts only until"), (90, "is healthy")]
+    {
+        kestrel_json(&cluster.dir(), &format!("certificate member 1 --days {days}"))?;
+        pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+        status_says(&cluster, words).await;
+        let (_, metrics) = cluster.admin_get(id, "/metrics").await?;
+        let name = "kestrel_member_certificate_expiry_timestamp_seconds ";
+        let end: f64 = metrics.lines().find_map(|it| it.strip_prefix(name)).expect(name).parse()?;
+        let days_left = (end - std::time::UNIX_EPOCH.elapsed()?.as_secs_f64()) / 86_400.0;
+        assert_eq!(days_left.round(), f64::from(days));
+    }
+    Ok(())
+}

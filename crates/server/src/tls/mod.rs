@@ -7,6 +7,7 @@
 //! authority signs it, and only its name keeps it from passing for a replica's.
 
 mod authority;
+mod members;
 #[cfg(test)]
 mod tests;
 mod verifier;
@@ -28,8 +29,11 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::verifier::WithoutChain;
-use crate::ConfigError;
+use self::{members::MemberCertificates, verifier::WithoutChain};
+use crate::{ConfigError, Failure};
+
+/// The end of the year 9999, which in a certificate means that it has no end.
+pub(crate) const NEVER: Duration = Duration::from_secs(253_402_300_799);
 
 const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and bring tls.pem, tls.key \
                        and ca.pem from that directory";
@@ -38,8 +42,12 @@ const REISSUE: &str = "issue new ones with `kestrel certificate renew`, and brin
 pub(crate) struct Tls {
     pub(crate) dial_peer: TlsConnector,
     pub(crate) accept_peer: TlsAcceptor,
-    pub(crate) accept_client: TlsAcceptor,
-    /// When the replica's own certificate runs out.
+    /// For the client port: while members' certificates are required, and while they are not.
+    pub(crate) accept_certified: TlsAcceptor,
+    pub(crate) accept_anyone: TlsAcceptor,
+    pub(crate) members: MemberCertificates,
+    /// When the replica's own certificate becomes valid, and when it runs out.
+    valid_from: SystemTime,
     pub(crate) expiry: SystemTime,
 }
 
@@ -103,7 +111,7 @@ impl Tls {
         let verifier = Arc::new(WithoutChain(verifier.build().map_err(unusable)?));
         let of_servers: Arc<dyn ServerCertVerifier> = of_servers.build().map_err(unusable)?;
         let chain = certificates("tls.certificate", &own.certificate)?;
-        let expiry = check_own(&*verifier, &chain, cluster, id)?;
+        let (valid_from, expiry) = check_own(&*verifier, &chain[0], cluster, id)?;
         let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes())
             .map_err(|error| ConfigError::new("tls.key", error, "name a PEM private key"))?;
 
@@ -112,13 +120,18 @@ impl Tls {
                 ServerConfig::builder_with_provider(provider.clone())
                     .with_protocol_versions(&[&TLS13])
             };
-            let accept_client = match require_member_certificates {
-                true => server()?.with_client_cert_verifier(verifier.clone()),
-                false => server()?.with_no_client_auth(),
-            };
-            let mut accept_client =
-                accept_client.with_single_cert(chain.clone(), key.clone_key())?;
-            accept_client.alpn_protocols = [PROVEN_HTTP2, b"h2", b"http/1.1"].map(Vec::from).into();
+            let mut accept_certified = server()?
+                .with_client_cert_verifier(verifier.clone())
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            // A resumed session shows no certificate, so one that has ended would pass for ever.
+            accept_certified.send_tls13_tickets = 0;
+            let mut accept_anyone =
+                server()?.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+            for accept in [&mut accept_certified, &mut accept_anyone] {
+                accept.alpn_protocols = [PROVEN_HTTP2, b"h2", b"http/1.1"].map(Vec::from).into();
+            }
+            let members = MemberCertificates::new(verifier.clone());
+            members.set_required_by(id, require_member_certificates);
             let mut accept_peer = server()?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
@@ -132,7 +145,10 @@ impl Tls {
             Ok(Self {
                 dial_peer: Arc::new(dial_peer).into(),
                 accept_peer: Arc::new(accept_peer).into(),
-                accept_client: Arc::new(accept_client).into(),
+                accept_certified: Arc::new(accept_certified).into(),
+                accept_anyone: Arc::new(accept_anyone).into(),
+                members,
+                valid_from,
                 expiry,
             })
         };
@@ -143,6 +159,20 @@ impl Tls {
                 REISSUE,
             )
         })
+    }
+
+    /// Fails if the replica's own certificate is not valid by this machine's clock. That is not an error
+    /// of the settings: after a boot the clock may be wrong until its time service has set it.
+    pub(crate) fn check_clock(&self) -> Result<(), Failure> {
+        let now = SystemTime::now();
+        if (self.valid_from..=self.expiry).contains(&now) {
+            return Ok(());
+        }
+        let [from, to, now] = [self.valid_from, self.expiry, now].map(in_words);
+        Err(Failure::Untimely(format!(
+            "`tls.certificate` is valid from {from} to {to}, and this machine's clock says {now}. \
+             If the clock is wrong, set it. If the certificate has ended, {REISSUE}"
+        )))
     }
 }
 
@@ -173,25 +203,42 @@ fn certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, Co
     }
 }
 
-/// Returns the certificate's expiry, which the verifier tells when it is asked about a later date.
+/// Checks all of the certificate but its dates, and returns those.
 fn check_own(
     verifier: &dyn ClientCertVerifier,
-    chain: &[CertificateDer<'_>],
+    own: &CertificateDer<'_>,
     cluster: ClusterId,
     id: ReplicaId,
-) -> Result<SystemTime, ConfigError> {
-    const YEAR_10000: Duration = Duration::from_secs(253_402_300_800);
+) -> Result<(SystemTime, SystemTime), ConfigError> {
     let invalid = |problem: String| ConfigError::new("tls.certificate", problem, REISSUE);
-    let verify = |time| verifier.verify_client_cert(&chain[0], &[], time);
-    verify(UnixTime::now()).map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
-    if !names(&chain[0], cluster, id) {
+    let verify = |time| verifier.verify_client_cert(own, &[], UnixTime::since_unix_epoch(time));
+    let expiry = expiry_of(verifier, own);
+    verify(expiry.duration_since(UNIX_EPOCH).unwrap_or_default())
+        .map_err(|error| invalid(format!("peers would refuse it: {error}")))?;
+    if !names(own, cluster, id) {
         return Err(invalid(format!("it is not that of replica {id} of this cluster")));
     }
-    match verify(UnixTime::since_unix_epoch(YEAR_10000)) {
+    match verify(Duration::ZERO) {
+        Err(rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext {
+            not_before,
+            ..
+        })) => Ok((UNIX_EPOCH + Duration::from_secs(not_before.as_secs()), expiry)),
+        _ => Ok((UNIX_EPOCH, expiry)),
+    }
+}
+
+/// The verifier tells a certificate's expiry when it is asked about a later date.
+fn expiry_of(verifier: &dyn ClientCertVerifier, certificate: &CertificateDer<'_>) -> SystemTime {
+    match verifier.verify_client_cert(certificate, &[], UnixTime::since_unix_epoch(NEVER)) {
         Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
             not_after,
             ..
-        })) => Ok(UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
-        _ => Ok(UNIX_EPOCH + YEAR_10000),
+        })) => UNIX_EPOCH + Duration::from_secs(not_after.as_secs()),
+        _ => UNIX_EPOCH + NEVER,
     }
+}
+
+/// A date for people to read.
+pub(crate) fn in_words(time: SystemTime) -> String {
+    httpdate::fmt_http_date(time.clamp(UNIX_EPOCH, UNIX_EPOCH + NEVER))
 }
