@@ -99,7 +99,7 @@ async fn a_wrong_or_revoked_key_is_said_to_be_so() {
 
 #[tokio::test]
 async fn a_proof_is_not_returned_unless_it_holds_against_the_profile() {
-    let cluster = launch(1).await;
+    let cluster = launch(3).await;
     let bank = cluster.client(BANK).unwrap();
     let place = bank.submit(7, Seq(1), pay(5)).await.unwrap().place;
     let paid = Payment { transfer: pay(5).payments()[0].clone(), currency: Currency::EUR };
@@ -108,7 +108,10 @@ async fn a_proof_is_not_returned_unless_it_holds_against_the_profile() {
     assert_eq!(proof.account.balance.0, FUNDS - 5);
 
     let mut profile = cluster.profile().clone();
-    profile.replicas[0].public_key = SigningKey::from_bytes(&[1; 32]).verifying_key();
+    // The client speaks only to the third, whose key it knows, and every majority has one of these.
+    for replica in &mut profile.replicas[..2] {
+        replica.public_key = SigningKey::from_bytes(&[1; 32]).verifying_key();
+    }
     let options = Options { deadline: std::time::Duration::MAX, ..Options::default() };
     let misled = Client::new(&profile, cluster.key(BANK).unwrap(), options).unwrap();
     assert!(matches!(misled.receipt(place).await, Err(Error::FalseProof(_))));
