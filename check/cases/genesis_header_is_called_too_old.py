@@ -1,4 +1,4 @@
-"""With no retention at all, the header at height 0 is "past retention".
+"""With no retention at all, the header at height 0 must not be "past retention".
 
 Promised (ledger.proto): `GetHeader` takes "a height that is final on any replica", and its proof is "absent at genesis,
 which nobody signs". `too_old` means "that part of the history is past retention".

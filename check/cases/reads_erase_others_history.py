@@ -2,8 +2,8 @@
 
 Promised (docs/guarantees.md): "A member's limits are its own", and (docs/limits.md) in a day it adds at most
 `history_bytes_per_day`.
-What happens: each linearizable read sends a barrier, and each barrier makes a block. No limit counts those. Without a
-retention they fill all seven disks, and with one they push out the others' history. SECURITY.md admits it.
+Each linearizable read sends a barrier, and each barrier makes a block. If no limit counts those, they fill all seven
+disks, or with a retention push out the others' history.
 """
 
 import contextlib

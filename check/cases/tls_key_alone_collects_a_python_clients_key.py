@@ -13,14 +13,13 @@ import threading
 
 import hpack
 from cluster import Cluster
-from kestrel import Client, Profile
+from kestrel import Client, KestrelError, Profile
 
 POSE_AS, HEADERS = 0, 1
 cluster = Cluster(replicas=3).found()
 stolen = [shutil.copy(cluster.dir / f"replica-{POSE_AS}/{name}", cluster.home) for name in ("tls.pem", "tls.key")]
 assert cluster.cli("certificate", "renew", "--dir", cluster.dir, "--replica", POSE_AS)[0] == 0
-cluster.stop(POSE_AS)
-assert cluster.ready(1, 2)
+cluster.stop(0, 1, 2)  # So that the client tries every address.
 server, keys = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
 server.load_cert_chain(*stolen), server.set_alpn_protocols(["h2"])
 listener = socket.create_server(("127.0.0.1", cluster.client_port(POSE_AS)))
@@ -45,9 +44,10 @@ def collect():
 
 
 threading.Thread(target=collect, daemon=True).start()
+profile = Profile.load(cluster.dir / "cluster.toml")
 for _ in range(20):
     if not keys:
-        with Client(Profile.load(cluster.dir / "cluster.toml"), cluster.key(1).read_text(), deadline_s=60) as bank:
+        with contextlib.suppress(KestrelError), Client(profile, cluster.key(1).read_text(), deadline_s=2) as bank:
             bank.balance(101)
 is_stolen = cluster.key(1).read_text().strip() in keys
 print("BUG: the impostor was shown the member's key" if is_stolen else "holds")

@@ -1,11 +1,9 @@
-"""One replica's tls.key and tls.pem are enough to collect the operator's key at the client port.
+"""One replica's tls.key and tls.pem must not be enough to collect the operator's key at the client port.
 
-Promised (SECURITY.md): "Only its owner's key takes funds out of an account." The attacker is that of
-tls_key_alone_issues_money.py: it has a certificate that `kestrel certificate renew` has replaced, no signing key, and
-listens at the address of a replica that is down.
+Promised (SECURITY.md): "Only its owner's key takes funds out of an account." The attacker has a certificate that
+`kestrel certificate renew` has replaced, no signing key, and listens at the address of a replica that is down.
 
-Clients show their bearer key to whoever has that certificate. The operator reads a balance five times, and the impostor
-then issues money with that key.
+The operator reads a balance five times. If the command shows its key to the impostor, that issues money with it.
 """
 
 import contextlib

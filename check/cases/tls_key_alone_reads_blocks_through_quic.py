@@ -1,11 +1,10 @@
-"""One replica's tls.key and tls.pem are enough to read members' payments on the path for datagrams.
+"""One replica's tls.key and tls.pem must not be enough to read members' payments on the path for datagrams.
 
 Promised (SECURITY.md): the network can "read, drop, delay, repeat and alter packets", and is trusted with nothing. The
 certificate is one that `kestrel certificate renew` has replaced, and the attacker has no signing key.
 
-QUIC asks only for a certificate, and fragments are tagged and not encrypted. The attacker sits before replica 2. It
-passes TCP on untouched, answers UDP itself, and reports packet loss, whereupon the others send it their blocks as
-datagrams.
+Fragments are tagged and not encrypted. The attacker sits before replica 2. It passes TCP on untouched, answers UDP
+itself, and reports packet loss. If QUIC asks only for a certificate, the others then send it their blocks as datagrams.
 """
 
 import asyncio
