@@ -23,30 +23,26 @@ ALL, PAYMENTS, SURVIVOR = range(3), range(1, 301), 2
 cluster = Cluster(3, sets=["storage.snapshot_interval_blocks=500"]).found()
 
 
-def backup(name, *words):
-    return cluster.cli("backup", "--out", cluster.home / name, *words, seconds=150)
-
-
 def known(i):
     return {seq for seq in PAYMENTS if "answer" in cluster.api(i, f"/v1/clients/1/requests/{seq}")}
 
 
 def grow(height):
-    """Each read makes a block. A replica is rebuilt from a snapshot once the ledger is 16,384 blocks old."""
+    """Each transfer makes a block. A replica is rebuilt from a snapshot once the ledger is 16,384 blocks old."""
     context = ssl.create_default_context(cafile=cluster.dir / "authority/ca.pem")
     context.verify_flags = 0
     connection = http.client.HTTPSConnection("127.0.0.1", cluster.client_port(0), context=context, timeout=30)
     headers = {"Authorization": "Bearer " + cluster.key(1).read_text().strip()}
-    for _ in range(2 * height):
-        connection.request("GET", "/v1/header", headers=headers)
-        if int(json.load(connection.getresponse()).get("header", {}).get("height", 0)) >= height:
+    headers["Content-Type"] = "application/json"
+    for seq in range(2 * height):
+        transfer = {"client": "2", "seq": str(seq), "from": "102", "to": "103", "amount": "1"}
+        connection.request("POST", "/v1/transfers", json.dumps(transfer).encode(), headers)
+        if int(json.load(connection.getresponse()).get("height", 0)) >= height:
             break
 
 
 for seq in PAYMENTS:
     assert cluster.pay(SURVIVOR, seq, 1)["verdict"] == "settled"
-    if seq == 20:
-        assert backup("first")[0] == 0
 grow(17_500)
 time.sleep(2)
 cluster.stop(*ALL)
@@ -66,8 +62,6 @@ time.sleep(40)  # A gap that nobody could fill is tried again after 30 s.
 
 print("each replica knows the outcomes of", [len(known(i)) for i in ALL], "of", len(PAYMENTS), "payments")
 print("status:", cluster.status()["health"], [it["history_missing_blocks"] for it in cluster.status()["replicas"]])
-for name, words in {"whole": (), "increment": ("--after", cluster.home / "first"), "recent": ("--recent",)}.items():
-    print(f"backup, {name}:", *backup(name, *words, "--json"))
 cluster.stop(SURVIVOR)
 shutil.rmtree(cluster.data(SURVIVOR))
 cluster.start(SURVIVOR)

@@ -34,9 +34,10 @@ def has_passed_it(i):
 
 assert install(faulty)
 assert cluster.pay(0, 1, 777)["verdict"] == "settled"
-for _ in range(45):  # Blocks on which both releases agree.
-    cluster.balance(0)
-assert any(all(map(has_passed_it, ALL)) or time.sleep(0.1) for _ in range(600)), "no snapshot is saved"
+deadline = time.time() + 120
+while not all(map(has_passed_it, ALL)):
+    assert time.time() < deadline, "no snapshot is saved"
+    cluster.balance(0)  # It makes an empty block, on which both releases agree.
 serves = install(KESTREL)
 print("rolled back:", "it serves" if serves else cluster.exits(*ALL))
 if serves:
