@@ -44,6 +44,6 @@ Of two such timelines, the one with the higher terms need not be the later, so `
 **Left as it is.**
 
 - A file of history that is put back alone, and that *ends* among a deposed leader's blocks which only another timeline made final, ranks below the branch point and is taken. That replica would show those
-  few blocks. They cannot spread or change a balance, since a peer checks the chain of headers or executes them against a certificate.
+  few blocks. They cannot spread or change a balance, since a peer checks the chain of headers or executes them against a certificate. That was wrong, and is fixed as [L11](bug-L11-history-put-back.md).
 - A replica may have fetched a snapshot whose certificate is of a later term than any block that is left. If its log ends there, that is the branch point and it is admitted. If not, the snapshot is refused although it is
-  sound. That needs a change of leader at the snapshot's very height, and the majority lost before one more block is pulled.
+  sound. That needs a change of leader at the snapshot's very height, and the majority lost before one more block is pulled. Since fixed, as [H10](bug-H10-honest-disk-refused-after-recover.md).

@@ -1,7 +1,9 @@
-//! Small files of another disk, copied into a data directory.
+//! Files of another disk, copied into a data directory.
+
+use std::sync::Arc;
 
 use kestrel_node::Fatal;
-use kestrel_store::{Disk, History, Keeper, Salt, SimDisk};
+use kestrel_store::{Disk, History, HistoryOptions, Keeper, Salt, SimDisk, history::StoredBlock};
 use kestrel_types::*;
 
 use crate::rig::*;
@@ -86,4 +88,112 @@ fn the_small_files_of_another_replicas_log_are_refused_and_change_nothing() {
         copy_in(&host, &other.disk, name);
         assert_refused(&host, name, |host| host.try_boot().err());
     }
+}
+
+/// Sealed segments of four blocks each, from another data directory.
+fn history_of(cluster: ClusterId, blocks: &[FinalBlock]) -> SimDisk {
+    let (disk, keeper) =
+        (SimDisk::new(), Keeper { cluster: Some(cluster), replica: None, salt: Salt([1; 8]) });
+    let options = HistoryOptions { segment_blocks_max: 4, skip_fanout: 2, ..Default::default() };
+    let mut history = History::open_at(disk.clone(), options, keeper, None).unwrap();
+    blocks.iter().for_each(|block| history.append(block).unwrap());
+    while history.seal_slice().unwrap() {}
+    disk
+}
+
+/// The chain up to this height, but its blocks from 7 on are a deposed leader's, which only
+/// a timeline that was given up has made final.
+fn given_up(last: u64) -> Vec<FinalBlock> {
+    let blocks = Vec::from_iter((1..=last).map(|at| block(if at <= 6 { 2 } else { 1 }, at)));
+    let certified = |executed: Arc<Executed>| FinalBlock {
+        certificate: (executed.header.height.0 <= 6).then(|| certify(&executed.header)),
+        executed,
+    };
+    genesis().execute(&blocks).into_iter().map(certified).collect()
+}
+
+/// It has been through a recovery, and its log no longer reaches back to the first blocks.
+fn recovered(segment_blocks_max: u32) -> Host {
+    let mut host = Host::new(0);
+    host.options.history.segment_blocks_max = segment_blocks_max;
+    host.trusted().settle(1..=48).unwrap();
+    host.branch_at(48);
+    host
+}
+
+/// The file ends where the replica's own does, inside its next one, or short of that. It comes with its
+/// index or without, and in place of the replica's own or beside it.
+#[test]
+fn a_file_that_ends_among_a_deposed_leaders_blocks_is_refused() {
+    let other = history_of(CLUSTER, &given_up(8));
+    let names = ["history-0000000001.blocks", "history-0000000001.index"];
+    for segment_blocks_max in [3, 4, 5, 8] {
+        let own = recovered(segment_blocks_max);
+        for names in [&names[..1], &names[..]] {
+            let host = own.fork();
+            names.iter().for_each(|name| copy_in(&host, &other, name));
+            assert_refused(&host, names[0], |host| host.try_boot().err());
+        }
+    }
+}
+
+/// Nothing on the disk contradicts such a file until the gap above it is filled.
+#[test]
+fn blocks_that_the_chain_above_them_does_not_name_are_replaced() {
+    let mut stray = given_up(8);
+    stray[7] = FinalBlock::founding(stray[7].executed.header);
+    let options = HistoryOptions { segment_blocks_max: 4, skip_fanout: 2, ..Default::default() };
+    let mut history = History::open(SimDisk::new(), options).unwrap();
+    stray.iter().chain([chain(12)]).for_each(|block| history.append(block).unwrap());
+    while history.seal_slice().unwrap() {}
+    let reader = history.reader();
+    assert_eq!(reader.block(Height(7)).as_ref(), Ok(&stray[6]));
+    while let Some(gap) = reader.gaps().pop() {
+        let blocks = (gap.start().0..=gap.end().0).rev().map(|at| StoredBlock::new(chain(at)));
+        history.fill(&Vec::from_iter(blocks)).unwrap();
+        while history.repair().unwrap() {}
+    }
+    (1..=12)
+        .for_each(|at| assert_eq!(reader.block(Height(at)).unwrap().executed, chain(at).executed));
+    let found = reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(8));
+    assert_eq!(found.unwrap().map(|it| it.place.height), Some(Height(8)));
+}
+
+/// After a recovery, and with a last block that a crash has parted from its certificate.
+#[test]
+fn a_history_that_loses_both_of_its_small_files_still_knows_its_own_blocks() {
+    let host = Host::new(2);
+    let keeper = Keeper { salt: Salt([1; 8]), ..Keeper::default() };
+    let mut history =
+        History::open_at(host.disk.clone(), host.options.history, keeper, None).unwrap();
+    (1..=8).for_each(|height| history.append(chain(height)).unwrap());
+    ["history-manifest", "history-floor-0"].iter().for_each(|it| host.disk.remove(it).unwrap());
+    host.branch_at(8);
+    assert_eq!(host.boot().status().ordered, Height(8));
+}
+
+/// It holds the right blocks, but with the signatures of the cluster from before a restore.
+#[test]
+fn a_sealed_file_that_another_cluster_wrote_is_refused() {
+    let blocks = Vec::from_iter((1..=4).map(chain).cloned());
+    let (host, other) = (recovered(4), history_of(ClusterId(Digest([1; 32])), &blocks));
+    let names = ["history-0000000000.blocks", "history-0000000000.index"];
+    names.iter().for_each(|name| copy_in(&host, &other, name));
+    assert_refused(&host, names[0], |host| host.try_boot().err());
+}
+
+#[test]
+fn a_skip_index_of_another_data_directory_is_not_believed() {
+    let mut blocks = given_up(8);
+    let empty = |block: &FinalBlock| FinalBlock::founding(block.executed.header);
+    blocks[7] = empty(&blocks[7]);
+    let (mut host, other) = (Host::new(0), history_of(CLUSTER, &blocks));
+    host.options.history.segment_blocks_max = 4;
+    host.trusted().settle(1..=48).unwrap();
+    // It takes the place of the index of the replica's third segment.
+    copy_in(&host, &other, "history-0000000002.index");
+    let history = host.boot().node.history;
+    let found = history.find(ClientId { member: MemberId(1), number: 0 }, Seq(8));
+    assert_eq!(found.unwrap().map(|it| it.place.height), Some(Height(8)));
+    assert_eq!(history.stored(1..=48).find_map(Result::err), None);
 }

@@ -117,13 +117,21 @@ impl<D: Disk> History<D> {
             .map_while(move |stored| stored.check(mem::replace(&mut hash, stored.header.parent)));
         // Checking costs nearly as much as indexing, and one core would limit the copy. The
         // thread only computes, in order, so a simulation still repeats.
-        thread::scope(|scope| {
+        let filled = thread::scope(|scope| {
             let (sender, receiver) = mpsc::channel();
             scope.spawn(move || proven.try_for_each(|block| sender.send(block).ok()));
             blocks.iter().zip(receiver).try_fold(0, |filled, (stored, block)| {
                 self.append_stored(stored, &block.executed).map(|()| filled + 1)
             })
-        })
+        })?;
+        // These are proven from above, so a block below them that they do not name is false.
+        if let Some(lowest) = blocks[..filled].last().map(|block| block.header) {
+            let (reader, below) = (self.reader(), lowest.height.previous());
+            if reader.header(below).is_ok_and(|it| it.hash() != lowest.parent) {
+                reader.visit().refute(below);
+            }
+        }
+        Ok(filled)
     }
 
     /// Adds a block anywhere in a gap, if its own certificate proves it.

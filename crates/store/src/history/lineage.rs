@@ -3,15 +3,18 @@
 //! Opening the history drops any block that two files hold, and retention deletes whole files. So all
 //! files are checked before either, and by reading only.
 
-use std::io;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
-use kestrel_types::{BlockId, ClusterId, Height, Timeline, Verifier};
+use kestrel_types::{BlockId, ClusterId, Digest, Height, Timeline, Verifier};
 
 use super::{
     files::{IndexFile, Serial, is_damage},
     index::Head,
     manifest::Manifest,
-    segment::{Origin, Salt, Scan, Summary},
+    segment::{FileHead, Origin, Salt, Scan, Summary},
 };
 use crate::{
     Disk,
@@ -38,42 +41,121 @@ struct Sighting {
     height: Height,
 }
 
+/// What the files say.
+#[derive(Default)]
+struct Survey {
+    /// That of this directory.
+    salt: Option<Salt>,
+    seen: Vec<Sighting>,
+    /// The hashes of blocks, by the word of their own headers or of their children's.
+    hashes: BTreeMap<Height, Vec<(Digest, Serial)>>,
+    /// The heights that each file spans.
+    spans: Vec<(Height, Height, Serial)>,
+    /// The highest block of each file from another directory, if it has no certificate.
+    loose_ends: Vec<(Height, Serial)>,
+}
+
+impl Survey {
+    fn note_hash(&mut self, height: Height, hash: Digest, serial: Serial) {
+        self.hashes.entry(height).or_default().push((hash, serial));
+    }
+
+    /// The files that share a height with another.
+    fn overlapping(&mut self) -> Vec<Serial> {
+        self.spans.sort_unstable();
+        let (mut reach, mut found) = (Height(0), Vec::new());
+        for (nth, &(first, last, serial)) in self.spans.iter().enumerate() {
+            if first <= reach || self.spans.get(nth + 1).is_some_and(|next| next.0 <= last) {
+                found.push(serial);
+            }
+            reach = reach.max(last);
+        }
+        found
+    }
+
+    /// A deposed leader's blocks rank below a branch point, even if only a timeline that was given up has
+    /// made them final. So the files must also agree by hash, wherever they meet.
+    fn require_one_chain(&self, timeline: &Timeline) -> io::Result<()> {
+        for (height, hashes) in &self.hashes {
+            let (hash, one) = hashes[0];
+            if let Some((_, other)) = hashes.iter().find(|it| it.0 != hash && it.1 != one) {
+                return Err(unsupported(format!(
+                    "{} and {} disagree about block {height}, so one is of another timeline. Nothing was \
+                     changed. Take out the one that was put back, with its index",
+                    one.blocks_file(),
+                    other.blocks_file()
+                )));
+            }
+        }
+        let has_recovered = !timeline.branch_points.is_empty();
+        let is_unproven = |(height, serial): &&(Height, Serial)| {
+            has_recovered && self.hashes[height].iter().all(|it| it.1 == *serial)
+        };
+        let unproven = self.loose_ends.iter().find(is_unproven);
+        unproven.map_or(Ok(()), |(_, serial)| Err(left_out(&serial.blocks_file())))
+    }
+}
+
 impl Lineage<'_> {
     /// Fails with the name of a file that holds any other block. It changes nothing.
     pub fn check(&self, disk: &impl Disk) -> io::Result<()> {
-        let (mut seen, mut sealed, mut to_read) = (Vec::new(), Vec::new(), Vec::new());
-        let salt = Manifest::salt(disk)?;
+        let mut survey = Survey { salt: Manifest::salt(disk)?, ..Survey::default() };
+        let mut sealed = Vec::new();
         for serial in Serial::all(disk)? {
-            let (file, origin, height) = match sound_head(disk, serial)? {
+            match sound_head(disk, serial)? {
                 Some(Head::Segment(summary, _)) => {
+                    self.note_sealed(disk, &summary, &mut survey)?;
                     sealed.push(summary);
-                    (serial.blocks_file(), summary.last_origin, summary.last)
                 }
-                Some(Head::Skip(skip)) => (serial.index_file(), skip.last_origin, skip.last()),
-                None => {
-                    to_read.push(serial);
-                    continue;
+                Some(Head::Skip(skip)) => {
+                    let (origin, height) = (skip.last_origin, skip.last());
+                    survey.seen.push(Sighting { file: serial.index_file(), origin, height });
+                    self.read_through(disk, serial, &mut survey)?;
                 }
-            };
-            seen.push(Sighting { file, origin, height });
+                None => self.read_through(disk, serial, &mut survey)?,
+            }
         }
         // Signatures take too long to check in every file. If the highest that is inherited has this
         // cluster's, all lie below the restore, and those that overlap no other displace nothing.
-        sealed.sort_by_key(|it| it.first);
-        let is_inherited = |it: &&Summary| !it.last_origin.is_of(self.cluster);
-        let mut reach = Height(0);
-        for (nth, it) in sealed.iter().enumerate() {
-            let is_overlapped = sealed.get(nth + 1).is_some_and(|next| next.first <= it.last);
-            if is_inherited(&it) && (it.first <= reach || is_overlapped) {
-                to_read.push(it.serial);
+        let inherited = sealed.iter().filter(|it| !it.last_origin.is_of(self.cluster));
+        let highest = inherited.max_by_key(|it| it.first).map(|it| it.serial);
+        let overlapping = BTreeSet::from_iter(survey.overlapping());
+        for Summary { serial, last, salt, .. } in sealed {
+            let is_foreign = survey.salt.is_some_and(|own| own != salt);
+            let is_named = || survey.hashes[&last].iter().any(|it| it.1 != serial);
+            if overlapping.contains(&serial) || highest == Some(serial) || is_foreign && !is_named()
+            {
+                self.read_through(disk, serial, &mut survey)?;
             }
-            reach = reach.max(it.last);
         }
-        to_read.extend(sealed.iter().rfind(is_inherited).map(|it| it.serial));
-        for serial in to_read {
-            seen.extend(self.read_through(disk, serial.blocks_file(), salt)?);
+        self.judge(&survey.seen)?;
+        survey.require_one_chain(self.timeline)
+    }
+
+    fn note_sealed(
+        &self,
+        disk: &impl Disk,
+        summary: &Summary,
+        survey: &mut Survey,
+    ) -> io::Result<()> {
+        let Summary { serial, first, last, last_origin, .. } = *summary;
+        let file = serial.blocks_file();
+        self.require_own(&file, FileHead::read(&file, &disk.open(&file)?)?)?;
+        survey.seen.push(Sighting { file, origin: last_origin, height: last });
+        survey.note_hash(first.previous(), summary.parent, serial);
+        survey.note_hash(last, summary.last_hash, serial);
+        survey.spans.push((first, last, serial));
+        Ok(())
+    }
+
+    /// The cluster from before a restore wrote the same blocks, but with its own signatures.
+    fn require_own(&self, file: &str, head: Option<FileHead>) -> io::Result<()> {
+        let writer = head.map(|it| it.cluster).filter(|it| *it != ClusterId::default());
+        if writer.is_some_and(|it| it != self.cluster) {
+            Err(of_another_cluster(file))
+        } else {
+            Ok(())
         }
-        self.judge(&seen)
     }
 
     fn judge(&self, seen: &[Sighting]) -> io::Result<()> {
@@ -91,24 +173,37 @@ impl Lineage<'_> {
         Ok(())
     }
 
-    /// Lists a file's sound blocks, and checks who signed the last of them that is inherited.
+    /// Notes a file's sound blocks, and checks who signed the last of them that is inherited.
     fn read_through(
         &self,
         disk: &impl Disk,
-        file: String,
-        salt: Option<Salt>,
-    ) -> io::Result<Vec<Sighting>> {
-        let (bytes, mut seen, mut inherited) =
-            (disk.read(&file)?.unwrap_or_default(), Vec::new(), None);
-        for (block, _) in Scan::of(&file, &bytes, salt)?.blocks().flatten() {
+        serial: Serial,
+        survey: &mut Survey,
+    ) -> io::Result<()> {
+        let file = serial.blocks_file();
+        let bytes = disk.read(&file)?.unwrap_or_default();
+        let scan = Scan::of(&file, &bytes, survey.salt)?;
+        self.require_own(&file, scan.head)?;
+        let (mut inherited, mut is_certified) = (None, BTreeMap::new());
+        for (block, _) in scan.blocks().flatten() {
             let (origin, height) = (Origin::of(&block.header), block.header.height);
+            is_certified.insert(height, block.certificate.is_some());
             inherited = block.certificate.filter(|_| !origin.is_of(self.cluster)).or(inherited);
-            seen.push(Sighting { file: file.clone(), origin, height });
+            survey.seen.push(Sighting { file: file.clone(), origin, height });
+            survey.note_hash(height.previous(), block.header.parent, serial);
+            survey.note_hash(height, block.header.hash(), serial);
         }
         if inherited.is_some_and(|it| it.verify(self.verifier).is_err()) {
             return Err(of_another_cluster(&file));
         }
-        Ok(seen)
+        if let Some(((&first, _), (&last, &is_proven))) =
+            is_certified.first_key_value().zip(is_certified.last_key_value())
+        {
+            survey.spans.push((first, last, serial));
+            let is_foreign = scan.head.zip(survey.salt).is_some_and(|(head, own)| head.salt != own);
+            survey.loose_ends.extend((is_foreign && !is_proven).then_some((last, serial)));
+        }
+        Ok(())
     }
 }
 

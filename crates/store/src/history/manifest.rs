@@ -16,7 +16,10 @@ use std::io;
 use kestrel_types::{ClusterId, Height, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::Salt;
+use super::{
+    files::{Serial, is_damage},
+    segment::{FileHead, Salt},
+};
 use crate::{
     Disk,
     version::{FOREIGN_DATA, Format, unsupported},
@@ -86,6 +89,19 @@ fn records(disk: &impl Disk) -> io::Result<Vec<Record>> {
     Ok(records)
 }
 
+/// The salt of the newest file of blocks that tells its own. A history that has lost both of its small
+/// files goes on with that, or it would take its own blocks for another directory's.
+fn salt_of_blocks(disk: &impl Disk) -> io::Result<Option<Salt>> {
+    for name in Serial::all(disk)?.into_iter().rev().map(Serial::blocks_file) {
+        match disk.open(&name).and_then(|file| FileHead::read(&name, &file)) {
+            Ok(Some(head)) => return Ok(Some(head.salt)),
+            Err(error) if !is_damage(&error) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
 /// The writer's hold on the two files.
 pub(super) struct Manifest {
     pub(super) keeper: Keeper,
@@ -103,7 +119,11 @@ impl Manifest {
     /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
     pub(super) fn open(disk: &impl Disk, keeper: Keeper) -> io::Result<(Self, Height)> {
         let records = records(disk)?;
-        let keeper = records.iter().try_fold(keeper, |own, it| own.join(&it.name, it.keeper))?;
+        let mut keeper =
+            records.iter().try_fold(keeper, |own, it| own.join(&it.name, it.keeper))?;
+        if records.is_empty() {
+            keeper.salt = salt_of_blocks(disk)?.unwrap_or(keeper.salt);
+        }
         if let Some([one, other]) =
             records.array_windows().find(|[one, other]| one.keeper.salt != other.keeper.salt)
         {

@@ -14,7 +14,7 @@ use super::{
     index::Head,
     mentions::Posting,
     runs::Run,
-    segment::Origin,
+    segment::{Origin, Salt},
     skip::SkipIndex,
     table::{Coarsen, Cursor, Root, TableWriter, Tables},
 };
@@ -128,11 +128,11 @@ impl<F: File> Merge<F> {
     }
 
     /// Makes the file durable under its own name, after the last slice. Returns its size too.
-    pub(super) fn publish(self, disk: &impl Disk) -> io::Result<(SkipIndex, u64)> {
+    pub(super) fn publish(self, disk: &impl Disk, salt: Salt) -> io::Result<(SkipIndex, u64)> {
         let Self { serial, level, bounds, last_origin, mut draft, runs, postings, .. } = self;
         let tables =
             Tables { runs: runs.finish(&mut draft), postings: postings.finish(&mut draft) };
-        let skip = SkipIndex { serial, level, bounds, last_origin, tables };
+        let skip = SkipIndex { serial, level, bounds, last_origin, tables, salt };
         let bytes = draft.publish(disk, &Head::Skip(skip.clone()))?;
         Ok((skip, bytes))
     }

@@ -15,7 +15,7 @@
 
 use std::{io, ops::Range};
 
-use kestrel_types::{ClusterId, Header, Height, Term, Timestamp, codec};
+use kestrel_types::{ClusterId, Digest, Header, Height, Term, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -63,6 +63,11 @@ impl FileHead {
         bytes
     }
 
+    /// The head of a file, unless it is damaged.
+    pub(super) fn read(name: &str, file: &impl File) -> io::Result<Option<Self>> {
+        Self::decode(name, &file.read_vec(0, FILE_HEAD_BYTES as usize)?)
+    }
+
     /// The head at the front of `bytes`, unless it is damaged.
     fn decode(name: &str, bytes: &[u8]) -> io::Result<Option<Self>> {
         if frame::split(bytes, VERSION_1_SALT).is_some() {
@@ -99,6 +104,9 @@ pub(super) struct Summary {
     pub(super) first_time: Timestamp,
     pub(super) last_time: Timestamp,
     pub(super) last_origin: Origin,
+    /// The hash that the first block names as its parent's, and that of the last block.
+    pub(super) parent: Digest,
+    pub(super) last_hash: Digest,
     /// Where the last block's frame starts, and its checksum.
     last_frame: (u32, u32),
     /// The size of the file of blocks.
@@ -117,6 +125,8 @@ impl Summary {
             first_time: time,
             last_time: time,
             last_origin,
+            parent: header.parent,
+            last_hash: header.hash(),
             last_frame: (0, 0),
             bytes: FILE_HEAD_BYTES,
             salt,
@@ -146,8 +156,9 @@ impl Summary {
         if height >= self.last {
             self.last_frame = (self.bytes, at.checksum);
             (self.last, self.last_time, self.last_origin) = (height, time, Origin::of(header));
+            self.last_hash = header.hash();
         } else {
-            (self.first, self.first_time) = (height, time);
+            (self.first, self.first_time, self.parent) = (height, time, header.parent);
         }
         self.bytes += at.length;
     }

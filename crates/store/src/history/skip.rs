@@ -19,7 +19,11 @@ use std::{ops::RangeInclusive, sync::Arc};
 use kestrel_types::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{files::Serial, segment::Origin, table::Tables};
+use super::{
+    files::Serial,
+    segment::{Origin, Salt},
+    table::Tables,
+};
 
 /// As many as fit in the head of a file.
 pub(super) const CHILDREN_MAX: usize = 16;
@@ -33,6 +37,8 @@ pub(super) struct SkipIndex {
     pub(super) bounds: Vec<Height>,
     pub(super) last_origin: Origin,
     pub(super) tables: Tables,
+    /// That of the history that it was made from.
+    pub(super) salt: Salt,
 }
 
 impl SkipIndex {

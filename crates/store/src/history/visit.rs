@@ -232,9 +232,9 @@ impl<'a, D: Disk> Visit<'a, D> {
         read().map_err(|error| self.report(serial, height, &error))
     }
 
-    /// Has the writer drop a block that passes its checksum, and does not match its own header.
+    /// Has the writer drop a block that passes its checksum, and is false all the same.
     pub(super) fn refute(&self, height: Height) -> Unavailable {
-        tracing::error!(%height, "a block of the history does not match its header");
+        tracing::error!(%height, "a block of the history is not the one that was certified");
         let serial = self.shared.catalog.read().segment(height).map(|it| it.summary.serial);
         self.shared.refuted.lock().insert(height);
         self.shared.damaged.lock().extend(serial);
