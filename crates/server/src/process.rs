@@ -27,8 +27,9 @@ use crate::{
     admission::SharedAdmission,
     api,
     bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
+    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
     failure, host,
+    identity::Identity,
     inbox::Inbox,
     listener::{Limits, Listener},
     peers::Peers,
@@ -60,13 +61,14 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let epoch = Epoch(Instant::now());
     let files_max = host::raise_file_limit();
     host::reserve_files(files_max);
-    let (signing_key, tls) = (config.read_signing_key()?, Arc::new(config.read_tls()?));
+    let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
+    tls.check_clock()?;
     let disk = RealDisk::new(&config.data_dir)?;
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
     std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
     let (node, snapshot_files) =
-        boot(config, node_options(config), signing_key, &disk, witness, epoch)?;
+        boot(config, node_options(config), identity.key.clone(), &disk, witness, epoch)?;
     let bootstrap = Bootstrap::open(config, &disk)?;
 
     // Before anybody can see the replica, since until then a signal kills it without draining.
@@ -88,8 +90,9 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         admin = %config.listen.admin,
         "started"
     );
-    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, tls.clone(), epoch);
-    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry)?);
+    let credentials = (identity.clone(), tls.clone());
+    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch);
+    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
@@ -116,11 +119,13 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
         let limit = config.memory_bytes_max();
         watching.spawn(keep_memory_under(limit, budgets.clone(), at_peer_port, release_memory));
+        watching.spawn(keep_sockets_bounded(budgets.clone()));
         let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
         let port = ClientPort {
-            tls: tls.accept_client.clone(),
+            tls: tls.clone(),
+            identity,
             cluster: config.cluster,
             service,
             routes: routes.clone(),
@@ -174,7 +179,8 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let witness = host::open_witness_dir(&config.witness_dir())?;
     let (node, files) =
         boot(config, node_options(config), config.read_signing_key()?, &data, witness, epoch)?;
-    let (board, gateway) = connect(config, &node, files, None, Arc::new(config.read_tls()?), epoch);
+    let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
+    let (board, gateway) = connect(config, &node, files, None, credentials, epoch);
     threads::start(node, &board);
     board.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
@@ -188,19 +194,12 @@ fn connect(
     node: &Node<RealDisk>,
     files: SnapshotFiles,
     bootstrap: Option<Bootstrap>,
-    tls: Arc<Tls>,
+    (identity, tls): (Arc<Identity>, Arc<Tls>),
     epoch: Epoch,
 ) -> (Arc<Switchboard>, Gateway) {
     let (inbox, status) =
         (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
-    let peers = Peers::new(
-        config.cluster,
-        config.id,
-        &config.peers,
-        config.link_mbit(),
-        tls,
-        inbox.clone(),
-    );
+    let peers = Peers::new(identity, &config.peers, config.link_mbit(), tls, inbox.clone());
     let control = AdmissionControl::new(status.clone(), &config.tuning());
     let admission = SharedAdmission::new(control, &node.execution.final_state());
     let board =
@@ -280,13 +279,20 @@ fn node_options(config: &Config) -> Options {
 }
 
 /// Catches SIGTERM and SIGINT from now on, and returns a future that ends with the first of them.
+///
+/// It outlives SIGHUP, which people send to have settings read again. systemd would take a death by that
+/// for a clean exit, and leave the replica down.
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => break,
+                _ = interrupt.recv() => break,
+                _ = hangup.recv() => tracing::warn!("SIGHUP is ignored: restart to apply settings"),
+            }
         }
     })
 }

@@ -9,6 +9,7 @@
 //! | CPU time | the poll of each task: [`CpuBudget`] | the payer's tasks wait |
 //! | Memory | a [`Lease`] for each call, message and unread response | new calls are refused; further over, the connection that holds the most is closed |
 //! | Connections | [`Slots`] | the oldest is closed |
+//! | The kernel's memory | measuring the [`sockets`] | the payer that holds the most loses its fullest connections |
 //!
 //! A [`backstop`] on the measured memory covers what these miss.
 //!
@@ -18,6 +19,7 @@ mod backstop;
 mod cpu;
 mod meter;
 mod slots;
+mod sockets;
 
 use std::{
     collections::HashMap,
@@ -37,6 +39,7 @@ pub(crate) use self::{
     cpu::{CpuBudget, Turn, in_turns},
     meter::{Lease, Meter, Work},
     slots::{Occupant, Slot, Slots},
+    sockets::{MeasuredStream, keep_sockets_bounded},
 };
 use crate::mailbox::Budget;
 
@@ -102,6 +105,8 @@ pub(crate) struct MemberBudget {
     pub(crate) receipts: Budget,
     /// Its looks at the state. Blocks wait behind these, and other members behind their answers.
     pub(crate) looks: Budget,
+    /// Of its reads that wait for the heartbeats, only the oldest polls.
+    pub(crate) polls: Budget,
     memory: Memory,
 }
 
@@ -145,6 +150,7 @@ impl Budgets {
             scans: Budget::of_items(scans),
             receipts: Budget::of_items(8),
             looks: Budget::of_items(16),
+            polls: Budget::of_items(1),
             memory: Memory::new(bytes, Slots::new(MEMBER_CONNECTIONS_MAX, 0)),
         };
         self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()

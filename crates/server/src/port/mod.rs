@@ -29,18 +29,25 @@ use std::{
 };
 
 use axum::Router;
-use kestrel_types::ClusterId;
+use kestrel_types::{ClusterId, PROVEN_HTTP2};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{io::AsyncBufReadExt, net::TcpStream, runtime::Handle, task::JoinSet, time::sleep};
-use tokio_rustls::TlsAcceptor;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt},
+    net::TcpStream,
+    runtime::Handle,
+    task::JoinSet,
+    time::sleep,
+};
 
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
-    budget::{Capacity, Meter, Occupant, Work},
+    budget::{Capacity, MeasuredStream, Meter, Occupant, Work},
     capped::Capped,
+    identity::{Identity, session},
     listener::{KnownAddresses, Limits, Listener},
     service::Service,
+    tls::Tls,
 };
 
 /// Kept for the disk and the peers: a replica that cannot open a file must stop.
@@ -51,7 +58,8 @@ const STRANGER_LIFE_MAX: Duration = Duration::from_secs(10);
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct ClientPort {
-    pub(crate) tls: TlsAcceptor,
+    pub(crate) tls: Arc<Tls>,
+    pub(crate) identity: Arc<Identity>,
     pub(crate) cluster: ClusterId,
     pub(crate) service: Arc<Service>,
     pub(crate) routes: Router,
@@ -81,13 +89,20 @@ impl ClientPort {
     /// A connection's whole life. This task only watches over it, so that the task that wakes for
     /// every message has nothing else to poll.
     async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
+        let stream = MeasuredStream::new(stream, &occupant);
         let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
-        let connection = Arc::new(Connection::new(self.service.clone(), self.cluster, meter));
+        let connection =
+            Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
         self.connections.inc();
-        let life = self.clone().live(api, stream, connection.clone());
+        let life = async {
+            self.clone().live(api, stream.clone(), connection.clone()).await?;
+            stream.drain().await;
+            Ok(())
+        };
         if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
             connection.meter.refused(reason);
         }
+        stream.close();
         connection.record_bytes();
         self.connections.dec();
     }
@@ -96,7 +111,7 @@ impl ClientPort {
     async fn live(
         self: Arc<Self>,
         api: Arc<Api>,
-        stream: TcpStream,
+        stream: MeasuredStream,
         connection: Arc<Connection>,
     ) -> Result<(), &'static str> {
         let (port, own) = (self.clone(), connection.clone());
@@ -114,22 +129,38 @@ impl ClientPort {
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
-        moved.join_next().await.and_then(Result::ok).unwrap_or(Ok(()))
+        tokio::select! {
+            biased;
+            reason = connection.until_uncertified() => Err(reason),
+            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
+        }
     }
 
     /// Fails with the reason why the replica hung up, if it did.
     async fn converse(
         &self,
         api: &Arc<Api>,
-        stream: TcpStream,
+        stream: MeasuredStream,
         connection: &Arc<Connection>,
     ) -> Result<(), &'static str> {
         let limit =
             |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        let handshake = Box::pin(self.tls.accept_with(Capped::new(stream), limit));
+        let acceptor = match self.tls.members.are_required() {
+            true => &self.tls.accept_certified,
+            false => &self.tls.accept_anyone,
+        };
+        let handshake = Box::pin(acceptor.accept_with(Capped::new(stream), limit));
         let mut tls = handshake.await.map_err(|_| "failed_handshake")?;
         connection.keep_certificate(tls.get_ref().1);
         let is_http2 = match tls.get_ref().1.alpn_protocol() {
+            Some(PROVEN_HTTP2) => {
+                let proof = self.identity.prove(&session(tls.get_ref().1));
+                tls.write_all(&proof)
+                    .await
+                    .and(tls.flush().await)
+                    .map_err(|_| "failed_handshake")?;
+                true
+            }
             Some(protocol) => protocol == b"h2",
             None => tls.fill_buf().await.is_ok_and(|first| first.starts_with(b"PRI")),
         };
