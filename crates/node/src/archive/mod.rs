@@ -88,6 +88,7 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::AgeUntil(time) => self.history.age_until(time),
             ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {
+                self.history.scrub(now)?;
                 self.history.repair()?;
                 self.history.fill_from_tails()?;
                 self.history.seal_slice()?;

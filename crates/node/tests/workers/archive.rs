@@ -401,7 +401,10 @@ fn a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up() {
     ];
     for fault in faults {
         let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
-        let mut archives = [Archive::holding(1..=99), trimmed, Archive::holding(1..=99)];
+        // It must be the peer's request that meets the fault.
+        let keeper =
+            Archive::with(HistoryOptions { scrub_bytes_per_second: 0, ..options() }, 1..=99);
+        let mut archives = [Archive::holding(1..=99), trimmed, keeper];
         run(&mut archives, |_| {});
         archives[0] = Archive::holding(78..=99);
         fault(&archives[2].disk);
@@ -457,4 +460,59 @@ fn a_block_below_a_hole_is_taken_only_on_a_certificate_that_verifies() {
     archives[2].send(ArchiveJob::Append([block].into()));
     run(&mut archives, |_| {});
     assert_eq!(archives[0].gaps(), [1..=80]);
+}
+
+#[test]
+fn a_block_that_nobody_reads_is_mended_all_the_same() {
+    let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
+    for file in [7, 30] {
+        archives[0].disk.flip_bit(&format!("history-{file:010}.blocks"), 8 * 200);
+        run(&mut archives, |_| {});
+        run(&mut archives, |_| {});
+        archives[0].assert_whole();
+    }
+}
+
+/// Three whole archives, each with one sealed segment of several pages.
+fn with_long_segments() -> [Archive; 3] {
+    let options = HistoryOptions { segment_blocks_max: 90, ..options() };
+    let mut archives = [(); 3].map(|()| Archive::with(options, 1..=99));
+    run(&mut archives, |_| {});
+    archives
+}
+
+#[test]
+fn a_bad_sector_counts_as_missing_until_it_is_mended() {
+    for (name, sector) in [("blocks", 4096..4608), ("blocks", 0..512), ("index", 256..512)] {
+        let mut archives = with_long_segments();
+        let (reader, mut was_missing) = (archives[0].reader.clone(), false);
+        archives[0].disk.fail_reads_of(&format!("history-0000000000.{name}"), sector);
+        for _ in 0..2 {
+            run(&mut archives, |_| was_missing |= reader.extent().missing_blocks > 0);
+        }
+        archives[0].assert_whole();
+        assert!(was_missing && reader.extent().missing_blocks == 0);
+    }
+}
+
+/// No peer could give the blocks back. One page fails for three seconds, or all for a minute.
+#[test]
+fn reads_that_fail_for_a_while_cost_no_block() {
+    const NAME: &str = "history-0000000000.blocks";
+    for (bytes, ticks) in [(4096..4608, 30), (0..u64::MAX, 590)] {
+        let mut archives = with_long_segments();
+        let (disk, mut tick) = (archives[0].disk.clone(), 0);
+        disk.fail_reads_of(NAME, bytes);
+        assert!(archives[0].reader.stored(1..=99).any(|it| it.is_err()));
+        run(&mut archives, |flying| {
+            flying.clear();
+            tick += 1;
+            if tick == ticks {
+                disk.fail_reads_of(NAME, 0..0);
+            }
+        });
+        run(&mut archives, Vec::clear);
+        archives[0].assert_whole();
+        assert_eq!(archives[0].reader.extent().missing_blocks, 0);
+    }
 }

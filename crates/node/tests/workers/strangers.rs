@@ -185,8 +185,7 @@ fn a_sealed_file_that_another_cluster_wrote_is_refused() {
 #[test]
 fn a_skip_index_of_another_data_directory_is_not_believed() {
     let mut blocks = given_up(8);
-    let empty = |block: &FinalBlock| FinalBlock::founding(block.executed.header);
-    blocks[7] = empty(&blocks[7]);
+    blocks[7] = FinalBlock::founding(blocks[7].executed.header);
     let (mut host, other) = (Host::new(0), history_of(CLUSTER, &blocks));
     host.options.history.segment_blocks_max = 4;
     host.trusted().settle(1..=48).unwrap();

@@ -3,7 +3,7 @@
 //! It is as harsh as the contract of [`Disk`] allows: of what was not synced, power loss keeps any
 //! sectors and any changes of name, whatever their order. Equal seeds give equal damage.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
@@ -59,6 +59,8 @@ struct Contents {
     durable: Vec<u8>,
     /// What turns `durable` into `bytes`, but for the writes that a failed sync has dropped.
     unsynced: Vec<Change>,
+    /// Any read of these bytes fails.
+    bad: Range<u64>,
 }
 
 enum Change {
@@ -94,7 +96,7 @@ fn overwrite(bytes: &mut Vec<u8>, offset: usize, data: &[u8]) {
 
 impl Contents {
     fn inode(bytes: Vec<u8>) -> Inode {
-        Arc::new(Mutex::new(Self { durable: bytes.clone(), bytes, unsynced: Vec::new() }))
+        Arc::new(Mutex::new(Self { durable: bytes.clone(), bytes, ..Self::default() }))
     }
 
     fn change(&mut self, change: Change) {
@@ -240,6 +242,12 @@ impl SimDisk {
         }
     }
 
+    /// Fails every read that touches these bytes of a file, as a bad sector does, until the power is lost.
+    /// An empty range ends that.
+    pub fn fail_reads_of(&self, name: &str, bytes: Range<u64>) {
+        self.0.lock().find(name).expect("the file to damage exists").lock().bad = bytes;
+    }
+
     /// Lets this many more changes and syncs succeed, and fails all that follow. This is how a
     /// crash falls in the middle of a job.
     pub fn fail_after(&self, operations: u64) {
@@ -362,6 +370,9 @@ impl File for SimFile {
         }
         state.bytes_read += buffer.len() as u64;
         let contents = self.inode.lock();
+        if offset.max(contents.bad.start) < contents.bad.end.min(offset + buffer.len() as u64) {
+            return Err(io::Error::other("the simulated sector is bad"));
+        }
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

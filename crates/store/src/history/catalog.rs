@@ -21,7 +21,7 @@ pub struct Extent {
     /// The last height that is known to be final.
     pub newest: Height,
     /// How many blocks between the two are not here yet. It reaches zero only once those that filled
-    /// gaps are durable.
+    /// gaps are durable, and a file whose reads fail counts for one.
     pub missing_blocks: u64,
     /// The disk space taken.
     pub bytes: u64,

@@ -39,6 +39,7 @@ mod results;
 mod retention;
 mod runs;
 mod salvage;
+mod scrub;
 mod segment;
 mod shared;
 mod skip;
@@ -93,6 +94,8 @@ pub struct HistoryOptions {
     pub message_bytes_max: usize,
     /// How fast gaps are filled from peers, at most. It is not zero.
     pub copy_bytes_per_second: u64,
+    /// How fast the blocks are reread in search of decay, at most. Zero turns that off.
+    pub scrub_bytes_per_second: u64,
     /// See [`Retention`].
     pub retention: Retention,
 }
@@ -107,6 +110,7 @@ impl Default for HistoryOptions {
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
             copy_bytes_per_second: 62_500_000,
+            scrub_bytes_per_second: 16 << 20,
             retention: Retention::default(),
         }
     }

@@ -24,7 +24,9 @@ pub struct HistoryReader<D: Disk> {
 impl<D: Disk> HistoryReader<D> {
     /// How much there is.
     pub fn extent(&self) -> Extent {
-        self.shared.catalog.read().extent()
+        let extent = self.shared.catalog.read().extent();
+        let unreadable = self.shared.unreadable.lock().len() as u64;
+        Extent { missing_blocks: extent.missing_blocks + unreadable, ..extent }
     }
 
     /// The first height that this replica or a peer may keep. A read of all that there is starts here.

@@ -15,13 +15,15 @@ pub(super) struct Shared<D> {
     pub(super) damaged: Mutex<BTreeSet<Serial>>,
     /// Blocks in those files that pass their checksums, and are false all the same.
     pub(super) refuted: Mutex<BTreeSet<Height>>,
+    /// Files in which the operating system has refused a read, for the writer to try again.
+    pub(super) unreadable: Mutex<BTreeSet<Serial>>,
     pub(super) cache: RwLock<Cache>,
     pub(super) copy_progress: Mutex<CopyProgress>,
 }
 
 impl<D> Shared<D> {
     pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
-        let (catalog, damaged, refuted, cache, copy_progress) = Default::default();
-        Self { disk, options, catalog, damaged, refuted, cache, copy_progress }
+        let (catalog, damaged, refuted, unreadable, cache, copy_progress) = Default::default();
+        Self { disk, options, catalog, damaged, refuted, unreadable, cache, copy_progress }
     }
 }

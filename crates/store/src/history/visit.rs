@@ -243,6 +243,7 @@ impl<'a, D: Disk> Visit<'a, D> {
 
     fn report(&self, serial: Serial, height: Height, error: &io::Error) -> Unavailable {
         if !is_damage(error) {
+            self.shared.unreadable.lock().insert(serial);
             return Unavailable::Unreadable(error.to_string());
         }
         self.shared.damaged.lock().insert(serial);

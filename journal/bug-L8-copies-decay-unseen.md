@@ -1,0 +1,28 @@
+# L8: Copies of the history decayed while `kestrel status` said healthy
+
+## How it showed
+
+One bit of an old block flipped on four replicas in turn, and the cluster was healthy after each. The loss of the other three disks then lost a payment's
+outcome. A sector that gave EIO was never mended or counted, even after members had run into it.
+
+## Cause
+
+Nothing read a sealed file unless a member asked for a block in it. A read that the operating system refused was taken for a passing state, for ever.
+
+## Fix
+
+The archive worker rereads every block in turn, a MiB at a tick, and rests for a minute between passes. Each life begins at a random block. What fails its
+checksum becomes a gap, which peers fill.
+
+A file whose reads fail counts as a missing block at once, so the cluster is not healthy. The worker reads it page by page, and again ten seconds later.
+If pages still fail, it rebuilds the index, or copies the readable pages and keeps the old file as `cut-from-history-*`. If no page can be read, it
+suspects the device, changes nothing, and goes on trying.
+
+## Test
+
+`a_block_that_nobody_reads_is_mended_all_the_same`, `a_bad_sector_counts_as_missing_until_it_is_mended` and `reads_that_fail_for_a_while_cost_no_block`.
+
+## Cost
+
+Up to about 10 MiB a second of reading on each replica, on the thread that appends. The effect on latency was not measured. At that pace a terabyte of large
+blocks takes a little over a day, and decay can go unseen for that long. Pages that the kernel has cached are checked as cached.
