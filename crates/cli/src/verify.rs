@@ -3,7 +3,7 @@
 //! A majority signed the last header, and each header names its parent's hash. So once the chain
 //! has been followed to its end, every header is proven, and with them every request, effect and
 //! snapshot. From the chosen snapshot on the blocks are executed again too, which shows that the
-//! replicas kept the ledger's rules, and proves the opening balances that statements start from.
+//! replicas kept the ledger's rules.
 //!
 //! An increment is a backup like any other, whose blocks reach back to the end of the one before.
 //! Several are checked as one, with each chain of headers passing through every end that it reaches.
@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Ledger, Options};
 use kestrel_store::{Disk, RealDisk, backup::Manifest, history::StoredBlock, snapshot};
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Header, Height, RulesSet, Verifier,
+    Block, ClusterId, ClusterKeys, Digest, FinalBlock, Header, Height, RulesSet, Verifier,
 };
 use rayon::prelude::*;
 
@@ -270,14 +270,9 @@ fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
     let recorded =
         batch.iter().map(|block| &*block.executed).filter(|it| it.header.height > reached);
     let blocks: Vec<Block> = recorded.clone().map(|executed| executed.block.clone()).collect();
-    let openings = |executed: &Executed| {
-        let mut openings = executed.openings.clone();
-        openings.sort_unstable_by_key(|opening| opening.account);
-        openings
-    };
     for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.iter().zip(recorded) {
         ensure!(
-            ours.header == theirs.header && openings(ours) == openings(theirs),
+            ours.header == theirs.header,
             "executing block {} gives another result than the one recorded",
             theirs.header.height
         );

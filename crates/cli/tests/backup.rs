@@ -374,7 +374,7 @@ async fn a_forged_backup_is_refused() -> Result<()> {
     let forgeries: [(Forgery, &str); 5] = [
         (|it, _| it.effects[0] = Effect::Duplicate, "not what its header commits to"),
         (|it, _| it.block.bytes = Default::default(), "not what its header commits to"),
-        (|it, _| it.openings[0].balance.0 += 1, "gives another result"),
+        (|it, _| it.openings[0].balance.0 += 1, "not what its header commits to"),
         (|it, _| it.header.state = Digest([1; 32]), "the chain of headers breaks"),
         (
             |it, certificate| {

@@ -41,9 +41,9 @@ pub(crate) fn audit(bytes: &[u8]) {
             kept.extend(blocks);
             Ok(())
         };
-        Ok((start, backup.verify(start, keep)?.ledger))
+        Ok(backup.verify(start, keep)?.ledger)
     });
-    let (start, ledger) = match verified {
+    let ledger = match verified {
         Ok(verified) => verified,
         Err(error) => return assert!(is_changed, "a sound backup failed: {error:#}"),
     };
@@ -54,9 +54,8 @@ pub(crate) fn audit(bytes: &[u8]) {
         let truth = truth(header.height);
         assert_eq!((header, effects), (&truth.header, &truth.effects));
         assert!(body.requests().eq(truth.body.requests()));
-        // Only executing a block proves the balances that it found.
         let are_true = openings.iter().all(|it| truth.openings.contains(it));
-        assert!(header.height <= start || (are_true && openings.len() == truth.openings.len()));
+        assert!(are_true && openings.len() == truth.openings.len());
     }
 }
 

@@ -140,6 +140,7 @@ impl Model {
             }
         }
         openings.keys().for_each(|account| self.revise(*account));
+        let openings: Vec<_> = openings.into_values().collect();
         for (currency, money) in &self.money {
             assert_eq!(self.total(*currency, |one| one.balance.0.into()), *money, "conservation");
         }
@@ -149,12 +150,16 @@ impl Model {
             height: block.id.height,
             requests_total: parent.requests_total + effects.len() as u64,
             parent: parent.hash(),
-            requests_root: RequestTree { body: &body, effects: &effects, currencies: &currencies }
-                .root(),
+            requests_root: RequestTree {
+                body: &body,
+                effects: &effects,
+                currencies: &currencies,
+                openings: &openings,
+            }
+            .root(),
             state: self.digest(),
             ..self.header
         };
-        let openings = openings.into_values().collect();
         Executed { block: block.clone(), body, header: self.header, effects, currencies, openings }
     }
 

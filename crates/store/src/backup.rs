@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Disk, File, frame, history::StoredBlock, version::Format};
 
-const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 1 };
+const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 2 };
 const MANIFEST: &str = "manifest";
 const BLOCKS: &str = "blocks";
 

@@ -9,15 +9,18 @@
 //! A linked operation holds the blinded hash of each transfer rather than the transfer itself, so
 //! that one payee's receipt need not show what the others got. The seal does the same for the
 //! sender's numbers, by which a payee could count its requests. `docs/receipts.md` has every byte.
+//!
+//! One more leaf follows those of the requests, for the accounts as the block found them. No receipt shows it.
 
 use crate::{
-    Admin, Body, Currencies, Currency, Digest, Effect, Executed, MemberId, Operation, Outcome,
-    Salt, Seq, Transfer,
+    Admin, Body, Currencies, Currency, Digest, Effect, Executed, MemberId, Opening, Operation,
+    Outcome, Salt, Seq, Transfer,
     merkle::{self, Blind, Domain, HASHES_AT_ONCE, Node},
 };
 
 const REQUEST: Domain = Domain::named("kestrel request v1");
 const SEAL: Domain = Domain::named("kestrel seal v1");
+const OPENINGS: Domain = Domain::named("kestrel openings v1");
 const LEG: Domain = Domain::named("kestrel leg v1");
 
 /// Leaves are padded to a multiple of this. All but a few fit in one, and are hashed together.
@@ -32,12 +35,15 @@ pub struct RequestTree<'a> {
     pub effects: &'a [Effect],
     /// Those of the amounts that settled.
     pub currencies: &'a Currencies,
+    /// The accounts that it changed, in any order.
+    pub openings: &'a [Opening],
 }
 
 impl Executed {
     /// What its header's `requests_root` is the root of.
     pub fn request_tree(&self) -> RequestTree<'_> {
-        RequestTree { body: &self.body, effects: &self.effects, currencies: &self.currencies }
+        let Self { body, effects, currencies, openings, .. } = self;
+        RequestTree { body, effects, currencies, openings }
     }
 }
 
@@ -48,7 +54,8 @@ impl RequestTree<'_> {
     }
 
     pub(crate) fn leaves(self) -> Vec<Node> {
-        let mut leaves = vec![Node::default(); self.effects.len()];
+        let mut leaves = Vec::with_capacity(self.effects.len() + 1);
+        leaves.resize(self.effects.len(), Node::default());
         let mut requests = self.body.requests().enumerate();
         let mut blind_stream = blinds_from(&self.body.salt, 0);
         let mut blinds = [Blind::default(); HASHES_AT_ONCE];
@@ -79,7 +86,24 @@ impl RequestTree<'_> {
                 leaves[nth] = hash;
             }
         }
+        // It is there even if nothing settled, or a path would tell whether anything had.
+        if !leaves.is_empty() || !self.openings.is_empty() {
+            leaves.push(self.openings_leaf());
+        }
         leaves
+    }
+
+    /// The block's salt blinds it.
+    fn openings_leaf(self) -> Node {
+        let mut sorted = self.openings.to_vec();
+        sorted.sort_unstable_by_key(|opening| opening.account);
+        let mut message =
+            Message(Vec::with_capacity(size_of::<Salt>() + size_of_val(self.openings)));
+        message.bytes(&self.body.salt);
+        for Opening { account, owner, balance } in sorted {
+            message.numbers([account.0, owner.0, balance.0.cast_unsigned()]);
+        }
+        OPENINGS.hash(&message.0)
     }
 
     /// The currency of one amount of the request at `index`. One that was refused has none: it may

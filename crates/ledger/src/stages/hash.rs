@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use kestrel_types::{Digest, Executed, Header, Height, RequestTree};
+use kestrel_types::{Digest, Executed, Header, Height};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{THREAD_BYTES_MIN, Task};
@@ -41,8 +41,7 @@ impl Applied {
     ) -> Self {
         let bytes = executed.block.bytes.len();
         let executed = Task::new(move || {
-            let Executed { body, effects, currencies, header, .. } = &mut executed;
-            header.requests_root = RequestTree { body, effects, currencies }.root();
+            executed.header.requests_root = executed.request_tree().root();
             executed
         });
         Self { bytes, executed, state, report: Box::new(report) }

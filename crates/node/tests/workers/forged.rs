@@ -140,3 +140,23 @@ fn a_member_cannot_hide_the_loss_of_its_bytes_from_the_history() {
     assert!(history.reader().find(client, Seq(7)).is_err());
     assert!(history.reader().block(Height(7)).is_err());
 }
+
+/// Statements and feeds take their balances and owners from a block's openings.
+#[test]
+fn a_header_commits_to_its_blocks_openings() {
+    let changes: [fn(&mut Vec<Opening>); 5] = [
+        |it| it[0].balance.0 += 1,
+        |it| it[1].owner = MemberId(3),
+        |it| it[1].account = AccountId(99),
+        |it| it.push(it[0]),
+        Vec::clear,
+    ];
+    for (nth, change) in changes.into_iter().enumerate() {
+        let mut executed = (*chain(7).executed).clone();
+        change(&mut executed.openings);
+        let block = StoredBlock::new(&FinalBlock { executed: executed.into(), certificate: None });
+        let mut history = History::open(SimDisk::new(), Default::default()).unwrap();
+        history.append(chain(8)).unwrap();
+        assert_eq!(history.fill(&[block]).unwrap(), 0, "{nth}");
+    }
+}

@@ -48,8 +48,8 @@ impl StoredBlock {
         size_of::<Header>() + 72 * signatures + self.bytes.len() + self.results.len()
     }
 
-    /// Decodes a block from elsewhere, if its header has this hash and commits to its requests and
-    /// effects, and if any certificate is for that header. Signatures are not checked.
+    /// Decodes a block from elsewhere, if its header has this hash and commits to its requests,
+    /// effects and openings, and if any certificate is for that header. Signatures are not checked.
     pub fn check(&self, hash: Digest) -> Option<FinalBlock> {
         let claim = Claim::of(&self.header);
         let is_claimed = self.certificate.as_ref().is_none_or(|one| one.claim == claim);
