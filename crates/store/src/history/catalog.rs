@@ -172,7 +172,7 @@ impl Catalog {
         let expired = self.segments.range(..self.position(height.next()));
         let mut serials: Vec<_> = expired.map(|one| one.summary.serial).collect();
         serials.iter().for_each(|serial| _ = self.remove(*serial));
-        serials.extend(self.skips.remove(|skip| skip.last() <= height));
+        serials.extend(self.skips.remove_through(height));
         self.floor = height;
         serials
     }

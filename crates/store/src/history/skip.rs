@@ -14,7 +14,7 @@
 //! fact about the log, and stays true when a segment is repaired, lost or past retention. Lookups
 //! are right with any set of them, so one that is damaged is simply dropped and made again.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use kestrel_types::Height;
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ impl SkipIndex {
 #[derive(Default)]
 pub(super) struct Skips {
     /// From level 1 up, each by height and with the size of its file. Within a level none overlap.
-    levels: Vec<Vec<(Arc<SkipIndex>, u64)>>,
+    levels: Vec<VecDeque<(Arc<SkipIndex>, u64)>>,
     bytes: u64,
 }
 
@@ -81,8 +81,10 @@ impl Skips {
 
     /// Those of one level that do not end before this height, lowest first.
     pub(super) fn from(&self, level: u8, height: Height) -> impl Iterator<Item = &Arc<SkipIndex>> {
-        let level = self.levels.get(usize::from(level) - 1).map_or(&[][..], Vec::as_slice);
-        level[level.partition_point(|(skip, _)| skip.last() < height)..].iter().map(|one| &one.0)
+        self.levels.get(usize::from(level) - 1).into_iter().flat_map(move |level| {
+            let first = level.partition_point(|(skip, _)| skip.last() < height);
+            level.range(first..).map(|one| &one.0)
+        })
     }
 
     /// Those that span this height, the widest first.
@@ -93,7 +95,7 @@ impl Skips {
 
     /// Adds one, unless it overlaps another of its level. Says whether it did.
     pub(super) fn insert(&mut self, skip: SkipIndex, bytes: u64) -> bool {
-        self.levels.resize_with(self.levels.len().max(skip.level.into()), Vec::new);
+        self.levels.resize_with(self.levels.len().max(skip.level.into()), VecDeque::new);
         let level = &mut self.levels[usize::from(skip.level) - 1];
         let position = level.partition_point(|(other, _)| other.last() < skip.first());
         let fits = level.get(position).is_none_or(|(next, _)| skip.last() < next.first());
@@ -104,15 +106,60 @@ impl Skips {
         fits
     }
 
-    /// Removes those that `is_unwanted` picks, and names their files.
-    pub(super) fn remove(&mut self, is_unwanted: impl Fn(&SkipIndex) -> bool) -> Vec<Serial> {
+    /// Removes those that end at or below this height, and names their files.
+    pub(super) fn remove_through(&mut self, height: Height) -> Vec<Serial> {
         let mut removed = Vec::new();
         for level in &mut self.levels {
-            for (skip, bytes) in level.extract_if(.., |(skip, _)| is_unwanted(skip)) {
+            while let Some((skip, bytes)) = level.pop_front_if(|(skip, _)| skip.last() <= height) {
                 self.bytes -= bytes;
                 removed.push(skip.serial);
             }
         }
         removed
+    }
+
+    /// Removes those that `is_unwanted` picks, and names their files.
+    pub(super) fn remove(&mut self, is_unwanted: impl Fn(&SkipIndex) -> bool) -> Vec<Serial> {
+        let mut removed = Vec::new();
+        for level in &mut self.levels {
+            level.retain(|(skip, bytes)| {
+                let is_removed = is_unwanted(skip);
+                if is_removed {
+                    self.bytes -= bytes;
+                    removed.push(skip.serial);
+                }
+                !is_removed
+            });
+        }
+        removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use kestrel_types::{Header, codec};
+
+    use super::*;
+
+    /// A year of the largest ledger has about this many. One look at each for every one that goes would
+    /// take minutes, and this takes milliseconds.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "the work is neither a read nor a write")]
+    fn giving_up_the_oldest_does_not_look_at_all_the_others() {
+        const COUNT: u64 = 400_000;
+        let (mut skips, tables) = (Skips::default(), codec::decode(&[0; 6]).unwrap());
+        let (last_origin, salt) = (Origin::of(&Header::default()), Salt::default());
+        for nth in 1..=COUNT {
+            let (serial, bounds) = (Serial(nth), vec![Height(nth), Height(nth + 1)]);
+            skips.insert(SkipIndex { serial, level: 1, bounds, last_origin, tables, salt }, 1);
+        }
+        let deadline = Instant::now() + Duration::from_secs(20);
+        for nth in 1..=COUNT {
+            assert_eq!(skips.remove_through(Height(nth)), [Serial(nth)]);
+            assert!(Instant::now() < deadline, "only {nth} were removed");
+        }
+        assert_eq!(skips.bytes(), 0);
     }
 }
