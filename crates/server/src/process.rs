@@ -257,13 +257,18 @@ fn node_options(config: &Config) -> Options {
     let threads = execution.threads.map_or((cores() / 2).clamp(1, 8), NonZero::get);
     let threads_at_boot = execution.threads.map_or(cores().clamp(1, 16), NonZero::get);
     let retention = Retention {
-        bytes_max: storage.retention_mib.map(|mib| mib.get().saturating_mul(1 << 20)),
+        bytes_max: None,
         age_max: storage
             .retention_days
             .map(|days| Duration::from_secs(days.get().saturating_mul(86_400))),
     };
     // As at the senders, bulk gets half of the link.
     let copy_bytes_per_second = u64::from(config.link_mbit().max(1)) * 1_000_000 / 8 / 2;
+    let mut history =
+        HistoryOptions { retention, copy_bytes_per_second, ..HistoryOptions::default() };
+    if let Some(mib) = storage.retention_mib {
+        history = history.keeping_bytes(mib.get().saturating_mul(1 << 20));
+    }
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
@@ -273,7 +278,7 @@ fn node_options(config: &Config) -> Options {
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },
         slowdown: Duration::from_nanos(execution.slowdown_ns),
         schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
-        history: HistoryOptions { retention, copy_bytes_per_second, ..HistoryOptions::default() },
+        history,
         ..Options::default()
     }
 }

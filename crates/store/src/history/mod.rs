@@ -116,6 +116,18 @@ impl Default for HistoryOptions {
     }
 }
 
+impl HistoryOptions {
+    /// Has retention by size keep at least this much, and at most an eighth or four segments more. It
+    /// takes a whole segment with its index at a time, so a small history gets small segments.
+    #[must_use]
+    pub fn keeping_bytes(self, bytes: u64) -> Self {
+        let segment_bytes = (bytes / 32).min(self.segment_bytes_max.into());
+        let bytes_max = Some(bytes.saturating_add(4 * segment_bytes));
+        let retention = Retention { bytes_max, ..self.retention };
+        Self { retention, segment_bytes_max: segment_bytes as u32, ..self }
+    }
+}
+
 /// Why the history cannot answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
