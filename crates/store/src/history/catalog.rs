@@ -21,7 +21,7 @@ pub struct Extent {
     /// The last height that is known to be final.
     pub newest: Height,
     /// How many blocks between the two are not here yet. It reaches zero only once those that filled
-    /// gaps are durable.
+    /// gaps are durable, and a file whose reads fail counts for one.
     pub missing_blocks: u64,
     /// The disk space taken.
     pub bytes: u64,
@@ -172,7 +172,7 @@ impl Catalog {
         let expired = self.segments.range(..self.position(height.next()));
         let mut serials: Vec<_> = expired.map(|one| one.summary.serial).collect();
         serials.iter().for_each(|serial| _ = self.remove(*serial));
-        serials.extend(self.skips.remove(|skip| skip.last() <= height));
+        serials.extend(self.skips.remove_through(height));
         self.floor = height;
         serials
     }
