@@ -28,10 +28,20 @@ In `crates/replica/src/recovery/tests/replicas.rs`: `a_process_that_was_replaced
 ## Cost
 
 A replica that began to recover on a new host, was never trusted there, and went back to its old host can exit with 78 once, if a peer tells it of
-that attempt late. It must be started by hand. No format or message has changed.
+that attempt late. It must be started by hand. A replica that recovers is trusted about a round trip later under load.
+Heartbeats carry two more numbers, and votes carry the generations for a round trip after each start.
 
-## Still open
+## Review
 
-This is by reasoning, and has not been reproduced. If both processes are in touch with different peers while the new one recovers, the old one can
-sign a block after the new one's barrier and before its generation is stored. The cluster must then split within about a round trip, with
-one process on each side. Closing that takes a second barrier after the generation is stored, and generations in every vote.
+A review forked the log in three more ways, with five replicas. They are in `crates/replica/src/recovery/tests/twins.rs`.
+
+- **The old process took a later generation than its successor.** It pulled its old barrier under a newer certificate, and took that certificate's position. Or its barrier
+  was ordered after the successor's. Now a
+  process that recovers takes the block that holds its barrier. One that was believed without recovering only adds one to a count below that position, and so never outranks a successor.
+- **The old process signed a block after the new one's barrier**, and before the new generation was stored. Now each peer's acknowledgement tells its term and the end of its
+  log, and the new process is trusted only once it has reached them. If that block never becomes final, its recovery begins again.
+
+One more way followed by reasoning: a replica that had missed the new generation could count the old process together with a peer that knew of it. A vote or a ballot now carries
+its sender's generations to any replica that has not shown that it knows them.
+
+The model checker runs these rules, but has only one process for each replica at a time.

@@ -12,7 +12,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
-    /// Carries the sender's generations, and whether it is trusted or has a boot marker.
+    /// Carries the sender's generations, its term, the end of its log, and whether it is trusted or has a boot marker.
     Heartbeat {
         from: u8,
         to: u8,
@@ -97,7 +97,7 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
         Step::Barrier { replica, block } => {
             cluster[replica].pull(before.settled.through(block.height));
             apply(protocol, cluster, replica, |it, local| match it.stage {
-                rules::Stage::Trusted => local.take_generation(block.into()),
+                rules::Stage::Trusted => local.count_life(),
                 _ => it.on_barrier_final(block.into(), local),
             });
         }
@@ -128,7 +128,8 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
 
 fn heartbeat(sender: &Replica) -> Heartbeat {
     let recovering = (!sender.is_trusted()).then_some(sender.disk.provenance);
-    Heartbeat { recovering, generations: sender.disk.generations() }
+    let (term, log_end) = (Term(sender.disk.term.into()), sender.disk.log.end().into());
+    Heartbeat { recovering, generations: sender.disk.generations(), term, log_end }
 }
 
 fn answer(protocol: &Protocol, cluster: &mut Cluster, id: u8, peer: u8) {
@@ -169,7 +170,7 @@ pub(crate) fn apply(
     rule(&mut recovery, &mut local);
 
     let disk = &mut replica.disk;
-    disk.generations = std::array::from_fn(|id| local.generations[ReplicaId(id as u8)].into());
+    disk.set_generations(&local.generations);
     (disk.term, disk.has_voted) =
         (local.hard_state.term.0 as u8, local.hard_state.voted_for.is_some());
     disk.provenance = local.provenance;

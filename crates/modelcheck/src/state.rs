@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
-use kestrel_types::{Generations, Provenance, ReplicaId};
+use kestrel_types::{BlockId, Generations, Height, Provenance, ReplicaId};
 
 use crate::{
     Bounds,
@@ -11,6 +11,7 @@ use crate::{
 };
 
 pub(crate) const REPLICAS_MAX: usize = 5;
+const LIVES_MAX: u64 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Cluster {
@@ -160,7 +161,23 @@ impl Disk {
 
     pub(crate) fn generations(&self) -> Generations {
         let mut all = Generations::default();
-        (0..).zip(self.generations).for_each(|(id, it)| all[ReplicaId(id)] = it.into());
+        (0..).zip(self.generations).for_each(|(id, it)| all[ReplicaId(id)] = unpack(it));
         all
     }
+
+    pub(crate) fn set_generations(&mut self, all: &Generations) {
+        self.generations = std::array::from_fn(|id| pack(all[ReplicaId(id as u8)]));
+    }
+}
+
+/// A generation in two bytes.
+fn pack(BlockId { term, height }: BlockId) -> Position {
+    let (height, lives) = (height.0 / rules::LIVES_MAX, height.0 % rules::LIVES_MAX);
+    assert!(lives < LIVES_MAX, "the bounds allow few faults");
+    BlockId { term, height: Height(height * LIVES_MAX + lives) }.into()
+}
+
+fn unpack(position: Position) -> BlockId {
+    let BlockId { term, height: Height(packed) } = position.into();
+    BlockId { term, height: Height(packed / LIVES_MAX * rules::LIVES_MAX + packed % LIVES_MAX) }
 }

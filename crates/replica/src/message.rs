@@ -46,7 +46,7 @@ impl Route {
 
     /// Addresses a message.
     pub fn carry(self, message: Message) -> Envelope {
-        Envelope { route: self, message }
+        Envelope { route: self, message, generations: None }
     }
 }
 
@@ -57,6 +57,9 @@ pub struct Envelope {
     pub route: Route,
     /// What it says.
     pub message: Message,
+    /// With a vote or a ballot: the sender's generations, if the receiver may not know them yet. It must
+    /// not count this together with the vote of a process that the sender knows to be replaced.
+    pub generations: Option<Box<Generations>>,
 }
 
 /// What one replica tells another.
@@ -99,6 +102,11 @@ impl Message {
             }
             other => matches!(other, Self::Pulse(_)),
         }
+    }
+
+    /// Whether it counts towards a majority.
+    pub(crate) fn is_vote(&self) -> bool {
+        matches!(self, Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }))
     }
 
     /// Whether the message may be large and can wait, and so must not delay those that cannot.
@@ -157,8 +165,12 @@ pub struct Pulse {
     pub pre_vote: Option<PreVote>,
     /// The peers that it is in touch with.
     pub reach: ReplicaSet,
+    /// Its term.
+    pub term: Term,
     /// The end of its log.
     pub ordered: Height,
+    /// The term of that block.
+    pub ordered_term: Term,
     /// How far it is final.
     pub final_height: Height,
     /// How many requests the log holds that far.

@@ -90,6 +90,7 @@ impl Peers {
     pub(crate) fn new(
         (me, timeline): (Endpoint, Timeline),
         replicas: usize,
+        generations: Generations,
         supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
@@ -97,7 +98,6 @@ impl Peers {
         let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
         let heartbeat_interval = tuning.pulse_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
-        let generations = Generations::default();
         Self {
             me,
             timeline,
@@ -147,8 +147,20 @@ impl Peers {
         }
     }
 
-    pub(crate) fn set_generations(&mut self, generations: Generations) {
-        self.generations = generations;
+    /// Returns those that were known before.
+    pub(crate) fn learn_generations(&mut self, theirs: &Generations) -> Generations {
+        let merged = self.generations.merged(theirs);
+        std::mem::replace(&mut self.generations, merged)
+    }
+
+    pub(crate) fn clear_generations(&mut self) {
+        self.generations = Generations::default();
+    }
+
+    /// Whether a peer has said that it knows all of these.
+    pub(crate) fn knows(&self, id: ReplicaId, generations: &Generations) -> bool {
+        self.last_heartbeat(id)
+            .is_some_and(|it| it.generations.merged(generations) == it.generations)
     }
 
     /// Whether a peer's heartbeat is of its newest known generation.
@@ -163,7 +175,7 @@ impl Peers {
 
     /// Whether a message counts, going by its sender's last heartbeat. A process may have become
     /// trusted since then, so its votes count only once it has shown the newest generation.
-    pub(crate) fn believes(&self, Envelope { route, message }: &Envelope) -> bool {
+    pub(crate) fn believes(&self, Envelope { route, message, .. }: &Envelope) -> bool {
         let (from, heartbeat) = (route.from.replica, self.last_heartbeat(route.from.replica));
         match message {
             Message::Vote(_) | Message::Raft(_) => {

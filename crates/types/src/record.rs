@@ -17,7 +17,7 @@ pub struct Promise {
 }
 
 /// The newest known *generation* of each replica: the position that the log had reached when the
-/// replica last joined. A disk that holds an earlier generation of its own replica is out of date.
+/// replica last recovered, with a count of its restarts since in the height's low bits. A disk that holds an earlier generation of its own replica is out of date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generations([BlockId; REPLICAS_MAX]);
 

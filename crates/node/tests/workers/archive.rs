@@ -87,7 +87,7 @@ fn run(archives: &mut [Archive; 3], mut meddle: impl FnMut(&mut Vec<Envelope>)) 
         }
         messages += flying.len();
         meddle(&mut flying);
-        for Envelope { route, message } in mem::take(&mut flying) {
+        for Envelope { route, message, .. } in mem::take(&mut flying) {
             let Message::Archive(bytes) = message else { panic!("{message:?}") };
             let job = ArchiveJob::Message(route.reversed(), bytes);
             flying.extend(archives[route.to.replica.index()].send(job));

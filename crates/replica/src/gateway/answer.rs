@@ -37,7 +37,8 @@ impl Gateway {
                 self.refuse_unread(number, cx);
             }
         }
-        holds_any
+        // Two processes of one replica must not take the same generation.
+        holds_any && !body.parcels.iter().any(|it| self.forwarder.is_of_another_life(&it.ticket))
     }
 
     /// The history has answered a batch that held a repeat.

@@ -208,6 +208,10 @@ impl Forwarder {
         (ticket.replica, ticket.incarnation) == (self.me.replica, self.me.incarnation)
     }
 
+    pub(super) fn is_of_another_life(&self, ticket: &Ticket) -> bool {
+        ticket.replica == self.me.replica && !self.issued(ticket)
+    }
+
     /// Lets go of a batch that is final under this number, which may since have been replaced.
     pub(super) fn finish(&mut self, mut number: u64) -> Option<Submission> {
         for range in &self.replaced {

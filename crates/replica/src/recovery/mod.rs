@@ -89,6 +89,11 @@ impl Recovery {
         if self.progress.0 < log.chain().final_height() {
             self.progress = (log.chain().final_height(), cx.now);
         }
+        // A block that a peer's log ended with may never become final.
+        if self.awaited() > Some(log.chain().end()) && self.is_overdue(cx) {
+            self.start_afresh();
+            self.progress.1 = cx.now;
+        }
         if self.protocol.stage == Stage::Waiting {
             self.begin_round_if_needed(disks, log, cx);
         }
@@ -114,22 +119,40 @@ impl Recovery {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
-        let heartbeat =
-            Heartbeat { recovering: recovering(heartbeat), generations: heartbeat.generations };
+        let Pulse { generations, term, ordered, ordered_term, .. } = *heartbeat;
+        let log_end = BlockId { term: ordered_term, height: ordered };
+        let heartbeat = Heartbeat { recovering: recovering(heartbeat), generations, term, log_end };
+        let awaited = self.awaited();
         disks.apply(log, cx, |local| self.protocol.on_heartbeat(from, &heartbeat, local));
+        if self.awaited() > awaited {
+            self.progress.1 = cx.now;
+        }
     }
 
-    /// A parcel of this incarnation is final, and the final header is the certified one above it.
+    /// The block that its log must reach while it announces its generation.
+    fn awaited(&self) -> Option<BlockId> {
+        if let Stage::Announcing { end, .. } = self.protocol.stage { Some(end) } else { None }
+    }
+
+    /// Whether nothing has become final for a while. As long as a peer is ahead, the block that it waits
+    /// for may be final already, and only not pulled yet.
+    fn is_overdue(&self, cx: &Context<'_>) -> bool {
+        let (final_height, moved_at) = self.progress;
+        let is_behind = cx.peers.live(cx.now).any(|(_, it)| it.final_height > final_height);
+        cx.now - moved_at >= BARRIER_TIMEOUT && !is_behind
+    }
+
+    /// See [`Protocol::on_barrier_final`].
     pub(crate) fn on_barrier_final(
         &mut self,
+        block: BlockId,
         disks: &mut Disks,
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
         if self.is_fencing() {
             self.way = TrustedBy::Barrier;
-            let certified = log.chain().final_header().id();
-            disks.apply(log, cx, |local| self.protocol.on_barrier_final(certified, local));
+            disks.apply(log, cx, |local| self.protocol.on_barrier_final(block, local));
         }
     }
 
@@ -209,18 +232,15 @@ impl Recovery {
     }
 
     fn begin_round_if_needed(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
-        let (now, peers, (final_height, moved_at)) = (cx.now, cx.peers, self.progress);
+        let (now, peers) = (cx.now, cx.peers);
         if is_majority_lost(Some(disks.provenance()), peers, now)
             && !std::mem::replace(&mut self.has_warned, true)
         {
             cx.notice(Notice::MajorityLost);
         }
         let is_hopeless = peers.trusted(now) < cx.quorum();
-        // While a peer is ahead, the barrier may be final already, and only not pulled yet.
-        let is_behind = peers.live(now).any(|(_, it)| it.final_height > final_height);
-        let is_overdue = now - moved_at >= BARRIER_TIMEOUT && !is_behind;
         let peers_disks = peers.live(now).filter_map(|(_, heartbeat)| recovering(heartbeat));
-        if (is_hopeless || is_overdue)
+        if (is_hopeless || self.is_overdue(cx))
             && peers.absent(now).next().is_none()
             && disks.apply(log, cx, |local| self.protocol.begin_round(peers_disks, local))
         {

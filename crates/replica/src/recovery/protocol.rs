@@ -30,10 +30,23 @@
 //! Any f of the 2f peers include one of those f + 1, so a disk that was left behind is found out.
 //!
 //! The same holds for a process that was only cut off while another took its place. Any majority that
-//! includes it also includes a peer that knows of the later generation. That peer ignores the process,
-//! and its heartbeats make the process [stop](Protocol::must_stop).
+//! includes it also includes one of those f + 1 peers, and that peer's vote is of one of two kinds:
+//!
+//! - It was given before the peer acknowledged the new generation. The acknowledgement tells the peer's
+//!   term and the end of its log, and the new process is trusted only once it has reached both.
+//! - It was given afterwards. Then it carries that generation to whoever counts it, who ignores the old
+//!   process from then on. The peer's heartbeats make that process [stop](Protocol::must_stop).
 
 use kestrel_types::{BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum};
+
+/// How many lives are told apart between two recoveries. Later ones keep the last generation.
+pub const LIVES_MAX: u64 = 1 << 16;
+
+/// The generation of a replica that recovers at this position of the log. The height leaves room below
+/// it for a [count](Local::count_life) of lives.
+pub fn generation_at(position: BlockId) -> BlockId {
+    BlockId { height: Height(position.height.0.saturating_mul(LIVES_MAX)), ..position }
+}
 
 /// What the rules read and change of their own replica. The caller makes each change durable before
 /// it tells any peer of it.
@@ -62,6 +75,10 @@ pub struct Heartbeat {
     pub recovering: Option<Provenance>,
     /// The generations that it has on disk.
     pub generations: Generations,
+    /// Its term.
+    pub term: Term,
+    /// The last block of its log.
+    pub log_end: BlockId,
 }
 
 /// How far a replica is on its way to being trusted.
@@ -79,8 +96,9 @@ pub enum Stage {
     Raising { above: Term, survey: Survey },
     /// It copies the best log, until its own ranks as high.
     Copying { above: Term, survey: Survey },
-    /// Its earlier promises are void up to `term`. The peers have yet to store its new generation.
-    Announcing { term: Term },
+    /// Its earlier promises are void up to `term`. The peers have yet to store its new generation, and
+    /// its log must reach `end`, where the best of theirs ended when they did.
+    Announcing { term: Term, end: BlockId },
     /// It may vote and sign, once all that it has changed is durable.
     Trusted,
 }
@@ -142,7 +160,7 @@ impl Protocol {
         }
         local.generations = before.merged(theirs);
 
-        let known = &local.generations;
+        let (known, had_answered) = (&local.generations, self.answered.contains(from));
         let is_trusted = heartbeat.recovering.is_none();
         let agrees = match self.stage {
             // Peers that wait for the same count too, or processes that all restart could not
@@ -159,6 +177,13 @@ impl Protocol {
         }
         let is_current = theirs[from] == known[from];
         self.count(from, agrees && is_current, is_trusted && self.stage != Stage::Confirming);
+        // Until now, that peer may have made majorities with an older process of this replica.
+        if let Stage::Announcing { term, end } = &mut self.stage
+            && self.answered.contains(from)
+            && !had_answered
+        {
+            (*term, *end) = (heartbeat.term.max(*term), heartbeat.log_end.max(*end));
+        }
     }
 
     fn count(&mut self, peer: ReplicaId, counts: bool, is_trusted: bool) {
@@ -166,13 +191,13 @@ impl Protocol {
         self.answered_trusted.set(peer, counts && is_trusted);
     }
 
-    /// A parcel of this incarnation is final under the certificate of `certified`, which is in the
-    /// log. A stale leader may have cut the parcel's own block, but not that one.
-    pub fn on_barrier_final(&mut self, certified: BlockId, local: &mut Local) {
+    /// A parcel of this incarnation is in the final `block`. The certificate is of that block's own
+    /// term, so no stale leader cut it.
+    pub fn on_barrier_final(&mut self, block: BlockId, local: &mut Local) {
         if self.is_fencing() {
-            assert!(local.log_end >= certified, "a final block is in the log");
-            local.take_generation(certified);
-            *self = Self::at(Stage::Announcing { term: local.hard_state.term });
+            assert!(local.log_end >= block, "a final block is in the log");
+            local.take_generation(block);
+            *self = Self::at(Stage::Announcing { term: local.hard_state.term, end: block });
         }
     }
 
@@ -261,12 +286,13 @@ impl Protocol {
             Stage::Copying { above, survey } if local.log_end >= survey.best => {
                 // Every replica has reached this term, so all later positions are above it.
                 local.take_generation(BlockId { term: next(above), height: Height(0) });
-                Stage::Announcing { term: survey.term }
+                Stage::Announcing { term: survey.term, end: survey.best }
             }
+            Stage::Announcing { end, .. } if local.log_end < end => return false,
             // A trusted peer that loses its disk learns the generation again as it recovers. One
             // that is still recovering gives no such assurance, so those count only if every peer
             // has it: more than f of them then keep it, as at most f - 1 other disks go back.
-            Stage::Announcing { term }
+            Stage::Announcing { term, .. }
                 if self.answered_trusted.len() >= majority || all_answered =>
             {
                 assert!(local.has_generation, "it announces the generation that it took");
@@ -282,11 +308,21 @@ impl Protocol {
 }
 
 impl Local {
-    /// Takes this incarnation's generation, unless it has one. `position` must be one that the
-    /// cluster reached after the incarnation began, which puts it above those of all earlier ones.
-    pub fn take_generation(&mut self, position: BlockId) {
+    /// Takes the generation of an incarnation that recovers, unless it has one. `position` must be one
+    /// that the cluster reached after the incarnation began, which puts it above those of all earlier ones.
+    fn take_generation(&mut self, position: BlockId) {
         if !std::mem::replace(&mut self.has_generation, true) {
-            self.generations[self.id] = position.max(self.generations[self.id]);
+            self.generations[self.id] = generation_at(position).max(self.generations[self.id]);
+        }
+    }
+
+    /// Takes the generation of an incarnation whose disk was believed, unless it has one. That is above
+    /// those of the disk's earlier lives, but never above that of a process which has recovered since.
+    pub fn count_life(&mut self) {
+        let Height(height) = &mut self.generations[self.id].height;
+        if !std::mem::replace(&mut self.has_generation, true) && *height % LIVES_MAX < LIVES_MAX - 1
+        {
+            *height += 1;
         }
     }
 

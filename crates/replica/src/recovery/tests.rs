@@ -1,6 +1,7 @@
 //! Recovery by itself: first its rules, and then whole replicas whose disks and links the test holds.
 
 mod replicas;
+mod twins;
 
 use kestrel_types::{
     BlockId, Generations, Height, Promise,
@@ -8,7 +9,7 @@ use kestrel_types::{
     ReplicaId, Term,
 };
 
-use super::protocol::{Heartbeat, Local, Protocol, Stage};
+use super::protocol::{Heartbeat, Local, Protocol, Stage, generation_at};
 
 const TRUSTED: Option<Provenance> = None;
 
@@ -42,8 +43,10 @@ impl Subject {
     /// `knows` holds replicas with the heights of their generations.
     fn hear(&mut self, from: u8, recovering: Option<Provenance>, knows: &[(u8, u64)]) {
         let mut generations = Generations::default();
-        knows.iter().for_each(|(id, height)| generations[ReplicaId(*id)] = block(3, *height));
-        let heartbeat = Heartbeat { recovering, generations };
+        knows.iter().for_each(|(id, height)| {
+            generations[ReplicaId(*id)] = generation_at(block(3, *height))
+        });
+        let heartbeat = Heartbeat { recovering, generations, term: Term(3), log_end: block(3, 50) };
         self.protocol.on_heartbeat(ReplicaId(from), &heartbeat, &mut self.local);
     }
 
@@ -109,6 +112,35 @@ fn a_new_generation_takes_four_trusted_peers_or_all_six() {
 }
 
 #[test]
+fn a_new_generation_waits_for_the_term_and_the_log_that_each_peer_had_when_it_stored_it() {
+    let mut subject = Subject::announcing();
+    let mut generations = Generations::default();
+    generations[ReplicaId(0)] = generation_at(block(3, 50));
+    for (peer, term, height) in [(1, 3, 60), (2, 4, 55), (3, 3, 50), (4, 3, 50), (1, 9, 99)] {
+        let (term, log_end) = (Term(term), block(3, height));
+        let heartbeat = Heartbeat { recovering: TRUSTED, generations, term, log_end };
+        subject.protocol.on_heartbeat(ReplicaId(peer), &heartbeat, &mut subject.local);
+    }
+    subject.local.log_end = block(3, 59);
+    assert!(!subject.is_trusted());
+    subject.local.log_end = block(3, 60);
+    assert!(subject.is_trusted());
+    assert_eq!(subject.local.hard_state, Promise { term: Term(4), voted_for: Some(ReplicaId(0)) });
+}
+
+#[test]
+fn no_number_of_restarts_outranks_a_process_that_has_recovered_since() {
+    let mut local = Subject::announcing().local;
+    let first = local.generations[local.id];
+    for _ in 0..100_000 {
+        local.has_generation = false;
+        local.count_life();
+    }
+    let last = local.generations[local.id];
+    assert!(first < last && last < generation_at(block(3, 51)));
+}
+
+#[test]
 fn a_round_takes_every_answer_and_ends_with_the_log_of_the_latest_term() {
     let mut subject = Subject::new(WentBack);
     assert!(!subject.protocol.begin_round([WentBack; 3].into_iter(), &subject.local));
@@ -126,7 +158,7 @@ fn a_round_takes_every_answer_and_ends_with_the_log_of_the_latest_term() {
     subject.local.log_end = block(4, 90);
     assert!(matches!(subject.stage(), Stage::Copying { survey, .. } if survey.owner.0 == 2));
     subject.local.log_end = block(5, 40);
-    assert_eq!(subject.stage(), Stage::Announcing { term: Term(7) });
+    assert_eq!(subject.stage(), Stage::Announcing { term: Term(7), end: block(5, 40) });
     assert_eq!(subject.local.generations[ReplicaId(0)], block(7, 0));
 }
 

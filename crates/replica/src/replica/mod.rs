@@ -25,7 +25,7 @@ use crate::{
     mode::Mode,
     peers::{Peers, Screened},
     recency::Recency,
-    recovery::{Disks, Recovery},
+    recovery::{Disks, Recovery, protocol::Local},
     timer::Timer,
     voter::Voter,
 };
@@ -119,7 +119,7 @@ impl Replica {
             is_halted: false,
             shell: Shell {
                 clock,
-                peers: Peers::new((me, timeline), replicas, supported_rules, &tuning),
+                peers: Peers::new((me, timeline), replicas, generations, supported_rules, &tuning),
                 tuning,
                 commands: Vec::new(),
             },
@@ -186,7 +186,7 @@ impl Replica {
         }
         if self.is_halted {
             self.deadline = Duration::MAX;
-            return mem::take(&mut self.shell.commands);
+            return self.take_commands();
         }
         self.mode.advance(&mut self.disks, &mut self.log, &mut self.shell.context());
         if self.wants_barrier() && self.gateway.forwarder.is_idle() {
@@ -205,7 +205,21 @@ impl Replica {
         self.fire_if_due(Timer::Write);
         let timers = Timer::ALL.map(|timer| self.due(timer));
         self.deadline = timers.into_iter().flatten().fold(Duration::MAX, Duration::min);
-        mem::take(&mut self.shell.commands)
+        self.take_commands()
+    }
+
+    fn take_commands(&mut self) -> Vec<Command> {
+        let (mut commands, known) =
+            (mem::take(&mut self.shell.commands), self.disks.durable_generations());
+        for command in &mut commands {
+            if let Command::Send(Envelope { route, message, generations }) = command
+                && message.is_vote()
+                && !self.shell.peers.knows(route.to.replica, &known)
+            {
+                *generations = Some(Box::new(known));
+            }
+        }
+        commands
     }
 
     /// When to poll again if nothing happens before, on the monotonic clock.
@@ -272,14 +286,14 @@ impl Replica {
     }
 
     fn on_message(&mut self, envelope: Envelope) {
-        let Envelope { route, message } =
+        let Envelope { route, message, .. } =
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
                 Screened::Current(it) if matches!(it.message, Message::Pulse(_)) => it,
                 // The history and the snapshots do not wait for the log, and a start refuses any
                 // block in them that the log's timeline does not admit.
                 _ if !self.log.writer.is_timeline_synced() => return,
-                Screened::Current(it) if !self.shell.peers.believes(&it) => return,
+                Screened::Current(it) if !self.believes(&it) => return,
                 Screened::Current(envelope) => envelope,
                 Screened::Foreign(envelope) => return self.on_foreign_message(&envelope),
                 Screened::Dropped => return,
@@ -394,7 +408,7 @@ impl Replica {
 
     /// Votes for what has become durable, and answers for what has become final.
     fn certify(&mut self) {
-        let (cx, is_recovering) = (&mut self.shell.context(), self.mode.is_recovering());
+        let cx = &mut self.shell.context();
         if self.mode.may_sign() {
             self.certifier.vote(&mut self.log, self.farthest, cx);
         }
@@ -403,12 +417,17 @@ impl Replica {
                 Ok(blocks) => blocks,
                 Err(divergence) => return self.halt(Halt::Diverged(divergence)),
             };
-            let own = blocks.iter().filter(|block| self.gateway.answer(block, cx)).count();
-            let certified = self.log.chain().final_header().id();
-            match self.mode.recovery_mut() {
-                _ if own == 0 || self.disks.has_generation() && !is_recovering => {}
-                Some(recovery) => recovery.on_barrier_final(&mut self.disks, &mut self.log, cx),
-                None => self.disks.apply(&mut self.log, cx, |it| it.take_generation(certified)),
+            let own = Vec::from_iter(blocks.iter().filter(|block| self.gateway.answer(block, cx)));
+            // A stale leader may have cut a block of an earlier term than its certificate's.
+            let term = self.log.chain().final_header().term;
+            let barrier = own.iter().map(|it| it.executed.header.id()).find(|it| it.term == term);
+            match (barrier, self.mode.recovery_mut()) {
+                (None, _) => {}
+                (Some(block), Some(recovery)) => {
+                    recovery.on_barrier_final(block, &mut self.disks, &mut self.log, cx);
+                }
+                (Some(_), None) if self.disks.has_generation() => {}
+                (Some(_), None) => self.disks.apply(&mut self.log, cx, Local::count_life),
             }
             if let Some(voter) = self.mode.voter_mut() {
                 voter.on_final(self.log.chain().final_height(), cx);

@@ -1,6 +1,6 @@
 //! Wires recovery to the other stages, and moves the replica from one timeline to another.
 
-use kestrel_types::{Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
+use kestrel_types::{Generations, Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
 
 use super::Replica;
 use crate::{
@@ -36,14 +36,30 @@ impl Replica {
         if theirs[cx.id()] > before[cx.id()] {
             self.gateway.void_barriers();
         }
-        // What a peer's earlier process has said must not join what the others say from now on.
-        for peer in cx.peers.others().filter(|id| theirs[*id] > before[*id]) {
+        self.heed_generations(theirs);
+    }
+
+    /// Whether a message counts, now that the generations that came with it are known.
+    pub(super) fn believes(&mut self, envelope: &Envelope) -> bool {
+        if let Some(theirs) = &envelope.generations {
+            let me = self.shell.peers.me().replica;
+            if theirs[me] > self.disks.generations()[me] {
+                return false;
+            }
+            self.heed_generations(theirs);
+        }
+        self.shell.peers.believes(envelope)
+    }
+
+    /// What a peer's earlier process has said must not join what the others say from now on.
+    fn heed_generations(&mut self, theirs: &Generations) {
+        let before = self.shell.peers.learn_generations(theirs);
+        for peer in self.shell.peers.others().filter(|id| theirs[*id] > before[*id]) {
             self.certifier.forget(peer);
             if let Some(voter) = self.mode.voter_mut() {
                 voter.forget_ballot(peer);
             }
         }
-        self.shell.peers.set_generations(*self.disks.generations());
     }
 
     pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
@@ -87,7 +103,7 @@ impl Replica {
 
     /// A blank disk belongs to the timeline that serves, or else to one that has a sound disk, and
     /// then to the latest. Any other disk stays where it is, until the operator decides.
-    pub(super) fn on_foreign_message(&mut self, Envelope { route, message }: &Envelope) {
+    pub(super) fn on_foreign_message(&mut self, Envelope { route, message, .. }: &Envelope) {
         let Message::Pulse(heartbeat) = message else { return };
         let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
         let weight = |it: &Pulse| {
@@ -104,7 +120,7 @@ impl Replica {
             // What it has heard so far would outrank all that a timeline with lower terms does.
             self.certifier.clear();
             self.disks.clear_generations(&mut self.log);
-            self.shell.peers.set_generations(*self.disks.generations());
+            self.shell.peers.clear_generations();
             self.enter(heartbeat.timeline.clone());
         }
     }

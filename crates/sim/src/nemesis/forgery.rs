@@ -14,7 +14,7 @@ use crate::{
 
 impl World {
     /// Now and then makes one replica's vote pass for a majority's, ahead of the true votes.
-    pub(super) fn forge(&mut self, Envelope { route, message }: &Envelope) {
+    pub(super) fn forge(&mut self, Envelope { route, message, .. }: &Envelope) {
         self.nemesis.senders.insert(route.from.replica, route.from.incarnation);
         let forgeries = match message {
             _ if self.nemesis.retired => return,

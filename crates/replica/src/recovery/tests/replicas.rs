@@ -6,14 +6,14 @@ use kestrel_types::{Provenance::*, *};
 
 use crate::*;
 
-const STEP: Duration = Duration::from_millis(5);
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const STEP: Duration = Duration::from_millis(5);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-struct Credulous;
+struct Credulous(usize);
 
 impl Verifier for Credulous {
     fn replicas(&self) -> usize {
-        3
+        self.0
     }
 
     fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
@@ -21,14 +21,14 @@ impl Verifier for Credulous {
     }
 }
 
-struct Machine {
-    replica: Replica,
-    sync_time: Duration,
+pub(super) struct Machine {
+    pub(super) replica: Replica,
+    pub(super) sync_time: Duration,
     /// Each with the time at which it is synced.
     unsynced: VecDeque<(Duration, WriteId, Vec<Record>)>,
     synced: Vec<Record>,
     headers: Vec<Header>,
-    history: Vec<FinalBlock>,
+    pub(super) history: Vec<FinalBlock>,
     kept_elsewhere: Height,
     has_halted: bool,
 }
@@ -39,12 +39,21 @@ impl Machine {
     }
 
     fn start(id: u8, incarnation: Incarnation, disk: Recovered) -> Self {
+        Self::one_of(3, id, incarnation, disk)
+    }
+
+    pub(super) fn one_of(
+        replicas: usize,
+        id: u8,
+        incarnation: Incarnation,
+        disk: Recovered,
+    ) -> Self {
         let config = Config {
             id: ReplicaId(id),
             incarnation,
             entropy: [id; 32],
             signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
-            verifier: Arc::new(Credulous),
+            verifier: Arc::new(Credulous(replicas)),
             supported_rules: RulesSet::RELEASED,
             tuning: Tuning::default(),
         };
@@ -66,7 +75,7 @@ impl Machine {
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
-    fn step(&mut self, clock: Clock) -> Vec<Envelope> {
+    pub(super) fn step(&mut self, clock: Clock) -> Vec<Envelope> {
         let now = clock.monotonic;
         while let Some((_, write, records)) = self.unsynced.pop_front_if(|it| it.0 <= now) {
             self.synced.extend(records);
@@ -90,11 +99,16 @@ impl Machine {
                 Command::Archive(ArchiveJob::Serve(back, after)) => {
                     let run = self.history.iter().skip(after.0 as usize);
                     let blocks = run.clone().map(|it| it.executed.block.clone()).collect();
-                    let certificates = run.filter_map(|it| it.certificate.clone()).collect();
+                    // As the archive does for a run that is shorter than its stride.
+                    let certificates =
+                        Vec::from_iter(run.rev().find_map(|it| it.certificate.clone()));
                     let run = FinalBlocks { after, blocks, certificates };
                     sent.push(back.carry(Message::FinalBlocks(run)));
                 }
                 Command::Archive(ArchiveJob::KeptElsewhere(from)) => self.kept_elsewhere = from,
+                Command::Snapshot(SnapshotJob::Fetch(..)) => {
+                    self.replica.handle(clock, Event::SnapshotFetched(None));
+                }
                 Command::Halt(_) => self.has_halted = true,
                 _ => {}
             }
@@ -115,7 +129,7 @@ impl Machine {
     }
 
     /// A peer takes each of these for a promise, or answers it with blocks that go into the history.
-    fn assert_synced(&self, Envelope { route, message }: &Envelope) {
+    fn assert_synced(&self, Envelope { route, message, .. }: &Envelope) {
         let is_synced = match message {
             Message::Pulse(it) => self.synced.contains(&Record::Generations(it.generations)),
             Message::RollCall(RollCall::Raised { term, .. }) => {
@@ -192,7 +206,7 @@ fn order(timeline: &Timeline) -> Event {
     )
 }
 
-fn disk(provenance: Provenance) -> Recovered {
+pub(super) fn disk(provenance: Provenance) -> Recovered {
     let (promise, generations, timeline, final_header, certificate, blocks) = Default::default();
     let (headers, last_block) = Default::default();
     Recovered {

@@ -1,0 +1,197 @@
+//! Five replicas, of which replica 2 has two processes. With five, a peer can miss a new generation.
+
+use std::time::Duration;
+
+use kestrel_types::{Provenance::*, *};
+
+use super::replicas::{Machine, SECOND, STEP, disk};
+use crate::*;
+
+const OLD: usize = 2;
+/// This machine runs as replica 2 too.
+const NEW: usize = 5;
+
+struct Cluster {
+    machines: Vec<Machine>,
+    now: Duration,
+}
+
+impl Cluster {
+    /// All its processes have just restarted.
+    fn new() -> Self {
+        let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+        Self { machines: (0..5).map(start).collect(), now: Duration::ZERO }
+    }
+
+    fn clock(&self) -> Clock {
+        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+    }
+
+    /// Only the machines of `group` are connected. Returns what they sent.
+    fn step(&mut self, group: &[usize], passes: impl Fn(&Envelope) -> bool) -> Vec<Envelope> {
+        self.now += STEP;
+        assert!(self.now < 100 * SECOND, "the script is stuck");
+        let (clock, mut all) = (self.clock(), Vec::new());
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let sent = machine.step(clock);
+            all.extend(sent.into_iter().filter(|it| group.contains(&index) && passes(it)));
+        }
+        for envelope in &all {
+            let id = envelope.route.to.replica.index();
+            for to in group.iter().filter(|it| **it == id || **it == NEW && id == OLD) {
+                self.machines[*to].replica.handle(clock, Event::Message(envelope.clone()));
+            }
+        }
+        all
+    }
+
+    fn run(&mut self, group: &[usize], seconds: u32) {
+        self.run_with(group, seconds, |_| true);
+    }
+
+    fn run_with(&mut self, group: &[usize], seconds: u32, passes: impl Fn(&Envelope) -> bool) {
+        (0..seconds * 200).for_each(|_| drop(self.step(group, &passes)));
+    }
+
+    fn status(&self, index: usize) -> Status {
+        self.machines[index].replica.status(self.clock())
+    }
+
+    fn blocks(&self, index: usize) -> usize {
+        self.machines[index].history.len()
+    }
+
+    /// A linearizable read orders a block.
+    fn read(&mut self, index: usize) {
+        let (clock, call) = (self.clock(), CallId(self.now.as_millis() as u64));
+        self.machines[index].replica.handle(clock, Event::Read(call, Freshness::Linearizable));
+    }
+
+    /// The new machine joins the others until its barrier is final at `witness`. Its generation is
+    /// not on its slow disk yet.
+    fn begin_replacement(&mut self, witness: usize) {
+        self.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+        self.machines[NEW].sync_time = 4 * STEP;
+        let before = self.blocks(0);
+        while self.blocks(witness) <= before {
+            self.step(&[0, 1, 3, 4, NEW], |_| true);
+        }
+    }
+
+    fn assert_one_history(&self) {
+        let ids = |it: &Machine| Vec::from_iter(it.history.iter().map(|it| it.executed.block.id));
+        let all = Vec::from_iter(self.machines.iter().map(ids));
+        for (one, other) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
+            let fork = one.iter().zip(other).find(|(one, other)| one != other);
+            assert_eq!(fork, None, "two blocks are final at one height");
+        }
+    }
+}
+
+fn is_barrier_of_2(envelope: &Envelope) -> bool {
+    envelope.route.from.replica.0 == 2 && matches!(envelope.message, Message::Forward(_))
+}
+
+/// The old process is cut off once its barrier has left, and during all of the new one's recovery.
+#[test]
+fn a_replaced_process_does_not_outrank_its_successor_by_a_barrier_that_it_sent_before() {
+    for is_trusted in [true, false] {
+        let mut cluster = Cluster::new();
+        if !is_trusted {
+            cluster.run(&[0, 1, 3, 4], 3);
+            cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
+        }
+        while !cluster.step(&[0, 1, 2, 3, 4], |_| true).iter().any(is_barrier_of_2) {}
+        cluster.run(&[0, 1, 3, 4], 3);
+        cluster.begin_replacement(4);
+        cluster.run(&[0, 1, 3, NEW], 5);
+        assert!(cluster.status(NEW).serving);
+        cluster.run(&[0, 1, NEW], 3);
+        cluster.read(0);
+        cluster.run(&[0, 1, NEW], 3);
+        assert!(cluster.blocks(0) > cluster.blocks(3));
+        // It meets replica 4, which has missed the new generation, and then one that has not.
+        cluster.run(&[OLD, 4], 5);
+        cluster.run(&[OLD, 3, 4], 10);
+        cluster.assert_one_history();
+        cluster.run(&[0, 1, 3, 4, NEW], 5);
+        assert!(cluster.status(NEW).serving, "trusted: {is_trusted}");
+    }
+}
+
+/// The old process signs nothing that the new one lacks, but its barrier is the later one.
+#[test]
+fn a_generation_that_no_peer_has_heard_of_does_not_bring_a_replaced_process_back() {
+    let mut cluster = Cluster::new();
+    cluster.run_with(&[0, 1, 2, 3, 4], 5, |it| !is_barrier_of_2(it));
+    cluster.run(&[0, 1, 3, 4], 2);
+    cluster.begin_replacement(NEW);
+    cluster.run(&[0, 1, 3, 4], 1);
+    cluster.machines[OLD].sync_time = 4 * STEP;
+    let before = cluster.blocks(0);
+    while cluster.blocks(OLD) <= before {
+        cluster.step(&[0, 1, OLD, 3, 4], |_| true);
+    }
+    cluster.run(&[0, 1, 3, 4, NEW], 5);
+    assert!(cluster.status(NEW).serving);
+    cluster.run(&[0, 1, NEW], 3);
+    cluster.read(0);
+    cluster.run(&[0, 1, NEW], 3);
+    assert!(cluster.blocks(0) > cluster.blocks(3));
+    cluster.run(&[OLD, 3, 4], 10);
+    cluster.assert_one_history();
+}
+
+/// The two processes are never connected at the same time.
+#[test]
+fn a_new_process_holds_what_the_old_one_signed_after_its_barrier() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[0, 1, 2, 3, 4], 5);
+    cluster.run(&[0, 1, 3, 4], 2);
+    cluster.begin_replacement(NEW);
+    cluster.run(&[0, 1, OLD], 5);
+    cluster.read(0);
+    cluster.run(&[0, 1, OLD], 3);
+    assert!(cluster.blocks(0) > cluster.blocks(3));
+    // Its generation is stored, but no block reaches it.
+    cluster.run_with(&[0, 3, 4, NEW], 1, |it| {
+        !matches!(it.message, Message::FinalBlocks(_) | Message::Raft(_))
+    });
+    cluster.run(&[3, 4, NEW], 10);
+    cluster.assert_one_history();
+    cluster.run(&[0, 1, 3, 4, NEW], 10);
+    assert!(cluster.status(NEW).serving);
+}
+
+/// One replica has missed the new generation, and only votes and Raft's messages reach it.
+#[test]
+fn no_certificate_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[0, 1, 2, 3, 4], 5);
+    cluster.run(&[0, 1, 3, 4], 2);
+    cluster.begin_replacement(4);
+    cluster.run(&[0, 1, 3, NEW], 5);
+    cluster.run(&[OLD, 4], 1);
+    cluster.read(0);
+    let mut sent = Vec::new();
+    (0..200).for_each(|_| sent.extend(cluster.step(&[0, 1, 3, NEW], |_| true)));
+    let is_vote = |it: &Envelope| matches!(it.message, Message::Vote(_));
+    let informed = sent.into_iter().find(|it| {
+        is_vote(it) && (it.route.from.replica, it.route.to.replica) == (ReplicaId(0), ReplicaId(4))
+    });
+    let informed = informed.expect("replica 0 has signed a block");
+    // The old process and another peer sign the same block, with no word of any generation.
+    let also_from = |id: u8| {
+        let from = Endpoint { replica: ReplicaId(id), incarnation: Incarnation(u64::from(id) + 1) };
+        Route { from, ..informed.route }.carry(informed.message.clone())
+    };
+    let (clock, before) = (cluster.clock(), cluster.status(4).certified);
+    let mut certified_after = |vote| {
+        cluster.machines[4].replica.handle(clock, Event::Message(vote));
+        cluster.status(4).certified
+    };
+    for vote in [also_from(2), informed.clone(), also_from(2), also_from(1)] {
+        assert_eq!(certified_after(vote), before);
+    }
+    assert!(certified_after(also_from(3)) > before);
+}
