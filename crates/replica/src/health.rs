@@ -12,6 +12,9 @@ const SLOW_LAG: Duration = Duration::from_millis(30);
 const SLOW_HOLD: Duration = Duration::from_millis(300);
 /// A leader that has made way stays out for this long, since it may be slow only while it leads.
 const ASIDE_FOR: Duration = Duration::from_secs(15);
+/// One whose large messages did not pass stays out for this long. Only leading would show that they do
+/// again, and each trial stalls the cluster.
+const BLOCKED_ASIDE_FOR: Duration = Duration::from_secs(30 * 60);
 /// When most replicas lag, so may a sound leader's messages. Timeouts grow by this many such lags.
 const SLACK_LAGS: u32 = 3;
 /// A replica that is further than this behind the certificates should not be used.
@@ -26,6 +29,8 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
+    /// How often it has given up the lead because large messages did not pass, and until when that counts.
+    blocked: (u8, Duration),
     /// Added to timeouts while the whole cluster lags.
     slack: Duration,
     /// When this replica was last in touch with a leader or, being one, with a majority.
@@ -87,6 +92,17 @@ impl Health {
         self.slow_until = now + ASIDE_FOR;
     }
 
+    /// It has given up the lead because large messages did not pass.
+    pub(crate) fn note_blocked(&mut self, now: Duration) {
+        self.blocked = (self.times_blocked(now).saturating_add(1), now + BLOCKED_ASIDE_FOR);
+    }
+
+    /// How often that has happened lately.
+    pub(crate) fn times_blocked(&self, now: Duration) -> u8 {
+        let (times, until) = self.blocked;
+        if now < until { times } else { 0 }
+    }
+
     pub(crate) fn slack(&self) -> Duration {
         self.slack
     }
@@ -120,11 +136,17 @@ impl Health {
     /// The voters of `map` that could lead, best first.
     pub(crate) fn successors(&self, map: &Map, cx: &Context<'_>) -> Vec<ReplicaId> {
         let is_slow = |id| if id == cx.id() { self.is_slow(cx.now) } else { cx.peers.is_slow(id) };
+        let times_blocked = |id| match cx.peers.last_heartbeat(id) {
+            _ if id == cx.id() => self.times_blocked(cx.now),
+            heartbeat => heartbeat.map_or(0, |it| it.times_blocked),
+        };
         let mut ids = map.voters().to_vec();
         ids.retain(|id| *id != cx.id() || !self.is_draining);
         let reach = |id| cx.peers.last_heartbeat(id).map(|it| it.reach.len());
         ids.retain(|id| reach(*id).is_none_or(|peers| peers + 1 >= cx.quorum()));
-        ids.sort_by_cached_key(|id| (is_slow(*id), map.worst_floor(*id).as_millis(), *id));
+        ids.sort_by_cached_key(|id| {
+            (times_blocked(*id), is_slow(*id), map.worst_floor(*id).as_millis(), *id)
+        });
         ids
     }
 }

@@ -187,6 +187,10 @@ pub struct Pulse {
     pub lag: Duration,
     /// Whether it has lately been much slower than the others, and so should not lead.
     pub is_slow: bool,
+    /// How often it has lately given up the lead because large messages did not pass.
+    pub times_blocked: u8,
+    /// Whether the leader has long acknowledged nothing of what this replica has forwarded.
+    pub is_unheard: bool,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
 }

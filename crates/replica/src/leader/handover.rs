@@ -3,9 +3,15 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Height, ReplicaId};
+use kestrel_types::{BlockId, Height, ReplicaId};
 
-use crate::{context::Context, health::Health, log::Chain, message::Standing, placement::Map};
+use crate::{
+    context::Context,
+    health::Health,
+    log::Chain,
+    message::{Pulse, Standing},
+    placement::Map,
+};
 
 /// A move must gain this much.
 const GAIN_MIN: Duration = Duration::from_micros(800);
@@ -19,6 +25,10 @@ const CONFIRM_FOR_SLOW: Duration = Duration::from_secs(1);
 const MOVE_STALL: Duration = Duration::from_millis(100);
 /// A leader gives up after this long without finality, if a peer reaches a replica that it does not.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// Or after this long in which heartbeats pass, but its blocks or its gateways' batches do not. They may
+/// be only slow, so the wait doubles with each leader that has lately given up for this reason.
+const BLOCKED_AFTER: Duration = Duration::from_secs(5);
+const DOUBLINGS_MAX: u32 = 8;
 
 /// What the leader should do.
 pub(crate) enum Verdict {
@@ -32,6 +42,10 @@ pub(crate) enum Verdict {
 pub(crate) struct Handover {
     /// The final height, and since when blocks have waited on top of it.
     stalled_since: Option<(Height, Duration)>,
+    /// The block that a majority had, and since when nothing more has reached one.
+    undelivered_since: Option<(BlockId, Duration)>,
+    /// Since when most gateways' batches have not arrived.
+    unreached_since: Option<Duration>,
     /// For how long a better leader has been known, less the time since in which none was. Noise that
     /// hides the gain for a moment so delays the move only by as much.
     misplaced_for: Duration,
@@ -49,12 +63,13 @@ impl Handover {
     }
 
     /// Runs at every heartbeat. `keeps_up` says whether a follower has been sent the whole log, and
-    /// has been taking what was sent.
+    /// has been taking what was sent. `is_full` says whether the leader refuses batches.
     pub(crate) fn review(
         &mut self,
         map: &Map,
         chain: &Chain,
         keeps_up: impl Fn(ReplicaId) -> bool,
+        is_full: bool,
         health: &mut Health,
         cx: &Context<'_>,
     ) -> Verdict {
@@ -65,6 +80,10 @@ impl Handover {
         self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
         if self.is_stalled(chain, cx) {
             health.stand_aside(now);
+            return Verdict::StepDown;
+        }
+        if self.is_blocked(chain, is_full, health, cx) {
+            health.note_blocked(now);
             return Verdict::StepDown;
         }
         if health.leaderless_for(now) > cx.tuning.election_timeout + health.slack() {
@@ -117,6 +136,40 @@ impl Handover {
             cx.peers.round_trip(follower).unwrap_or_default() + cx.tuning.election_timeout;
         let mut overdue = self.ends.iter().filter(|(at, _)| cx.now - *at > allowed);
         overdue.all(|(_, end)| heartbeat.ordered >= *end)
+    }
+
+    /// Whether large messages have stopped passing from or to this leader, as when its site drops large
+    /// packets. Its heartbeats still pass, so the others would never elect another.
+    fn is_blocked(
+        &mut self,
+        chain: &Chain,
+        is_full: bool,
+        health: &Health,
+        cx: &Context<'_>,
+    ) -> bool {
+        let (now, end) = (cx.now, chain.end());
+        let live = || cx.peers.live(now).map(|(_, it)| it);
+        let followers = Vec::from_iter(live().filter(|it| it.follows == Some(end.term)));
+
+        let log_end = |it: &&Pulse| BlockId { term: it.ordered_term, height: it.ordered };
+        let mut ends = Vec::from_iter(followers.iter().map(log_end).chain([end]));
+        ends.sort_unstable();
+        // If a majority has a block that waits for its certificate, the network is not to blame.
+        let is_short =
+            |it: &BlockId| *it < end && (it.term < end.term || it.height <= chain.final_height());
+        let delivered = ends.into_iter().nth_back(cx.quorum() - 1).filter(is_short);
+        self.undelivered_since.take_if(|(block, _)| Some(*block) != delivered);
+        self.undelivered_since = self.undelivered_since.or(delivered.map(|it| (it, now)));
+
+        // One gateway alone may be at fault itself.
+        let unheard = followers.iter().filter(|it| it.is_unheard).count();
+        let is_unreached = !is_full && 2 * unheard > followers.len();
+        self.unreached_since = is_unreached.then(|| self.unreached_since.unwrap_or(now));
+
+        let given_up = live().map(|it| it.times_blocked).chain([health.times_blocked(now)]);
+        let wait = BLOCKED_AFTER * (1 << given_up.map(u32::from).sum::<u32>().min(DOUBLINGS_MAX));
+        let undelivered_since = self.undelivered_since.map(|(_, since)| since);
+        undelivered_since.into_iter().chain(self.unreached_since).any(|since| now - since >= wait)
     }
 
     /// Whether this leader should let another try. A majority that answers its heartbeats, and so

@@ -47,7 +47,7 @@ impl Intake {
     /// Queues what is new in a message.
     pub(crate) fn receive(&mut self, message: Forward) {
         let Some(end) = message.end().filter(|_| message.term == self.term) else { return };
-        if self.bytes >= self.bytes_max {
+        if self.is_full() {
             return;
         }
         let Forward { after, first, batches, mut bytes, .. } = message;
@@ -75,6 +75,10 @@ impl Intake {
     pub(crate) fn acknowledged(&self, gateway: Endpoint) -> u64 {
         let received = self.received.get(&(gateway.replica, gateway.incarnation));
         received.and_then(|received| received.get(&0)).map_or(0, |prefix| prefix.end)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes >= self.bytes_max
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -172,6 +172,8 @@ impl Replica {
             round_trips: self.shell.peers.round_trips(),
             lag: self.health.lag(),
             is_slow: self.health.is_slow(now),
+            times_blocked: self.health.times_blocked(now),
+            is_unheard: self.gateway.forwarder.is_stalled(now),
             capacity: chain.capacity(),
         };
         let leading = |(leader, successors): &(&Leader, Vec<_>), gateway| Leading {

@@ -213,7 +213,8 @@ impl Voter {
         }
         leader.review(map, log, cx);
         let keeps_up = |follower| self.order.keeps_up(follower);
-        match leader.handover.review(map, log.chain(), keeps_up, health, cx) {
+        let is_full = leader.intake().is_full();
+        match leader.handover.review(map, log.chain(), keeps_up, is_full, health, cx) {
             Verdict::Stay => self.order.heartbeat(),
             Verdict::HandOver(to) => {
                 let ballot = Ballot { candidate: to, end: log.chain().end() };

@@ -220,6 +220,9 @@ impl Cluster {
         }
         let mut arrival = self.now + self.setup.delays.one_way(from, to);
         if !envelope.message.is_signal() {
+            if self.sites[from].sends_only_signals || self.sites[to].hears_only_signals {
+                return;
+            }
             let sent = self.sites[from].send(self.now, size(&envelope.message));
             arrival += (sent - self.now) + self.sites[to].jam;
         }

@@ -16,6 +16,10 @@ pub struct Site {
     pub cut_off: bool,
     /// The sites that get nothing of what it sends.
     pub unreachable: Vec<usize>,
+    /// Whether all but signals are lost on their way from it, as if large packets did not pass.
+    pub sends_only_signals: bool,
+    /// Likewise on their way to it.
+    pub hears_only_signals: bool,
     /// How much later all but signals reach it, as behind a jam.
     pub jam: Duration,
     /// How long its disk takes for a sync.
@@ -97,6 +101,8 @@ impl Site {
         Self {
             cut_off: false,
             unreachable: Vec::new(),
+            sends_only_signals: false,
+            hears_only_signals: false,
             jam: Duration::ZERO,
             sync_time: us(250),
             request_time,

@@ -292,3 +292,40 @@ fn a_long_pause_in_the_middle_of_a_block_stalls_nothing_once_it_is_over() {
     cluster.run(1000 * MS, |_| {});
     assert!(cluster.calls[call].latency().is_some());
 }
+
+/// Signals have a connection of their own, and still pass.
+#[test]
+fn a_leader_whose_blocks_do_not_arrive_makes_way_and_does_not_come_back() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].sends_only_signals = true;
+    let call = cluster.submit(0, 1, 1);
+    cluster.run(7000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+    cluster.run(60_000 * MS, |cluster| assert_ne!(cluster.leader(0), Some(LEADER)));
+}
+
+#[test]
+fn a_leader_that_the_gateways_batches_do_not_reach_makes_way_but_not_for_one_gateway() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[0].sends_only_signals = true;
+    cluster.submit(0, 1, 1);
+    cluster.run(15_000 * MS, |cluster| assert_eq!(cluster.leader(1), Some(LEADER)));
+
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_only_signals = true;
+    let calls = [0, 1, 2, 4].map(|site| cluster.submit(site, 1, 1));
+    cluster.run(9000 * MS, |_| {});
+    assert!(calls.iter().all(|call| cluster.calls[*call].latency().is_some()));
+}
+
+/// Each leader takes its slow blocks for lost, so each must wait longer than the last.
+#[test]
+fn blocks_that_are_slow_to_reach_every_site_settle_in_the_end() {
+    let mut cluster = launch(&Tuning::default());
+    let term = cluster.status(0).term;
+    cluster.sites.iter_mut().for_each(|site| site.jam = 7000 * MS);
+    let call = cluster.submit(LEADER, 1, 1);
+    cluster.run(60_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+    assert!(cluster.status(0).term.0 <= term.0 + 3, "{}", cluster.status(0).term);
+}

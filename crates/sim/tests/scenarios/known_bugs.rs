@@ -13,7 +13,6 @@ const STALL_MAX: Duration = Duration::from_secs(15);
 
 /// Heartbeats have a connection of their own, and still pass.
 #[test]
-#[should_panic(expected = "H1: the transfer has no answer")]
 fn a_leader_whose_blocks_do_not_arrive_makes_way() {
     let mut cluster = launch(&Tuning::default());
     cluster.sites[LEADER].uplink = Some(1);

@@ -1,0 +1,35 @@
+# H1: A leader whose large packets were lost stayed in office for ever
+
+## How it showed
+
+The leader's site dropped packets of over 1,400 bytes, in one direction or both. Nothing settled, and the six sound replicas never elected another.
+
+## Cause
+
+Heartbeats are small and have a connection of their own. A leader gave up only if some replica was absent, and none was.
+
+## Fix
+
+A leader steps down when one of these has held for 5 s:
+
+- No further block has reached a majority, although that majority follows it, and has nothing that waits for a certificate.
+- It has room, and more than half of its followers say that their batches have gone unacknowledged for 2 s.
+
+A slow link looks the same as a black hole. So each replica's heartbeats say how often it has given up for this reason in the last half hour, and a leader's wait doubles
+with each such time, up to about 20 minutes. For that half hour the replica also ranks last among the successors, so placement does not bring the lead back to it.
+
+This changes only when a leader steps down, and who is preferred. The model checker already lets any replica stand at any time.
+
+## Test
+
+Among the scenarios, in `failover`: `a_leader_whose_blocks_do_not_arrive_makes_way_and_does_not_come_back`,
+`a_leader_that_the_gateways_batches_do_not_reach_makes_way_but_not_for_one_gateway` and `blocks_that_are_slow_to_reach_every_site_settle_in_the_end`.
+
+## Cost
+
+Heartbeats have two more bytes. After such a fault the leader is not at its best place for half an hour, and a fault that lasts costs another stall of 5 s in each half hour.
+On links where one block takes over 5 s, there are a few needless elections.
+
+## Still open
+
+With three replicas down the majority needs the faulty site, and nothing settles until its packets pass again.
