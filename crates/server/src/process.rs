@@ -27,7 +27,7 @@ use crate::{
     admission::SharedAdmission,
     api,
     bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under},
+    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
     failure, host,
     identity::Identity,
     inbox::Inbox,
@@ -62,6 +62,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let files_max = host::raise_file_limit();
     host::reserve_files(files_max);
     let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
+    tls.check_clock()?;
     let disk = RealDisk::new(&config.data_dir)?;
     let witness = host::open_witness_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
@@ -91,7 +92,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     );
     let credentials = (identity.clone(), tls.clone());
     let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch);
-    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.expiry));
+    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
 
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
@@ -118,11 +119,12 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
             Budgets::new(capacity, for_clients.strangers.clone(), for_clients.cpu.clone());
         let limit = config.memory_bytes_max();
         watching.spawn(keep_memory_under(limit, budgets.clone(), at_peer_port, release_memory));
+        watching.spawn(keep_sockets_bounded(budgets.clone()));
         let service = Service::start(gateway, budgets);
         tokio::spawn(service.lag().clone().probe());
         let routes = api::routes(&service);
         let port = ClientPort {
-            tls: tls.accept_client.clone(),
+            tls: tls.clone(),
             identity,
             cluster: config.cluster,
             service,
@@ -277,13 +279,20 @@ fn node_options(config: &Config) -> Options {
 }
 
 /// Catches SIGTERM and SIGINT from now on, and returns a future that ends with the first of them.
+///
+/// It outlives SIGHUP, which people send to have settings read again. systemd would take a death by that
+/// for a clean exit, and leave the replica down.
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => break,
+                _ = interrupt.recv() => break,
+                _ = hangup.recv() => tracing::warn!("SIGHUP is ignored: restart to apply settings"),
+            }
         }
     })
 }
