@@ -4,7 +4,8 @@ Promised (docs/receipts.md): a receipt "proves that a request had an outcome at 
 receipts with the same place are of one request". Promised (docs/integrating.md): a feed resumes from its cursor "on any
 replica, with no gap and no repeat".
 What happens: the receipt of a lost payment still verifies with the newest profile, and so does another for the very
-same place. A feed cursor from before the recovery is accepted, and silently skips payments. docs/operating.md only
+same place. A feed cursor from before the recovery is refused, as it must be.
+docs/operating.md only
 tells people to remember a height.
 """
 
