@@ -162,7 +162,9 @@ impl Replica {
             follows: self.leader_in_touch().map(|_| self.log.term()),
             pre_vote,
             reach: self.shell.peers.reach(now),
+            term: self.log.term(),
             ordered: chain.end().height,
+            ordered_term: chain.end().term,
             final_height: header.height,
             final_requests: header.requests_total,
             keeps_from: self.keeps_from,
@@ -171,6 +173,8 @@ impl Replica {
             round_trips: self.shell.peers.round_trips(),
             lag: self.health.lag(),
             is_slow: self.health.is_slow(now),
+            times_blocked: self.health.times_blocked(now),
+            is_unheard: self.gateway.forwarder.is_stalled(now),
             capacity: chain.capacity(),
         };
         let leading = |(leader, successors): &(&Leader, Vec<_>), gateway| Leading {

@@ -39,6 +39,7 @@ mod results;
 mod retention;
 mod runs;
 mod salvage;
+mod scrub;
 mod segment;
 mod shared;
 mod skip;
@@ -93,6 +94,8 @@ pub struct HistoryOptions {
     pub message_bytes_max: usize,
     /// How fast gaps are filled from peers, at most. It is not zero.
     pub copy_bytes_per_second: u64,
+    /// How fast the blocks are reread in search of decay, at most. Zero turns that off.
+    pub scrub_bytes_per_second: u64,
     /// See [`Retention`].
     pub retention: Retention,
 }
@@ -107,8 +110,21 @@ impl Default for HistoryOptions {
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
             copy_bytes_per_second: 62_500_000,
+            scrub_bytes_per_second: 16 << 20,
             retention: Retention::default(),
         }
+    }
+}
+
+impl HistoryOptions {
+    /// Has retention by size keep at least this much, and at most an eighth or four segments more. It
+    /// takes a whole segment with its index at a time, so a small history gets small segments.
+    #[must_use]
+    pub fn keeping_bytes(self, bytes: u64) -> Self {
+        let segment_bytes = (bytes / 32).min(self.segment_bytes_max.into());
+        let bytes_max = Some(bytes.saturating_add(4 * segment_bytes));
+        let retention = Retention { bytes_max, ..self.retention };
+        Self { retention, segment_bytes_max: segment_bytes as u32, ..self }
     }
 }
 
