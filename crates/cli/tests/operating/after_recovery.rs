@@ -184,6 +184,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let kept = near.feed_from_now().await?.cursor();
     let first = near.submit(1, Seq(1), one_cent()).await?.place;
     _ = far.submit(2, Seq(1), one_cent()).await?;
+    // A read waits for the history, which then has the certificates of all that.
+    received(&cluster, survivor).await?;
 
     cluster.network().partition(&[survivor]);
     let mut unanswered = Vec::new();
@@ -197,6 +199,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
         void.push(Place { height: height.next(), index: 0 });
     }
     drop((unanswered, near, far));
+    // Once healed, the network would bring it what the others sent, and nothing would be lost.
+    cluster.kill(survivor);
     recover_without(&cluster, &lost).await?;
 
     let bank = client(&cluster)?;
