@@ -40,7 +40,7 @@ def read_stream(stream, responses):
 
 def take_reply(reply, requests):
     again = (reply.retry.requests or range(len(requests))) if reply.HasField("retry") else ()
-    for index, request in enumerate(requests):
+    for index, request in sorted(enumerate(requests), key=lambda it: it[1].seq):  # Gaps first.
         if index in again:
             waiting.append(request)  # Rules 1 and 3: it keeps its number.
         elif reply.answers:

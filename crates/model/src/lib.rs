@@ -119,8 +119,10 @@ impl Model {
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
         let mut currencies = Currencies::default();
         for batch in &body.batches {
-            for request in &batch.requests {
-                let effect = self.admit(batch.client, batch.key, request);
+            let first = effects.len();
+            for (at, request) in batch.requests.iter().enumerate() {
+                let must_wait = effects[first..].contains(&Effect::OverBound);
+                let effect = self.admit(batch.client, batch.key, &batch.requests[at..], must_wait);
                 effects.push(effect);
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
@@ -198,7 +200,9 @@ impl Model {
         self.retirements.iter().any(|one| one.0 == member && (one.1..=one.2).contains(&number))
     }
 
-    fn admit(&mut self, client: ClientId, key: KeyId, request: &Request) -> Effect {
+    /// Admits the first of what is `left` of a batch. It `must_wait` if an earlier one was over bound.
+    fn admit(&mut self, client: ClientId, key: KeyId, left: &[Request], must_wait: bool) -> Effect {
+        let request = &left[0];
         if !self.keys.iter().any(|one| (one.0, one.1, one.3) == (client.member, key, false)) {
             return Effect::KeyRevoked;
         } else if self.is_retired(client) {
@@ -215,7 +219,7 @@ impl Model {
         match (find(seq.checked_sub(1)), find(Some(seq)), find(seq.checked_add(1))) {
             (_, Some(_), _) => return Effect::Duplicate,
             _ if limits.suspended => return Effect::Suspended,
-            _ if is_overdue => return Effect::OverBound,
+            _ if is_overdue || must_wait => return Effect::OverBound,
             (Some(below), _, Some(above)) => {
                 self.ranges[below].2 = self.ranges[above].2;
                 self.ranges.swap_remove(above);
@@ -224,7 +228,12 @@ impl Model {
             (None, _, Some(above)) => self.ranges[above].1 = seq,
             (None, _, None) => {
                 let own = self.ranges.iter().filter(|one| one.0.member == client.member).count();
-                if own >= limits.ranges_max as usize {
+                let mut run = left
+                    .iter()
+                    .zip(0..)
+                    .take_while(|(it, nth)| seq.checked_add(*nth) == Some(it.seq.0));
+                let joins = run.any(|(it, _)| find(it.seq.0.checked_add(1)).is_some());
+                if own >= limits.ranges_max as usize && !joins {
                     return Effect::OverBound;
                 }
                 self.ranges.push((client, seq, seq));

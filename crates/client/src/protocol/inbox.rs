@@ -52,6 +52,20 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
+    /// Cuts it into runs of consecutive numbers.
+    pub(crate) fn into_runs(self) -> Vec<Self> {
+        let Self { sink, client, begun, requests, tags } = self;
+        let mut tags = tags.into_iter();
+        let run = |requests: &[Request]| {
+            let tags = tags.by_ref().take(requests.len()).collect();
+            Self { sink: sink.clone(), client, begun, requests: requests.to_vec(), tags }
+        };
+        requests
+            .chunk_by(|one, next| one.seq.0.checked_add(1) == Some(next.seq.0))
+            .map(run)
+            .collect()
+    }
+
     /// Ends every request with `error`.
     pub(crate) fn fail(self, error: &Error) {
         let failed = self.tags.iter().map(|&tag| Completion { tag, result: Err(error.clone()) });

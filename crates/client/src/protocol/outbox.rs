@@ -221,6 +221,9 @@ impl Outbox {
 
     /// Completes the requests that have a final answer, after telling `acknowledge` the highest
     /// block among them. The rest are sent again at `retry_at` as a new batch.
+    ///
+    /// Nothing is recorded behind a request that is over bound, not even one that would close a gap.
+    /// So a batch that is wholly over bound is cut wherever its numbers are not consecutive.
     pub(crate) fn answer(
         &mut self,
         id: u64,
@@ -253,8 +256,12 @@ impl Outbox {
         if let Some(obstacle) = obstacle {
             draft.tags.truncate(retried);
             draft.requests.truncate(retried);
-            let id = self.insert(draft, obstacle);
-            self.paused.insert((retry_at, id));
+            let is_stuck = answers.iter().all(|answer| matches!(answer, Answer::OverBound));
+            let has_room = self.batches.len() + retried <= BATCHES_MAX;
+            for draft in if is_stuck && has_room { draft.into_runs() } else { vec![draft] } {
+                let id = self.insert(draft, obstacle.clone());
+                self.paused.insert((retry_at, id));
+            }
         }
     }
 

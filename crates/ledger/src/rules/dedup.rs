@@ -1,12 +1,12 @@
 //! At most once: the exact set of each client's used sequence numbers, as ranges, for ever.
 //!
 //! Each range is a row of its own, so a client with a million gaps costs no more to hash than one
-//! with none. Only a number that touches no range makes a new row, and only that can be over bound.
+//! with none. Only a number that touches no range makes a new row, and only that can pass the bound.
 //!
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
 
-use kestrel_types::{ClientId, Effect, MemberId, Refusal, Seq};
+use kestrel_types::{ClientId, Effect, MemberId, Refusal, Request, Seq};
 
 use super::{Rules, Verdict, require, require_room};
 use crate::{
@@ -21,13 +21,14 @@ impl Rules<'_> {
         self.state.ranges.slots().highest.get(&client).map(|(_, slot)| *slot)
     }
 
-    /// Uses up a number, or says why not. `highest` is, and stays, the client's
+    /// Uses up a number, or says why not. `later` is the rest of its batch. `highest` is, and stays, the client's
     /// [`highest_range`](Self::highest_range).
     #[inline]
     pub(crate) fn use_number(
         &mut self,
         client: ClientId,
         Seq(seq): Seq,
+        later: &[Request],
         highest: &mut Option<Slot>,
     ) -> Result<(), Effect> {
         if let Some(slot) = *highest
@@ -36,7 +37,7 @@ impl Rules<'_> {
             self.state.ranges.edit(slot).last = seq;
             return Ok(());
         }
-        self.use_number_out_of_order(client, seq)?;
+        self.use_number_out_of_order(client, seq, later)?;
         *highest = self.highest_range(client);
         Ok(())
     }
@@ -90,7 +91,26 @@ impl Rules<'_> {
         Ok(())
     }
 
-    fn use_number_out_of_order(&mut self, client: ClientId, seq: u64) -> Result<(), Effect> {
+    /// Whether the `later` requests of a batch count on from `seq` up to a used number. Then the range
+    /// that `seq` starts is gone again before the batch ends.
+    fn joins_a_range(&self, client: ClientId, seq: u64, later: &[Request]) -> bool {
+        let mut later = later.iter().map(|request| request.seq.0);
+        for next in (seq..=u64::MAX).skip(1) {
+            if self.is_used(client, Seq(next)) {
+                return true;
+            } else if later.next() != Some(next) {
+                break;
+            }
+        }
+        false
+    }
+
+    fn use_number_out_of_order(
+        &mut self,
+        client: ClientId,
+        seq: u64,
+        later: &[Request],
+    ) -> Result<(), Effect> {
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;
         let before = ranges.slots().at_or_below(client, seq);
@@ -111,7 +131,8 @@ impl Rules<'_> {
             (None, None) => {
                 let has_room = require_room(ranges).is_ok();
                 let member = self.state.member_row(client.member);
-                if member.ranges >= member.limits.ranges_max || !has_room {
+                let is_at_limit = member.ranges >= member.limits.ranges_max;
+                if !has_room || is_at_limit && !self.joins_a_range(client, seq, later) {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;

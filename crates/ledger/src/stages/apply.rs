@@ -66,21 +66,27 @@ pub(crate) fn admit<'a>(
         let (client, sender) = (batch.client, batch.client.member);
         let mut barred = bar(rules, batch);
         let mut highest = rules.highest_range(client);
-        for Request { seq, operation } in &batch.requests {
+        for (at, Request { seq, operation }) in batch.requests.iter().enumerate() {
             effects.push(match barred {
                 // A repeat must still be told of its first attempt.
                 Some(Effect::Suspended | Effect::OverBound) if rules.is_used(client, *seq) => {
                     Effect::Duplicate
                 }
                 Some(effect) => effect,
-                None => match rules.use_number(client, *seq, &mut highest) {
-                    Ok(()) => recorded(decide(rules, sender, operation, guesses, effects.len())),
-                    Err(effect) => effect,
-                },
+                None => {
+                    match rules.use_number(client, *seq, &batch.requests[at + 1..], &mut highest) {
+                        Ok(()) => {
+                            recorded(decide(rules, sender, operation, guesses, effects.len()))
+                        }
+                        // It will be sent again, and no later request of its batch may overtake it.
+                        Err(Effect::OverBound) => *barred.insert(Effect::OverBound),
+                        Err(effect) => effect,
+                    }
+                }
             });
             guesses = &guesses[operation.transfers().len()..];
             // The operator may have revoked this very key, retired this client, or moved its range.
-            if matches!(operation, Operation::Admin(_)) {
+            if matches!(operation, Operation::Admin(_)) && barred.is_none() {
                 (barred, highest) = (bar(rules, batch), rules.highest_range(client));
             }
         }

@@ -3,8 +3,8 @@
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::{block, key};
 use kestrel_types::{
-    AccountId, Amount, Batch, ClientId, Currency, Effect, Hold, HoldId, KeyId, MemberId, Operation,
-    Outcome, Request, Seq, Timestamp, Transfer,
+    AccountId, Admin, Amount, Batch, ClientId, Currency, Effect, Height, Hold, HoldId, KeyId,
+    LimitsChange, MemberId, Operation, Outcome, Request, Seq, Timestamp, Transfer,
 };
 
 const MEMBERS: u64 = 4;
@@ -61,4 +61,48 @@ fn members_that_take_all_that_they_can_leave_the_others_as_much() {
         let taken = Vec::from_iter((1..=MEMBERS).map(|member| fill(&mut ledger, member, request)));
         assert!(taken[0] > 0 && taken.iter().all(|count| *count == taken[0]), "{taken:?}");
     }
+}
+
+/// Executes batches of one client that may have two ranges, and gives a letter for each effect of the
+/// last: `R` for recorded, `D` for duplicate and `O` for over bound.
+fn effects_at_the_limit(batches: &[&[u64]]) -> String {
+    let (mut ledger, member) = (ledger(), MemberId(1));
+    let batch = |member, requests| Batch {
+        client: ClientId { member, number: 7 },
+        key: KeyId(0),
+        requests,
+    };
+    let change = LimitsChange { ranges_max: Some(2), ..LimitsChange::default() };
+    let limit = Operation::Admin(Admin::SetLimits { member, change }.into());
+    let limit = batch(MemberId::OPERATOR, vec![Request { seq: Seq(1), operation: limit }]);
+    let request = |seq: &u64| Request { seq: Seq(*seq), operation: Operation::Release(HoldId(1)) };
+    let own = batches.iter().map(|seqs| batch(member, seqs.iter().map(request).collect()));
+    let all = Vec::from_iter([limit].into_iter().chain(own));
+    let executed = ledger.execute(&[block(Height(1), Timestamp(0), &all)]);
+    let letter = |effect: &Effect| match effect {
+        Effect::Recorded(_) => 'R',
+        Effect::Duplicate => 'D',
+        Effect::OverBound => 'O',
+        other => panic!("{other:?}"),
+    };
+    let effects = &executed[0].effects;
+    effects[effects.len() - batches[batches.len() - 1].len()..].iter().map(letter).collect()
+}
+
+/// What is over bound is sent again, so whatever its batch recorded after it would have overtaken it.
+#[test]
+fn a_batch_at_the_limit_on_ranges_is_never_decided_out_of_order() {
+    for (batch, expected) in [
+        (&[5, 9][..], "OO"),
+        (&[15, 11], "OO"),
+        (&[11, 15, 12, 10, 19], "ROODO"),
+        // These reach a number that is used, so together they need no range of their own.
+        (&[7, 8, 9], "RRR"),
+        (&[18, 19, 20, 21], "RRDR"),
+        (&[6, 7, 9], "OOO"),
+        (&[u64::MAX, 0], "OO"),
+    ] {
+        assert_eq!(effects_at_the_limit(&[&[10, 20], batch]), expected, "{batch:?}");
+    }
+    assert_eq!(effects_at_the_limit(&[&[10, 20, 30], &[11]]), "R", "the next batch is not held up");
 }

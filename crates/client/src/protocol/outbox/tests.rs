@@ -180,3 +180,14 @@ fn many_small_batches_that_fail_over_are_sent_again_as_one() {
     assert_eq!(bench.answer(20, &[SETTLED; 20]), Vec::from_iter((0..20).map(|tag| (tag, true))));
     assert!(bench.outbox.is_empty());
 }
+
+/// The ledger records nothing behind a request that is over bound, and 3 may be what frees a range.
+#[test]
+fn a_batch_that_is_wholly_over_bound_is_sent_again_in_runs_of_consecutive_numbers() {
+    let mut bench = Bench::new(100);
+    bench.submit(1, &[8, 9, 3, 5, 6]);
+    bench.flush(0, HERE);
+    assert_eq!(bench.answer(0, &[Answer::OverBound; 5]), []);
+    assert_eq!(bench.flush(50, HERE), [(1, vec![8, 9]), (2, vec![3]), (3, vec![5, 6])]);
+    assert_eq!(bench.answer(3, &[SETTLED; 2]), [(3, true), (4, true)]);
+}
