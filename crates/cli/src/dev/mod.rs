@@ -52,6 +52,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    // First of all, or a signal could leave half a cluster, which no later run would take.
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     let layout = Layout(args.dir.clone());
     if !layout.profile().exists() {
         let (sites, limits) = (args.sites.resolve()?, Default::default());
@@ -62,8 +65,6 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         layout.configs().map(|path| Config::load(&path, &[])).collect();
     let configs = configs?;
     let mut network = Network::new(&configs, args.wan)?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
 
     let mut supervisor = Supervisor::default();
     for config in &configs {

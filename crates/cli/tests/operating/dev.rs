@@ -12,8 +12,7 @@ use tokio::{
 
 use super::*;
 
-/// Returns once the cluster serves, with what `dev` printed.
-async fn dev(home: &Path, ports: &Ports) -> Result<(Child, Value)> {
+fn start_dev(home: &Path, ports: &Ports) -> Result<Child> {
     let addresses = (0..7).map(|id| ports.addresses(ReplicaId(id)));
     let ports = addresses.flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports = Vec::from_iter(ports.map(|address| address.port().to_string())).join(",");
@@ -27,7 +26,12 @@ async fn dev(home: &Path, ports: &Ports) -> Result<(Child, Value)> {
         "--ports",
         &ports,
     ]);
-    let mut child = command.current_dir(home).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+    Ok(command.current_dir(home).stdout(Stdio::piped()).kill_on_drop(true).spawn()?)
+}
+
+/// Returns once the cluster serves, with what `dev` printed.
+async fn dev(home: &Path, ports: &Ports) -> Result<(Child, Value)> {
+    let mut child = start_dev(home, ports)?;
     let mut lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
     let welcome = timeout(PATIENCE, lines.next_line()).await??.unwrap_or_default();
     Ok((child, serde_json::from_str(&welcome)?))
@@ -67,5 +71,23 @@ async fn dev_keeps_its_data_revives_a_killed_replica_and_leaves_no_process_behin
         let settings = home.join(format!("kestrel-dev/replica-{id}/replica.toml"));
         fs::remove_dir_all(kestrel_server::Config::load(&settings, &[])?.witness_dir())?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_ctrl_c_while_dev_makes_its_directory_leaves_one_that_it_takes() -> Result<()> {
+    let (home, ports) = (tempfile::tempdir()?, Ports::claim()?);
+    let mut first = start_dev(home.path(), &ports)?;
+    // The keys come first, and the profile last.
+    while !home.path().join("kestrel-dev/keys").exists() {
+        assert!(first.try_wait()?.is_none());
+        std::thread::yield_now();
+    }
+    signal(first.id().map(u64::from), Signal::INT)?;
+    first.wait().await?;
+
+    let (mut second, _) = dev(home.path(), &ports).await?;
+    signal(second.id().map(u64::from), Signal::INT)?;
+    assert!(second.wait().await?.success());
     Ok(())
 }
