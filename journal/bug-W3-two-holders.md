@@ -38,8 +38,19 @@ In `crates/cli/tests/client/numbering.rs`: `of_two_holders_of_a_logbook_only_one
 - The logbook's format is version 3. A file of version 2 is refused, and left as it is.
 - A lease does not outlast a reboot, so each reboot costs a client number for each lease in use.
 
+## Review
+
+A review broke the first version in three ways. `clients/python/tests/test_forgetting.py` has a test of each, and for Rust there are
+`without_its_history_only_the_copy_of_a_logbook_that_won_opens` and `a_bad_last_line_stays_until_a_new_name_takes_its_place`.
+
+- A copy that had lost a binding opened again once that was past retention. The winner now marks the group in its file, and without the mark such a file is refused.
+  So is an honest one whose process died just before the mark, if it then stayed closed for the whole retention.
+- A last line that a power cut had spoiled refused the file for good, and a refused opening had already cut off a last line that was only damaged. A bad last line now
+  counts as torn unless the ledger has bound it, and it is cut off only when a new name takes its place.
+- At the limit on ranges, a logbook opened and then could not pay. A new one now takes both its ranges when it opens.
+
 ## Still open
 
 - A lease cannot tell a copy that keeps all three marks: a virtual machine that is cloned with its memory, or a file system that is rolled back to a snapshot without a reboot.
-- Once the ledger's last binding is past retention, an opening can compare only the count of groups and the used numbers. A copy that had lost that very binding would then be accepted.
-  A restore or a recovery that forgets bindings likewise forgets which copy had won.
+- A restore or a recovery that forgets a binding forgets which copy had won. If a second copy then binds another name while the first stays open, the first may be told a false "settled".
+  `test_a_holder_that_stays_open_through_a_recovery_shares_no_number` shows it, and is expected to fail.

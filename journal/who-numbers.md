@@ -32,7 +32,7 @@ the day, above 37 random bits.
 The claim is a transfer of nothing, like the prenotification of an ACH entry, so the ledger needed no new operation.
 
 **What is left.** An old copy of a logbook is accepted if every later payment is still in flight or was lost in a restore, and a copy
-of a lease if its twin is sending at that very moment. Both have since been closed: see [W3](bug-W3-two-holders.md).
+of a lease if its twin is sending at that very moment. [W3](bug-W3-two-holders.md) has since closed most of that, and says what is left.
 
 ## Receipts across a restore
 

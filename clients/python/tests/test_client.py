@@ -131,12 +131,12 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
                 Logbook(bank, 7, path)
         old = path.read_bytes()
         heading = b"kestrel logbook v3 member 1 client 7 id [0-9a-f]{32}\n"
-        assert re.fullmatch(heading + rb"[0-9a-f]{8} \+ a\n", old)
+        assert re.fullmatch(heading + rb"[0-9a-f]{8}\*\+ a\n", old)
         path.write_bytes(old + b"tor")
         with Logbook(bank, 7, path) as logbook:
             assert logbook.submit("a", pay) == first
             assert logbook.submit("b", pay).settled
-        assert re.fullmatch(re.escape(old) + rb"[0-9a-f]{8} \+ b\n", path.read_bytes())
+        assert re.fullmatch(re.escape(old) + rb"[0-9a-f]{8}\*\+ b\n", path.read_bytes())
         assert bank.balance(101).balance == FUNDS - 10
         for length in range(len(old) + 1):
             path.write_bytes(old[:length])

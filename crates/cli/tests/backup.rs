@@ -187,6 +187,36 @@ async fn after_a_restore_no_new_payment_gets_the_number_of_a_lost_one() -> Resul
     Ok(())
 }
 
+/// A recent backup leaves out the older history, as retention does.
+#[tokio::test(flavor = "multi_thread")]
+async fn without_its_history_only_the_copy_of_a_logbook_that_won_opens() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let (bank, [active, standby]) = (old.client(BANK)?, ["a", "b"].map(|it| old.dir().join(it)));
+    let mut winner = Logbook::open(&bank, 7, &active).await?;
+    fs::copy(&active, &standby)?;
+    let mut loser = Logbook::open(&bank, 7, &standby).await?;
+    assert_eq!(winner.number("a", payment(1))?.send().await?.outcome, Outcome::Settled);
+    assert_eq!(loser.number("b", payment(1))?.send().await, Err(Error::Conflict));
+    drop((winner, loser));
+    for seq in 1..=PAYMENTS {
+        _ = bank.submit(8, Seq(seq), payment(1)).await?;
+    }
+
+    for id in old.ids() {
+        let disk = RealDisk::new(old.data_dir(id))?;
+        let saved = eventually(|| async { snapshot::heights(&disk).ok()?.pop() }).await;
+        ensure!(saved.is_some(), "replica {id} saved no snapshot");
+    }
+
+    let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
+    let bank = new.client(BANK)?;
+    assert_eq!(bank.status(7, Seq(1), Freshness::Linearizable).await, Err(Error::TooOld));
+    assert!(Logbook::open(&bank, 7, &standby).await.is_err());
+    let mut winner = Logbook::open(&bank, 7, &active).await?;
+    assert_eq!(winner.number("b", payment(1))?.send().await?.outcome, Outcome::Settled);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result<()> {
     let (old, decisions) = used_cluster().await?;

@@ -8,12 +8,12 @@
 //! ```text
 //! kestrel logbook v3 member 1 client 7 id 5f0c…     the heading, with 32 random hex digits
 //! 3fa81c02 + invoice-17                             has number 1, and begins a group
-//! 91b7d4e0 = invoice-18                             has number 2, in the same group
-//! 07c55a9d + invoi                                  torn, so never sent: dropped on opening
+//! 91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
+//! 07c55a9d + invoi                                  torn, so never sent: dropped
 //! ```
 //!
 //! A line starts with 8 hex digits of its *link*: the BLAKE3 hash of the link before it, in hex, and
-//! the rest of the line. The link before the first line is the file's id.
+//! the line from its `+` or `=` on. The link before the first line is the file's id.
 //!
 //! A client number belongs to one file for ever. Before the file gives out any number, it *claims*
 //! the client number: it sends its id under sequence number 0, as the reference of a transfer of
@@ -41,14 +41,14 @@ use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
 use parking_lot::Mutex;
 
 pub(crate) use self::binder::Binder;
-use self::binder::{BINDINGS, Groups};
+use self::binder::{BINDINGS, Groups, Line, STAR};
 use crate::{Client, Error, Freshness, Numbered, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
 const CLAIM: Seq = Seq(0);
 const CHECK_DIGITS: usize = 8;
-const NEW_GROUP: &str = " + ";
-const SAME_GROUP: &str = " = ";
+const NEW_GROUP: &str = "+ ";
+const SAME_GROUP: &str = "= ";
 
 /// A file that maps the application's names for its payments to one client's sequence numbers.
 pub struct Logbook {
@@ -130,25 +130,29 @@ impl Logbook {
             used => {
                 let used = used?.used;
                 let bound = used.last().map_or(0, |range| range.last.saturating_sub(BINDINGS));
-                let is_unknown = |it: &pb::SeqRange| it.first <= BINDINGS && it.last > own_names;
+                let is_unknown = |it: &pb::SeqRange| it.first < BINDINGS && it.last > own_names;
                 (bound > own_groups || used.iter().any(is_unknown), bound, false)
             }
         };
         if is_behind {
             return Err(LogbookError::Behind);
         }
-        match client.submit(number, CLAIM, remark(format!("logbook {}", names.id))).await {
-            Ok(_) => {}
-            // The ledger no longer knows whose the claim was, but names follow only a won claim.
-            Err(Error::TooOld) if !names.seqs.is_empty() => {}
-            Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
-            Err(Error::Retired) => return Err(LogbookError::UnknownName),
-            Err(error) => return Err(error.into()),
+        // The second starts the range of the bindings, so that no limit stops an open logbook.
+        for seq in [CLAIM].into_iter().chain(names.seqs.is_empty().then_some(Seq(BINDINGS))) {
+            match client.submit(number, seq, remark(format!("logbook {}", names.id))).await {
+                Ok(_) => {}
+                // The ledger no longer knows whose the claim was, but names follow only a won claim.
+                Err(Error::TooOld) if !names.seqs.is_empty() => {}
+                Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+                Err(Error::Retired) => return Err(LogbookError::UnknownName),
+                Err(error) => return Err(error.into()),
+            }
         }
-        let binder = match Binder::start(client, number, names.groups.clone(), bound).await {
-            Err(Error::Conflict) => return Err(LogbookError::Behind),
-            binder => binder?,
-        };
+        let binder =
+            match Binder::start(client, number, names.groups.clone(), bound, is_retired).await {
+                Err(Error::Conflict) => return Err(LogbookError::Behind),
+                binder => binder?,
+            };
         Ok(Self { client: client.clone(), number, names, binder, is_retired })
     }
 
@@ -183,6 +187,16 @@ struct Names {
     /// The numbers from 1 up, with no gap.
     seqs: HashMap<Box<str>, Seq>,
     groups: Arc<Mutex<Groups>>,
+    /// Where the next line goes. Whatever follows is torn, and is cut off only then.
+    length: u64,
+    is_torn: bool,
+}
+
+impl Drop for Names {
+    /// The binder may outlive the lock on the file.
+    fn drop(&mut self) {
+        self.groups.lock().file = None;
+    }
 }
 
 impl Names {
@@ -192,32 +206,57 @@ impl Names {
         if !bytes.starts_with(prefix.as_bytes()) && !prefix.as_bytes().starts_with(&bytes) {
             return Err(LogbookError::Foreign);
         }
-        bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1));
-        file.0.set_len(bytes.len() as u64)?;
-        let text = String::from_utf8(bytes).map_err(|_| LogbookError::Foreign)?;
-        let heading = text.is_empty().then(|| format!("{prefix}{:032x}\n", rand::random::<u128>()));
-        let heading = heading.unwrap_or_default();
+        if !bytes.contains(&b'\n') {
+            file.0.set_len(0)?;
+            bytes = format!("{prefix}{:032x}\n", rand::random::<u128>()).into_bytes();
+            file.0.write_all(&bytes)?;
+        }
         // This also syncs what the last process wrote just before it died.
-        append(&mut file, &heading)?;
+        append(&mut file, "")?;
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
 
-        let text = text + &heading;
-        let mut lines = text[prefix.len()..].split_terminator('\n');
+        let lines = bytes[prefix.len()..].split_inclusive(|&byte| byte == b'\n');
+        let mut lines = lines.filter_map(|line| line.strip_suffix(b"\n")).peekable();
         let id = lines.next().unwrap_or_default();
-        let (mut seqs, mut groups) = (HashMap::new(), Groups::default());
-        for (line, seq) in lines.zip((1..).map(Seq)) {
-            let damaged = || LogbookError::Damaged(seq.0 as usize + 1);
-            let (check, rest) = line.split_at_checked(CHECK_DIGITS).ok_or_else(damaged)?;
-            let (mark, name) = rest.split_at_checked(NEW_GROUP.len()).ok_or_else(damaged)?;
-            let link = link(groups.last_link().unwrap_or(id), rest);
-            if !link.starts_with(check) || seqs.insert(name.into(), seq).is_some() {
-                return Err(damaged());
+        let mut names = Self {
+            file: Some(file),
+            id: String::from_utf8_lossy(id).into(),
+            seqs: HashMap::new(),
+            groups: Arc::default(),
+            length: (prefix.len() + id.len() + 1) as u64,
+            is_torn: false,
+        };
+        while let Some(line) = lines.next() {
+            // A power cut may spoil the last. If that one was bound, the ledger refuses the file.
+            if names.read(line).is_none() && lines.peek().is_some() {
+                return Err(LogbookError::Damaged(names.seqs.len() + 2));
             }
-            groups.add(seq, link, mark == NEW_GROUP);
         }
+        names.is_torn = names.length < bytes.len() as u64;
+        let mut groups = names.groups.lock();
+        groups.file = Some(File::options().write(true).open(path)?);
         // The last process may have sent its binding.
         groups.close();
-        Ok(Self { file: Some(file), id: id.into(), seqs, groups: Arc::new(Mutex::new(groups)) })
+        drop(groups);
+        Ok(names)
+    }
+
+    /// Takes in the next line, if it is sound.
+    fn read(&mut self, line: &[u8]) -> Option<()> {
+        let (check, line) = str::from_utf8(line).ok()?.split_at_checked(CHECK_DIGITS)?;
+        let rest = line.strip_prefix([STAR, ' '])?;
+        let (mark, name) = rest.split_at_checked(NEW_GROUP.len())?;
+        let mut groups = self.groups.lock();
+        let link = link(groups.last_link().unwrap_or(&self.id), rest);
+        if !link.starts_with(check) || self.seqs.contains_key(name) {
+            return None;
+        }
+        let (seq, star_offset) = (self.next(), self.length + CHECK_DIGITS as u64);
+        let has_star = line.starts_with(STAR);
+        groups.add(Line { seq, link, star_offset, has_star }, mark == NEW_GROUP);
+        self.seqs.insert(name.into(), seq);
+        self.length = star_offset + line.len() as u64 + 1;
+        Some(())
     }
 
     fn next(&self) -> Seq {
@@ -237,12 +276,16 @@ impl Names {
         let is_new_group = !groups.is_open();
         let rest = [if is_new_group { NEW_GROUP } else { SAME_GROUP }, name].concat();
         let link = link(groups.last_link().unwrap_or(&self.id), &rest);
-        let length = file.0.metadata()?.len();
+        if std::mem::take(&mut self.is_torn) {
+            file.0.set_len(self.length)?;
+        }
+        let line = format!("{} {rest}\n", &link[..CHECK_DIGITS]);
         // The group may yet be bound without this name, and the file would then differ from that.
-        append(&mut file, &format!("{}{rest}\n", &link[..CHECK_DIGITS]))
-            .inspect_err(|_| _ = file.0.set_len(length))?;
+        append(&mut file, &line).inspect_err(|_| _ = file.0.set_len(self.length))?;
         self.file = Some(file);
-        groups.add(seq, link, is_new_group);
+        let star_offset = self.length + CHECK_DIGITS as u64;
+        groups.add(Line { seq, link, star_offset, has_star: false }, is_new_group);
+        self.length += line.len() as u64;
         self.seqs.insert(name.into(), seq);
         Ok(seq)
     }
@@ -273,8 +316,8 @@ mod tests {
         let mut names = Names::open(&path, OWNER).unwrap();
         assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [1, 2, 1]);
         let heading = format!("kestrel logbook v3 member 1 client 7 id {}\n", names.id);
-        let first = link(&names.id, " + a");
-        let second = link(&first, " = bb");
+        let first = link(&names.id, "+ a");
+        let second = link(&first, "= bb");
         drop(names);
         let whole = fs::read_to_string(&path).unwrap();
         assert_eq!(whole, format!("{heading}{first:.8} + a\n{second:.8} = bb\n"));
@@ -291,18 +334,39 @@ mod tests {
         }
     }
 
+    /// A power cut kept only the second of a line's two sectors.
+    #[test]
+    fn a_bad_last_line_stays_until_a_new_name_takes_its_place() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("logbook");
+        Names::open(&path, OWNER).unwrap().seq("a").unwrap();
+        let spoiled = fs::read_to_string(&path).unwrap() + "\0\0\0voice-18\n";
+        fs::write(&path, &spoiled).unwrap();
+        let mut names = Names::open(&path, OWNER).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), spoiled);
+        assert_eq!(names.seq("b").unwrap(), Seq(2));
+        drop(names);
+        assert_eq!(Names::open(&path, OWNER).unwrap().next(), Seq(3));
+    }
+
     /// A pipe takes a write, and fails a sync.
     #[test]
     fn a_name_gets_no_number_until_it_is_written_and_then_synced() {
         let (reader, writer) = io::pipe().unwrap();
         let file = Some(LockedFile(OwnedFd::from(writer).into()));
-        let mut names =
-            Names { file, id: String::new(), seqs: HashMap::new(), groups: Arc::default() };
+        let mut names = Names {
+            file,
+            id: String::new(),
+            seqs: HashMap::new(),
+            groups: Arc::default(),
+            length: 0,
+            is_torn: false,
+        };
         for name in ["a", "a", "b"] {
             assert!(matches!(names.seq(name), Err(LogbookError::Io(_))));
         }
         drop(names);
-        assert_eq!(io::read_to_string(reader).unwrap(), format!("{:.8} + a\n", link("", " + a")));
+        assert_eq!(io::read_to_string(reader).unwrap(), format!("{:.8} + a\n", link("", "+ a")));
     }
 
     #[test]
@@ -317,9 +381,9 @@ mod tests {
         assert!(matches!(Names::open(&path, "member 1 client 70"), Err(LogbookError::Foreign)));
         let last = Names::open(&path, OWNER).unwrap().groups.lock().last_link().unwrap().to_owned();
         let whole = fs::read_to_string(&path).unwrap();
-        let repeated = format!("{whole}{:.8} = a\n", link(&last, " = a"));
+        let repeated = format!("{whole}{:.8} = a\n", link(&last, "= a"));
         for (text, line) in [(repeated, 3), (whole.replace("+ a", "+ `"), 2)] {
-            fs::write(&path, text).unwrap();
+            fs::write(&path, text + "a later line\n").unwrap();
             assert!(
                 matches!(Names::open(&path, OWNER), Err(LogbookError::Damaged(at)) if at == line)
             );

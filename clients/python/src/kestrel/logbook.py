@@ -2,11 +2,11 @@
 
 kestrel logbook v3 member 1 client 7 id 5f0c...   the heading, with 32 random hex digits
 3fa81c02 + invoice-17                             has number 1, and begins a group
-91b7d4e0 = invoice-18                             has number 2, in the same group
-07c55a9d + invoi                                  torn, so never sent: dropped on opening
+91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
+07c55a9d + invoi                                  torn, so never sent: dropped
 
 A line starts with 8 hex digits of its link: the BLAKE3 hash of the link before it, in hex, and the
-rest of the line. The link before the first line is the file's id.
+line from its `+` or `=` on. The link before the first line is the file's id.
 
 A client number belongs to one file for ever. Before the file gives out any number, it claims the
 client number: it sends its id under sequence number 0, as the reference of a transfer of nothing,
@@ -17,7 +17,8 @@ A copy of the file makes the same claim. So a number is given out only once its 
 binding of the nth group is a transfer of nothing under number BINDINGS + n, whose reference holds
 the link of the group's last line, and so stands for the whole file up to there. Each binding is
 sent only once the one before it is recorded. Where two copies differ, the ledger records one's
-binding and tells the other "conflict", so that one sends nothing from there on.
+binding and tells the other "conflict", so that one sends nothing from there on. The one that has
+won puts a star on the group's last line, for when the binding is past retention.
 """
 
 import contextlib
@@ -26,7 +27,7 @@ import os
 import secrets
 import threading
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from blake3 import blake3
 
@@ -36,7 +37,7 @@ from .model import Decision, Operation, Transfer
 
 # Far above the number of any name, and exact in any JSON reader.
 BINDINGS = 1 << 52
-CHECK_DIGITS, NEW_GROUP, SAME_GROUP = 8, b" + ", b" = "
+CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
 
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
 # The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
@@ -46,6 +47,13 @@ UNKNOWN_NAME = (
     "is an old copy or was emptied, the payment may have been made: look for it in the feed before "
     "you pay it under another number"
 )
+
+
+class Line(NamedTuple):
+    seq: int
+    link: str
+    star_offset: int
+    has_star: bool = False
 
 
 class Logbook:
@@ -67,13 +75,15 @@ class Logbook:
         self._client, self._number, self._lock = client, number, threading.Lock()
         self._path, self._pid, self._is_retired = path, os.getpid(), False
         self._seqs = dict[bytes, int]()
-        # The number and the link of each group's last name.
-        self._groups = list[tuple[int, str]]()
+        # The last line of each group.
+        self._groups = list[Line]()
         # The last group takes more names until its binding is first sent.
         self._is_group_open = False
         # How many groups the ledger is known to have bound.
         self._bound = 0
-        self._file = open(path, "a+b")
+        # Where the next line goes. Whatever follows is torn.
+        self._length = 0
+        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
         try:
             self._load(Path(path))
             self._claim()
@@ -95,10 +105,9 @@ class Logbook:
         if not (data.startswith(prefix) or prefix.startswith(data)):
             raise LogbookError(f"{path} is not a version 3 logbook of {owner}")
         data = data[: data.rfind(b"\n") + 1]
-        self._file.truncate(len(data))
         heading = b"" if data else prefix + f"{secrets.token_hex(16)}\n".encode()
         # This also syncs what the last process wrote just before it died.
-        self._append(heading)
+        self._write(heading)
         directory = os.open(path.absolute().parent, os.O_RDONLY)
         try:
             os.fsync(directory)
@@ -107,24 +116,29 @@ class Logbook:
 
         id, *lines = (data + heading)[len(prefix) : -1].split(b"\n")
         self._id = id.decode("ascii", "replace")
-        for nth, line in enumerate(lines, 2):
-            check, rest = line[:CHECK_DIGITS], line[CHECK_DIGITS:]
+        self._length = len(prefix) + len(id) + 1
+        for nth, line in enumerate(lines, 1):
+            start, rest = line[: CHECK_DIGITS + 1], line[CHECK_DIGITS + 1 :]
             link = self._link(rest)
-            if check != link[:CHECK_DIGITS].encode() or rest[len(NEW_GROUP) :] in self._seqs:
-                raise LogbookError(f"line {nth} of {path} is damaged. {FIND_THEM}")
-            self._enter(rest, link)
+            is_sound = start in (link[:CHECK_DIGITS].encode() + it for it in (STAR, NO_STAR))
+            if is_sound and rest[len(NEW_GROUP) :] not in self._seqs:
+                self._enter(rest, link, start.endswith(STAR))
+            # A power cut may spoil the last. If it was bound, the ledger refuses the file.
+            elif nth < len(lines):
+                raise LogbookError(f"line {nth + 1} of {path} is damaged. {FIND_THEM}")
         # The last process may have sent its binding.
         self._is_group_open = False
 
     def _link(self, rest_of_line: bytes) -> str:
-        before = self._groups[-1][1] if self._groups else self._id
+        before = self._groups[-1].link if self._groups else self._id
         return blake3(before.encode() + rest_of_line).hexdigest()
 
-    def _enter(self, rest_of_line: bytes, link: str) -> None:
+    def _enter(self, rest_of_line: bytes, link: str, has_star: bool = False) -> None:
         self._seqs[rest_of_line[len(NEW_GROUP) :]] = len(self._seqs) + 1
         # One step, so that an interrupt cannot leave a group out.
         kept = len(self._groups) - (not rest_of_line.startswith(NEW_GROUP))
-        self._groups[kept:] = [(len(self._seqs), link)]
+        self._groups[kept:] = [Line(len(self._seqs), link, self._length + CHECK_DIGITS, has_star)]
+        self._length += CHECK_DIGITS + len(STAR + rest_of_line) + 1
         self._is_group_open = True
 
     def _behind(self) -> LogbookError:
@@ -143,7 +157,9 @@ class Logbook:
         """Checks that the client number is this file's, and the file has all the ledger has."""
         last_bound = self._last_bound()
         try:
-            self._remark(0, f"logbook {self._id}")
+            # The second starts the range of the bindings, so that no limit stops an open logbook.
+            for seq in [0] if self._seqs else [0, BINDINGS]:
+                self._remark(seq, f"logbook {self._id}")
         except TooOld:
             # The ledger no longer knows whose the claim was, but names follow only a won claim.
             if not self._seqs:
@@ -155,8 +171,13 @@ class Logbook:
                 # The client number was retired before this group was bound.
                 continue
             except TooOld:
-                # The ledger can no longer compare, but the file has as many groups as it has.
-                self._bound = nth
+                # The ledger can no longer compare, so the file must know that it won.
+                if self._groups[nth - 1].has_star:
+                    self._bound = nth
+                elif self._is_retired:
+                    continue
+                else:
+                    raise self._behind() from None
             break
 
     def _last_bound(self) -> int:
@@ -175,7 +196,7 @@ class Logbook:
                         raise self._behind() from None
             return groups
         bound = max(used[-1].last - BINDINGS, 0) if used else 0
-        if bound > groups or any(it.first <= BINDINGS and it.last > names for it in used):
+        if bound > groups or any(it.first < BINDINGS and it.last > names for it in used):
             raise self._behind()
         return bound
 
@@ -186,10 +207,12 @@ class Logbook:
                 # After a failed write, the file may have one more name in this group.
                 self._require_open()
                 self._is_group_open = False
-            _, link = self._groups[nth - 1]
-        self._remark(BINDINGS + nth, f"logbook names {link[:32]}")
-        with self._lock:
+            last = self._groups[nth - 1]
+        self._remark(BINDINGS + nth, f"logbook names {last.link[:32]}")
+        # Unsynced: a star that is lost is written again at the next opening.
+        with self._lock, contextlib.suppress(OSError, ValueError):
             self._bound = max(self._bound, nth)
+            os.pwrite(self._file.fileno(), STAR, last.star_offset)
 
     def _require_open(self) -> None:
         if self._file.closed:
@@ -202,7 +225,7 @@ class Logbook:
         rest = (SAME_GROUP if self._is_group_open else NEW_GROUP) + name
         link = self._link(rest)
         try:
-            self._append(link[:CHECK_DIGITS].encode() + rest + b"\n")
+            self._write(link[:CHECK_DIGITS].encode() + NO_STAR + rest + b"\n")
             self._enter(rest, link)
         except BaseException:
             # The file may hold what the memory lacks, so nothing more may be added.
@@ -210,7 +233,11 @@ class Logbook:
             self._seqs.pop(name, None)
             raise
 
-    def _append(self, data: bytes) -> None:
+    def _write(self, data: bytes) -> None:
+        """Puts `data`, if there is any, in place of all that follows the last sound line."""
+        if data:
+            self._file.truncate(self._length)
+            self._file.seek(self._length)
         self._file.write(data)
         self._file.flush()
         os.fsync(self._file.fileno())
@@ -223,7 +250,8 @@ class Logbook:
 
     def close(self) -> None:
         """Lets another process open the file."""
-        self._file.close()
+        with self._lock:
+            self._file.close()
 
     def seq(self, name: str) -> int:
         """The number of `name`, which is one line of up to 256 bytes.
@@ -241,7 +269,7 @@ class Logbook:
                 if key not in self._seqs:
                     self._add(key)
                 seq, bound = self._seqs[key], self._bound
-                if bound and seq <= self._groups[bound - 1][0]:
+                if bound and seq <= self._groups[bound - 1].seq:
                     return seq
             self._bind(bound + 1)
 

@@ -4,9 +4,10 @@
 //! number [`BINDINGS`] + n, whose reference holds the link of the group's last line, and so stands for
 //! the whole file up to there. Each binding is sent only once the one before it is recorded, and a
 //! payment only once its own is. Where two copies differ, the ledger records one's binding and tells
-//! the other `conflict`, so that one sends nothing from there on.
+//! the other `conflict`, so that one sends nothing from there on. The one that has won puts a star on
+//! the group's last line, for when the binding is past retention.
 
-use std::{pin::Pin, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt, pin::Pin, sync::Arc};
 
 use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
@@ -18,11 +19,24 @@ use crate::{Client, Decision, Error};
 /// Far above the number of any name, and exact in any JSON reader.
 pub(super) const BINDINGS: u64 = 1 << 52;
 
+pub(super) const STAR: char = '*';
+
+/// A line of the file.
+pub(super) struct Line {
+    pub(super) seq: Seq,
+    pub(super) link: String,
+    pub(super) star_offset: u64,
+    /// Whether it had one when the file was opened.
+    pub(super) has_star: bool,
+}
+
 /// The groups of one file, in order.
 #[derive(Default)]
 pub(super) struct Groups {
-    /// The number and the link of each group's last name.
-    ends: Vec<(Seq, String)>,
+    /// The last line of each.
+    ends: Vec<Line>,
+    /// For writing stars, while the logbook is open.
+    pub(super) file: Option<File>,
     /// Whether the last group takes more names, which it does until its binding is first sent.
     is_open: bool,
 }
@@ -41,22 +55,28 @@ impl Groups {
     }
 
     pub(super) fn last_link(&self) -> Option<&str> {
-        self.ends.last().map(|(_, link)| &link[..])
+        self.ends.last().map(|line| &line.link[..])
     }
 
-    pub(super) fn add(&mut self, seq: Seq, link: String, is_new_group: bool) {
+    pub(super) fn add(&mut self, line: Line, is_new_group: bool) {
         if !is_new_group {
             self.ends.pop();
         }
-        self.ends.push((seq, link));
+        self.ends.push(line);
         self.is_open = true;
     }
 
     /// Closes the `nth` group, counted from 1, and gives its last number and its binding.
     fn binding(&mut self, nth: u64) -> (Seq, Operation) {
         self.is_open &= nth < self.len();
-        let (last, link) = &self.ends[nth as usize - 1];
+        let Line { seq: last, link, .. } = &self.ends[nth as usize - 1];
         (*last, remark(format!("logbook names {link:.32}")))
+    }
+
+    /// Unsynced, and it may fail: a star that is lost is written again at the next opening.
+    fn star(&self, nth: u64) {
+        let offset = self.ends[nth as usize - 1].star_offset;
+        self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
     }
 }
 
@@ -80,6 +100,7 @@ impl Binder {
         number: u64,
         groups: Arc<Mutex<Groups>>,
         last: u64,
+        is_retired: bool,
     ) -> Result<Self, Error> {
         let mut task = Task { client: client.clone(), number, groups, bound: 0, through: Seq(0) };
         for nth in (1..=last).rev() {
@@ -87,10 +108,15 @@ impl Binder {
                 Ok(()) => break,
                 // The client number was retired before this group was bound.
                 Err(Error::Retired) => {}
-                // The ledger can no longer compare, but the file has as many groups as it has.
+                // The ledger can no longer compare, so the file must know that it won.
                 Err(Error::TooOld) => {
-                    (task.bound, task.through) = (nth, task.groups.lock().binding(nth).0);
-                    break;
+                    let Line { seq, has_star, .. } = task.groups.lock().ends[nth as usize - 1];
+                    if has_star {
+                        (task.bound, task.through) = (nth, seq);
+                        break;
+                    } else if !is_retired {
+                        return Err(Error::Conflict);
+                    }
                 }
                 Err(error) => return Err(error),
             }
@@ -143,6 +169,7 @@ impl Task {
         let (last, binding) = self.groups.lock().binding(nth);
         _ = self.client.submit(self.number, Seq(BINDINGS + nth), binding).await?;
         (self.bound, self.through) = (nth, last);
+        self.groups.lock().star(nth);
         Ok(())
     }
 }
