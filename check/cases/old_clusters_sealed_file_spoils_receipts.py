@@ -32,6 +32,7 @@ assert (
 )
 cluster.dir = new
 cluster.found()
+assert cluster.cli("open", "--dir", new)[0] == 0
 
 
 def verify():

@@ -59,6 +59,8 @@ enum Command {
     Salvage(salvage::Args),
     /// Go on from the best disk that is left, when a majority of the disks are lost.
     Recover(recover::Args),
+    /// Let the members into a cluster that was restored, or recovered with --closed.
+    Open(recover::OpenArgs),
     /// Issue TLS certificates to replicas and members, or replace the authority that signs them.
     Certificate(certificate::Args),
     /// Copy a certified snapshot and the history out of a live cluster, as the operator.
@@ -81,6 +83,7 @@ fn main() -> ExitCode {
         Command::Salvage(args) => salvage::run(&args, json),
         Command::Vouch(args) => vouch::run(&args, json),
         Command::Recover(args) => block_on(recover::run(args, json)),
+        Command::Open(args) => block_on(recover::open(args, json)),
         Command::Certificate(args) => certificate::run(&args, json),
         Command::Backup(args) => block_on(backup::take::run(args, json)),
         Command::Audit(args) => backup::audit::run(&args, json),

@@ -27,6 +27,16 @@ pub async fn recover_replica(
     Ok(connect(profile, certificate, replica).await?.recover(request).await?.into_inner())
 }
 
+/// Makes one `Operator.SetClosed` call to one replica.
+pub async fn set_replica_closed(
+    profile: &Profile,
+    certificate: Option<&str>,
+    replica: ReplicaId,
+    request: pb::SetClosedRequest,
+) -> Result<pb::SetClosedResponse, Status> {
+    Ok(connect(profile, certificate, replica).await?.set_closed(request).await?.into_inner())
+}
+
 async fn connect(
     profile: &Profile,
     certificate: Option<&str>,

@@ -47,6 +47,7 @@ fn report(id: u8) -> Report {
         standing,
         provenance,
         timeline: Default::default(),
+        is_closed: false,
         awaits_bootstrap: false,
         lacks_boot_marker: id == 1,
         requires_member_certificates: false,

@@ -23,6 +23,7 @@ use crate::{
     admission::Permit,
     arrival::{self, Lag},
     bootstrap,
+    gate::Gate,
     mailbox::Budget,
     metrics::Metrics,
     service::SnapshotFiles,
@@ -147,6 +148,10 @@ impl Gateway {
 
     pub(crate) fn recover(&self, order: kestrel_types::RecoveryOrder) {
         self.board.tell_replica(Event::Recover(Box::new(order)));
+    }
+
+    pub(crate) fn gate(&self) -> &Gate {
+        &self.board.gate
     }
 
     pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {

@@ -28,7 +28,9 @@ use crate::{
     api,
     bootstrap::{self, Bootstrap},
     budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
-    failure, host,
+    failure,
+    gate::Gate,
+    host,
     identity::Identity,
     inbox::Inbox,
     listener::{Limits, Listener},
@@ -91,7 +93,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
         "started"
     );
     let credentials = (identity.clone(), tls.clone());
-    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch);
+    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch)?;
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
 
     threads::start(node, &board);
@@ -180,7 +182,7 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     let (node, files) =
         boot(config, node_options(config), config.read_signing_key()?, &data, witness, epoch)?;
     let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
-    let (board, gateway) = connect(config, &node, files, None, credentials, epoch);
+    let (board, gateway) = connect(config, &node, files, None, credentials, epoch)?;
     threads::start(node, &board);
     board.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
@@ -196,16 +198,16 @@ fn connect(
     bootstrap: Option<Bootstrap>,
     (identity, tls): (Arc<Identity>, Arc<Tls>),
     epoch: Epoch,
-) -> (Arc<Switchboard>, Gateway) {
+) -> io::Result<(Arc<Switchboard>, Gateway)> {
     let (inbox, status) =
         (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
     let peers = Peers::new(identity, &config.peers, config.link_mbit(), tls, inbox.clone());
     let control = AdmissionControl::new(status.clone(), &config.tuning());
     let admission = SharedAdmission::new(control, &node.execution.final_state());
-    let board =
-        Arc::new(Switchboard::new(epoch, inbox, Arc::new(peers), status, admission, bootstrap));
+    let (peers, gate) = (Arc::new(peers), Gate::load(&config.home)?);
+    let board = Arc::new(Switchboard::new(epoch, inbox, peers, status, admission, bootstrap, gate));
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
-    (board.clone(), Gateway::new(board, history, files, keys))
+    Ok((board.clone(), Gateway::new(board, history, files, keys)))
 }
 
 fn cores() -> usize {

@@ -34,6 +34,9 @@ pub struct Report {
     /// Whether the cluster is new, as far as it can tell.
     #[serde(default)]
     pub awaits_bootstrap: bool,
+    /// Whether it serves only the operator, until `kestrel open`.
+    #[serde(default)]
+    pub is_closed: bool,
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    admission::SharedAdmission, bootstrap::Bootstrap, gateway::Calls, inbox::Inbox,
+    admission::SharedAdmission, bootstrap::Bootstrap, gate::Gate, gateway::Calls, inbox::Inbox,
     mailbox::Mailbox, metrics::Metrics, peers::Peers,
 };
 
@@ -54,6 +54,7 @@ pub(crate) struct Switchboard {
     pub(crate) archived: watch::Sender<Height>,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
+    pub(crate) gate: Gate,
     /// When a block last became final, or there was last nothing to do.
     moved: Mutex<Instant>,
 }
@@ -66,6 +67,7 @@ impl Switchboard {
         status: Arc<Status>,
         admission: SharedAdmission,
         bootstrap: Option<Bootstrap>,
+        gate: Gate,
     ) -> Self {
         Self {
             epoch,
@@ -82,6 +84,7 @@ impl Switchboard {
             archived: watch::Sender::new(status.archived),
             status: watch::Sender::new(status),
             bootstrap,
+            gate,
             moved: Mutex::new(Instant::now()),
         }
     }

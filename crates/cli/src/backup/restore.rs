@@ -3,7 +3,7 @@
 //! The new cluster has its own id, authority and signing keys, so no replica of the old one can
 //! join it or vote in it. Members' keys and used numbers are part of the state and carry over, and
 //! so does the history: a retry of an old request still gets its first outcome. The operator gets a
-//! new key.
+//! new key. The replicas start closed to members, since the last revocations are lost.
 //!
 //! The new keys sign that history again, so the new profile alone proves whatever was kept. Trusting
 //! the old keys instead would prove what was lost too, and anything at all if they have leaked.
@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
-use kestrel_server::{list_restored_history, restored_history_dir, write_secret};
+use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Digest, Effect, FinalBlock,
@@ -64,6 +64,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     create_private_dir(&layout.keys())?;
     write_secret(&layout.key(MemberId::OPERATOR), &(operator.reveal() + "\n"))?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
+    (0..sites.len() as u8).try_for_each(|id| mark_closed(&layout.replica(ReplicaId(id)), true))?;
     let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
     let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
@@ -84,9 +85,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          {dir}/keys/operator* keep it safe: the operator's earlier keys are revoked\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Make sure that the old cluster is stopped. Then, once every new replica has started, run \
-         `kestrel bootstrap --dir {dir}`. Before any member gets the new profile, do again all that \
-         the operator did after the backup. Until then a key that was revoked since works again, a \
-         suspended member can pay, and so can a frozen account or a retired client."
+         `kestrel bootstrap --dir {dir}`. The cluster then serves only the operator. Do again all \
+         that the operator did after the backup: above all each key revocation, suspension, freeze \
+         and retirement. Then let the members in, with `kestrel open --dir {dir}`."
     );
     show(json, &summary, text)
 }

@@ -5,6 +5,7 @@
 //! which copies the best log. Nothing is deleted, and a lost disk counts as lost until it has that
 //! log, so the command can be interrupted and run again.
 
+mod gate;
 mod plan;
 
 use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
@@ -22,6 +23,7 @@ use kestrel_types::{
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::gate::{OpenArgs, open};
 use self::plan::{Disk, Plan};
 use crate::{layout::Layout, member::time, output::show};
 
@@ -42,13 +44,17 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
+    /// Serve only the operator until `kestrel open`, so that a lost revocation can be made again first.
+    #[arg(long)]
+    closed: bool,
     /// How long to wait for the cluster to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
 }
 
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
-    let replicas = Replicas::of(&Layout(args.dir.clone()))?;
+    let layout = Layout(args.dir.clone());
+    let replicas = Replicas::of(&layout)?;
     let disks = replicas.inspect().await?;
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
@@ -70,9 +76,12 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 "these disks are final up to height {height}, and not {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
+            if args.closed {
+                replicas.close(&layout).await?;
+            }
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();
-            aftermath(height)
+            aftermath(height, &args)
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -109,18 +118,24 @@ fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
         "All up to height {height} is final, and would be kept. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}\n\n\
          Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
-         a backup goes beyond height {height}, it may hold more: consider restoring that instead. If \
-         you have lately revoked a key, frozen an account, suspended a member or retired a client, \
-         keep the members out until you have done that again. Otherwise run:\n\n    \
-         kestrel recover --dir {} --continue-from {height}",
+         a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
+         Otherwise run this. It keeps the members out until you have made again each revocation, \
+         freeze, suspension and retirement that is lost:\n\n    \
+         kestrel recover --dir {} --closed --continue-from {height}",
         args.dir.display()
     )
 }
 
-fn aftermath(height: Height) -> String {
+fn aftermath(height: Height, args: &Args) -> String {
+    let members = match args.closed {
+        true => {
+            format!("Then let the members in, with `kestrel open --dir {}`.", args.dir.display())
+        }
+        false => "Without --closed, this run has not kept the members out meanwhile.".into(),
+    };
     format!(
         "The cluster serves again, and has kept all up to height {height}. First do again whatever \
-         you did after that: revoke, freeze, suspend and retire. Then tell every member that height. \
+         you did after that: revoke, freeze, suspend and retire. {members} Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \
@@ -263,6 +278,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         replica,
         incarnation: Incarnation(response.incarnation),
         is_serving: status.serving,
+        holds_requests: status.gateway_bytes > 0,
         is_lost,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),

@@ -10,6 +10,8 @@ pub(super) struct Disk {
     pub(super) replica: ReplicaId,
     pub(super) incarnation: Incarnation,
     pub(super) is_serving: bool,
+    /// Whether it has taken requests that it has not answered.
+    pub(super) holds_requests: bool,
     /// Whether it was empty, or is known to have lost records.
     pub(super) is_lost: bool,
     /// Whether it holds no block.
@@ -140,6 +142,7 @@ mod tests {
             Disk {
                 replica: ReplicaId(id),
                 is_serving: word.contains('!'),
+                holds_requests: false,
                 is_lost: word.contains(['w', 's', '-']),
                 is_blank: word == "-",
                 term_max: log_end.term.max(timeline.first_term),

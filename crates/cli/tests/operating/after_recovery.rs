@@ -4,7 +4,7 @@ use kestrel_client::{Decision, Error};
 use kestrel_types::{Admin, Height, Seq};
 
 use super::{
-    lost_majority::{lose_disks, recover},
+    lost_majority::{left_open, lose_disks, recover},
     *,
 };
 
@@ -16,7 +16,7 @@ async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Heigh
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
     let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
-    let (is_done, said) = recover(cluster, options)?;
+    let (is_done, said) = recover(cluster, &left_open(options))?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
     Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))

@@ -62,9 +62,14 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     }
     ensure!(!is_done && said.contains("Nothing was changed"), "{said}");
     let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
-    let (is_done, said) = recover(cluster, advised)?;
+    let (is_done, said) = recover(cluster, &left_open(advised))?;
     ensure!(is_done && said.contains("serves again"), "{said}\n{}", cluster.logs());
     Ok(())
+}
+
+/// The advised options, for a test in which no revocation is lost. `lost_revocations` takes them all.
+pub(super) fn left_open(advised: &str) -> String {
+    advised.replace(" --closed", "")
 }
 
 /// Gives one replica an order, with a signature by `signer`.

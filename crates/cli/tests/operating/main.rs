@@ -18,6 +18,7 @@ mod full_disk;
 mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
+mod lost_revocations;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

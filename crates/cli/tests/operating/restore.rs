@@ -36,6 +36,7 @@ async fn copying_a_restored_cluster_over_the_old_one_loses_neither_history() -> 
     cluster.start_all()?;
     sh(&dir, "cp -a new unused")?;
     kestrel_json(&dir, "bootstrap --dir new")?;
+    cluster.open().await?;
     paid += pay_a_while(&cluster).await?;
     assert_nothing_lost(&cluster, paid).await?;
 
@@ -43,5 +44,6 @@ async fn copying_a_restored_cluster_over_the_old_one_loses_neither_history() -> 
     cluster.ids().for_each(|id| cluster.kill(id));
     sh(&dir, "cp -a unused/replica-* .")?;
     cluster.start_all()?;
+    cluster.open().await?;
     assert_nothing_lost(&cluster, paid).await
 }

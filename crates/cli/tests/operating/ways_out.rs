@@ -95,6 +95,7 @@ async fn a_restored_history_is_not_left_behind_when_data_dir_is_carried_over() -
     if !kestrel(&dir, "bootstrap --dir new --timeout 20")?.status.success() {
         return Ok(());
     }
+    cluster.open().await?;
     assert_eq!(received(&cluster, FIRST).await?, paid);
     sleep(Duration::from_secs(10)).await;
     let status = text(&kestrel(&dir, "status --dir .")?);

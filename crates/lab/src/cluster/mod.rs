@@ -79,11 +79,16 @@ struct Replica {
 }
 
 impl Cluster {
-    /// Makes a cluster, starts it, and waits until it is [`ready`](Self::ready).
+    /// Makes a cluster, starts it, and waits until it is [`ready`](Self::ready). One that is restored
+    /// is then opened to members.
     pub async fn launch(spec: Spec) -> Result<Self> {
+        let is_restored = matches!(spec.genesis, Genesis::Backup(..));
         let cluster = Self::init(spec)?;
         cluster.start_all()?;
         cluster.ready().await?;
+        if is_restored {
+            cluster.open().await?;
+        }
         Ok(cluster)
     }
 

@@ -200,6 +200,17 @@ impl Cluster {
         self.wait_for("`kestrel bootstrap` to succeed", attempt).await
     }
 
+    /// Runs `kestrel open` until it has succeeded, which takes every replica.
+    pub async fn open(&self) -> Result<()> {
+        let (binary, dir) = (kestrel_binary()?, self.dir());
+        let attempt = || async {
+            let mut command = Command::new(&binary);
+            command.args(["open", "--dir"]).arg(&dir).kill_on_drop(true);
+            command.output().await.ok().filter(|output| output.status.success()).map(drop)
+        };
+        self.wait_for("`kestrel open` to succeed", attempt).await
+    }
+
     /// Waits until every running replica serves under one leader, which is where it should be. A
     /// new cluster is bootstrapped first.
     pub async fn ready(&self) -> Result<ReplicaId> {

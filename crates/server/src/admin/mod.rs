@@ -170,6 +170,7 @@ impl Admin {
             provenance: status.provenance,
             timeline: status.timeline.first_term,
             awaits_bootstrap: board.awaits_bootstrap(),
+            is_closed: board.gate.is_closed(),
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,

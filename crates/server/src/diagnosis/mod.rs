@@ -76,7 +76,27 @@ impl Diagnosis {
                 (Health::Stalled, why + cluster.assurance())
             }
         };
-        Self { health, summary, advice }
+        let mut diagnosis = Self { health, summary, advice };
+        diagnosis.note_closed(&cluster);
+        diagnosis
+    }
+
+    fn note_closed(&mut self, cluster: &Cluster<'_>) {
+        let closed = Vec::from_iter(cluster.those(|it| it.is_closed).iter().map(|id| id.0));
+        if closed.is_empty() {
+            return;
+        }
+        self.advice.push(format!(
+            "Replicas {closed:?} are closed to members, after a restore or a recovery. Make again \
+             each revocation, suspension, freeze and retirement that was lost. Then run \
+             `kestrel open --dir DIR`."
+        ));
+        if cluster.reached().all(|report| report.is_closed) {
+            self.health = Health::Stalled;
+            self.summary += " It serves only the operator.";
+        } else if self.health == Health::Healthy {
+            self.health = Health::Degraded;
+        }
     }
 }
 

@@ -22,6 +22,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             provenance,
             timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
+            is_closed: false,
             lacks_boot_marker: false,
             requires_member_certificates: false,
             certificate_ends: None,

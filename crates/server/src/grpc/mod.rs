@@ -143,6 +143,10 @@ serve! {
     async fn recover(&self, request: Request<pb::RecoverRequest>) -> Reply<pb::RecoverResponse> {
         Ok(Response::new(self.0.recover(request.get_ref())?))
     }
+
+    async fn set_closed(&self, request: Request<pb::SetClosedRequest>) -> Reply<pb::SetClosedResponse> {
+        Ok(Response::new(self.0.set_closed(request.get_ref())?))
+    }
 }
 
 serve! {

@@ -93,6 +93,8 @@ impl Feed {
             let Some(cleared) = cleared else { break };
             entries = self.read(cleared).await?;
         }
+        // The feed may have been opened before the replica was closed.
+        self.service.gateway.gate().admit(self.key.identity.member)?;
         if entries.is_empty() && !self.service.lookout.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));

@@ -66,6 +66,15 @@ impl Service {
         })
     }
 
+    pub(crate) fn set_closed(
+        &self,
+        request: &pb::SetClosedRequest,
+    ) -> Result<pb::SetClosedResponse, Problem> {
+        let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
+        let challenge = self.gateway.gate().obey(request, keys.cluster, &keys.keys[id.index()])?;
+        Ok(pb::SetClosedResponse { challenge })
+    }
+
     pub(crate) async fn get_status(
         &self,
         key: &MemberKey,

@@ -211,7 +211,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Gives the replica all the batches that can go in now.
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
-        while self.session.is_waiting() {
+        // The batches of a stream from before the replica was closed wait until it is opened.
+        while self.session.is_waiting() && gateway.gate().admit(self.member).is_ok() {
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {

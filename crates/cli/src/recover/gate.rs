@@ -1,0 +1,76 @@
+//! `kestrel open`, and the closing that comes before a recovery.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ed25519_dalek::Signer;
+use futures_util::future::join_all;
+use kestrel_api::pb::SetClosedRequest;
+use kestrel_client::set_replica_closed;
+use kestrel_server::{gate_order, mark_closed};
+use kestrel_types::ReplicaId;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{CALL_TIMEOUT, Replicas};
+use crate::{layout::Layout, output::show};
+
+#[derive(clap::Args)]
+#[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
+    the restore or the recovery has lost. It is safe to run this again.")]
+pub(crate) struct OpenArgs {
+    /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
+    let layout = Layout(args.dir);
+    let opened = Replicas::of(&layout)?.set_closed(&layout, false).await;
+    opened
+        .context("these replicas may still be closed, and the others are open. Run this again")?;
+    show(json, &json!({ "open": true }), "Every replica is open to members.")
+}
+
+impl Replicas {
+    /// Closes every replica, and makes sure that none will pass on a member's request afterwards.
+    pub(super) async fn close(&self, layout: &Layout) -> Result<()> {
+        let closed = self.set_closed(layout, true).await;
+        closed.context("these replicas may still be open to members, so nothing was recovered")?;
+        let disks = self.inspect().await?;
+        let busy =
+            Vec::from_iter(disks.iter().filter(|it| it.holds_requests).map(|it| it.replica.0));
+        ensure!(
+            busy.is_empty(),
+            "every replica is now closed to members, but replicas {busy:?} still hold requests \
+             that they took before. Those would settle before you could revoke a key, so nothing \
+             was recovered. Restart these replicas, which drops the requests, and run this again"
+        );
+        Ok(())
+    }
+
+    async fn set_closed(&self, layout: &Layout, is_closed: bool) -> Result<()> {
+        let order = async |id: ReplicaId| {
+            // The copies here are what a replacement machine is given.
+            mark_closed(&layout.replica(id), is_closed)?;
+            let challenge = self.call_gate(id, SetClosedRequest::default()).await?;
+            let order = gate_order(self.profile.cluster, challenge, is_closed);
+            let signature = self.keys[id.index()].sign(&order).to_bytes().into();
+            self.call_gate(id, SetClosedRequest { closed: Some(is_closed), signature }).await
+        };
+        let answers = join_all((0..self.keys.len() as u8).map(ReplicaId).map(order)).await;
+        let failures = answers.iter().enumerate().filter_map(|(id, answer)| {
+            let address = &self.profile.replicas[id].address;
+            answer.as_ref().err().map(|error| format!("\n  replica {id} at {address}: {error:#}"))
+        });
+        let failures = String::from_iter(failures);
+        ensure!(failures.is_empty(), "{failures}");
+        Ok(())
+    }
+
+    async fn call_gate(&self, id: ReplicaId, request: SetClosedRequest) -> Result<u64> {
+        let call = set_replica_closed(&self.profile, self.certificate.as_deref(), id, request);
+        let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer")?;
+        Ok(answer.map_err(|status| anyhow!("{}", status.message()))?.challenge)
+    }
+}

@@ -1,0 +1,118 @@
+//! A key that was revoked in the part of the history that is lost stays out until it is revoked again.
+
+use kestrel_client::Error;
+use kestrel_lab::cluster::Genesis;
+use kestrel_types::{Request, Seq};
+
+use super::{
+    lost_majority::{lose_disks, recover, restart},
+    *,
+};
+
+const THIEF: MemberId = MemberId(1);
+
+fn revoke(cluster: &Cluster) -> Result<()> {
+    let revoke = "member keys revoke 1 1 --client 9 --seq 1 --deadline-ms 120000";
+    kestrel_json(&cluster.dir(), &format!("{revoke} --profile cluster.toml")).map(drop)
+}
+
+async fn assert_closed(cluster: &Cluster) -> Result<()> {
+    for id in cluster.ids() {
+        cluster.serving(id).await?;
+        let thief = cluster.direct(id, &cluster.key(THIEF)?)?;
+        let paid = thief.submit(666, &[Request { seq: Seq(1), operation: one_cent() }]).await;
+        for error in [paid.err(), thief.balance(PAYER, None).await.err(), thief.feed().await.err()]
+        {
+            let error = error.expect("the key was honoured");
+            assert!(error.message().contains("not yet opened"), "{error}");
+        }
+    }
+    assert_eq!(status_says(cluster, "It serves only the operator").await, Some(1));
+    Ok(())
+}
+
+/// The rest of the runbook. Afterwards a new key works at every replica, and the thief has paid nothing.
+async fn revoke_again_and_open(cluster: &Cluster) -> Result<()> {
+    revoke(cluster)?;
+    let add = "member keys add 1 --out new.key --client 9 --seq 2 --deadline-ms 120000";
+    kestrel_json(&cluster.dir(), &format!("{add} --profile cluster.toml"))?;
+    kestrel_json(&cluster.dir(), "open --dir .")?;
+    let key = fs::read_to_string(cluster.dir().join("new.key"))?.trim().parse()?;
+    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let bank = Client::new(cluster.profile(), key, options)?;
+    for id in cluster.ids() {
+        assert_eq!(bank.pinned(id).balance(PAYEE, Freshness::Linearizable).await?.balance.0, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_serves_only_the_operator_until_it_is_opened() -> Result<()> {
+    let old = launch(3).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    revoke(&old)?;
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let new = Cluster::init(Spec { genesis, ..spec(3) })?;
+    new.start_all()?;
+    new.ready().await?;
+    assert_closed(&new).await?;
+
+    new.wipe(ReplicaId(2))?;
+    new.start(ReplicaId(2))?;
+    assert_closed(&new).await?;
+    revoke_again_and_open(&new).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_cluster_serves_only_the_operator_until_it_is_opened() -> Result<()> {
+    let cluster = launch(3).await?;
+    let survivor = ReplicaId((cluster.leader().await?.0 + 1) % 3);
+    let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
+    let thief = client(&cluster)?.pinned(survivor);
+    thief.balance(PAYER, Freshness::Linearizable).await?;
+
+    // The survivor takes a payment that it cannot pass on, and misses the revocation.
+    cluster.network().partition(&[survivor]);
+    let theft = thief.submit(666, Seq(2), one_cent());
+    revoke(&cluster)?;
+    lost.iter().for_each(|id| cluster.kill(*id));
+    cluster.network().heal();
+    lose_disks(&cluster, &lost).await?;
+    loop {
+        let shown = recover(&cluster, "")?.1;
+        let advised = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
+        match recover(&cluster, advised)? {
+            (true, _) => break,
+            (false, said) => {
+                ensure!(said.contains(&format!("[{survivor}] still hold requests")), "{said}")
+            }
+        }
+        cluster.kill(survivor);
+        restart(&cluster).await?;
+    }
+    assert_closed(&cluster).await?;
+    revoke_again_and_open(&cluster).await?;
+    let theft = theft.await;
+    assert!(matches!(theft, Err(Error::Unauthenticated(_))), "{theft:?}");
+    Ok(())
+}
+
+/// The streams are from before the closing, so no later look at their key keeps them out.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closing_holds_up_the_streams_that_are_open() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (survivor, lost) = (ReplicaId(2), [0, 1].map(ReplicaId));
+    let thief = client(&cluster)?.pinned(survivor);
+    thief.balance(PAYER, Freshness::Linearizable).await?;
+    lose_disks(&cluster, &lost).await?;
+    let shown = recover(&cluster, "")?.1;
+    let advised = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
+    let (is_done, said) = recover(&cluster, advised)?;
+    ensure!(is_done, "{said}");
+
+    let theft = thief.submit(666, Seq(2), one_cent());
+    assert_closed(&cluster).await?;
+    revoke_again_and_open(&cluster).await?;
+    assert!(theft.await.is_err());
+    Ok(())
+}
