@@ -46,7 +46,7 @@ impl Route {
 
     /// Addresses a message.
     pub fn carry(self, message: Message) -> Envelope {
-        Envelope { route: self, message }
+        Envelope { route: self, message, generations: None }
     }
 }
 
@@ -57,6 +57,9 @@ pub struct Envelope {
     pub route: Route,
     /// What it says.
     pub message: Message,
+    /// With a vote or a ballot: the sender's generations, if the receiver may not know them yet. It must
+    /// not count this together with the vote of a process that the sender knows to be replaced.
+    pub generations: Option<Box<Generations>>,
 }
 
 /// What one replica tells another.
@@ -101,6 +104,11 @@ impl Message {
         }
     }
 
+    /// Whether it counts towards a majority.
+    pub(crate) fn is_vote(&self) -> bool {
+        matches!(self, Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }))
+    }
+
     /// Whether the message may be large and can wait, and so must not delay those that cannot.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::FinalBlocks(_) | Self::Archive(_) | Self::Snapshot(_))
@@ -139,6 +147,8 @@ pub struct Pulse {
     /// The `sent` of the receiver's latest pulse, plus the time that the sender has held it. `None`
     /// says that the sender has not heard from the receiver lately.
     pub echo: Option<Duration>,
+    /// That `sent` alone. It shows what this pulse was sent after, however either clock runs.
+    pub answers: Option<Duration>,
     /// What the sender can do.
     pub standing: Standing,
     /// The rules that it can run.
@@ -157,8 +167,12 @@ pub struct Pulse {
     pub pre_vote: Option<PreVote>,
     /// The peers that it is in touch with.
     pub reach: ReplicaSet,
+    /// Its term.
+    pub term: Term,
     /// The end of its log.
     pub ordered: Height,
+    /// The term of that block.
+    pub ordered_term: Term,
     /// How far it is final.
     pub final_height: Height,
     /// How many requests the log holds that far.
@@ -175,6 +189,10 @@ pub struct Pulse {
     pub lag: Duration,
     /// Whether it has lately been much slower than the others, and so should not lead.
     pub is_slow: bool,
+    /// How often it has lately given up the lead because large messages did not pass.
+    pub times_blocked: u8,
+    /// Whether the leader has long acknowledged nothing of what this replica has forwarded.
+    pub is_unheard: bool,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
 }
