@@ -11,7 +11,7 @@ The cluster served every key as soon as it served at all. The runbook relied on 
 
 ## Fix
 
-A replica can be *closed*. It then honours no key but the operator's, for reads as for requests, and fails the other calls as retryable. Streams that were open get no
+A replica can be *closed*. It then honours just one key of the operator's, for reads as for requests, and fails the other calls as retryable. Streams that were open get no
 further. The mark is a file in the replica's own directory, so neither a restart nor an empty disk opens it. `kestrel status` names the closed replicas.
 
 `kestrel restore` writes every replica closed. `kestrel recover --closed`, which is the command that `recover` prints and the runbook gives, closes all of them before it moves any. It goes no
@@ -27,6 +27,10 @@ The mark is not in the ledger, because a recovered cluster would have to serve b
 
 A restore has one more step, and no member can read or pay until it is taken. A recovery may need a restart of the survivors. A replica that is down during `kestrel open`, or is given an
 old copy of its directory, stays closed until the command is run again. The operator's API has one more call, `SetClosed`.
+
+## Review
+
+A review found that a stolen key of the operator's, whose revocation a recovery had lost, passed the closed replicas and locked the operator out. The closing now names the one key that is honoured.
 
 ## Still open
 

@@ -29,4 +29,4 @@ The four tests in `crates/cli/tests/client/repeats.rs`. No test forces a request
 ## Cost
 
 Each command of several requests leaves one more range of numbers to the operator, who has no limit on them. Its client number lies between
-2^52 and 2^53, so the operator must not retire that span of its own clients.
+2^52 and 2^53, so `retire-clients` refuses that span of the operator's own clients. A review had found that retiring it broke these commands for good.

@@ -1,66 +1,85 @@
 //! Keeps the members out of a cluster that has been restored or recovered, until the operator opens it.
 //!
 //! Such a cluster has forgotten the last revocations, suspensions, freezes and retirements. So a closed
-//! replica honours no key but the operator's, who can then make them again. It is closed while its own
-//! directory holds a certain file, so neither a restart nor an empty disk opens it.
+//! replica honours just one key of the operator's, who can then make them again. It is closed while its
+//! own directory holds a certain file, so neither a restart nor an empty disk opens it.
 
 use std::{
-    io,
+    fs, io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering},
 };
 
 use kestrel_admission::retryable;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_store::{Disk, RealDisk};
-use kestrel_types::{ClusterId, MemberId, Signature, VerifyingKey, codec};
-use parking_lot::Mutex;
+use kestrel_types::{ClusterId, Identity, KeyId, MemberId, Signature, VerifyingKey, codec};
+use parking_lot::{Mutex, RwLock};
 
 /// The file that closes a replica, in its own directory.
 const CLOSED_FILE: &str = "closed-to-members";
+/// The file holds this, and then the id of a key.
+const CLOSED_TEXT: &str = "Until `kestrel open`, this replica honours only the operator's key ";
 
-/// Durably marks the replica whose directory this is as closed or open, for its next start.
-pub fn mark_closed(home: &Path, is_closed: bool) -> io::Result<()> {
+/// Durably marks the replica whose directory this is, for its next start, as closed to all but this key
+/// of the operator's, or as open.
+pub fn mark_closed(home: &Path, only_key: Option<KeyId>) -> io::Result<()> {
     let home = RealDisk::new(Path::new(".").join(home))?;
-    if is_closed {
-        home.replace(CLOSED_FILE, b"This replica serves only the operator, until `kestrel open`.\n")
-    } else if home.read(CLOSED_FILE)?.is_some() {
-        home.remove(CLOSED_FILE).and_then(|()| home.sync())
-    } else {
-        Ok(())
+    match only_key {
+        Some(key) => home.replace(CLOSED_FILE, format!("{CLOSED_TEXT}{key}\n").as_bytes()),
+        None if home.read(CLOSED_FILE)?.is_some() => {
+            home.remove(CLOSED_FILE).and_then(|()| home.sync())
+        }
+        None => Ok(()),
     }
 }
 
 /// What the holder of a replica's key signs in order to close or open it.
-pub fn gate_order(cluster: ClusterId, challenge: u64, is_closed: bool) -> Vec<u8> {
-    [&b"kestrel gate v1"[..], &codec::encode(&(cluster, challenge, is_closed))].concat()
+pub fn gate_order(cluster: ClusterId, challenge: u64, only_key: Option<KeyId>) -> Vec<u8> {
+    [&b"kestrel gate v1"[..], &codec::encode(&(cluster, challenge, only_key))].concat()
 }
 
 /// Whether one replica serves members.
 pub(crate) struct Gate {
     home: PathBuf,
-    is_closed: AtomicBool,
+    /// Set while it is closed. The operator's other keys may be stolen ones, whose revocations are lost.
+    only_key: RwLock<Option<KeyId>>,
     /// What the next order must sign, so that none can be used twice.
     challenge: Mutex<u64>,
 }
 
 impl Gate {
     pub(crate) fn load(home: &Path) -> io::Result<Self> {
-        let is_closed = home.join(CLOSED_FILE).try_exists()?.into();
-        Ok(Self { home: home.into(), is_closed, challenge: Mutex::new(rand::random()) })
+        let path = home.join(CLOSED_FILE);
+        let only_key = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            text => {
+                let key = text?.strip_prefix(CLOSED_TEXT).and_then(|id| id.trim().parse().ok());
+                let invalid = || io::Error::other(format!("{} names no key", path.display()));
+                Some(key.ok_or_else(invalid)?)
+            }
+        };
+        Ok(Self {
+            home: home.into(),
+            only_key: only_key.into(),
+            challenge: Mutex::new(rand::random()),
+        })
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.is_closed.load(Ordering::SeqCst)
+        self.only_key.read().is_some()
     }
 
-    pub(crate) fn admit(&self, member: MemberId) -> Result<(), Problem> {
-        if member != MemberId::OPERATOR && self.is_closed() {
-            let detail = "the operator has not yet opened this replica to members, after a \
-                          restore or a recovery";
-            return Err(retryable(ProblemCode::Stalled, detail));
+    pub(crate) fn admit(&self, caller: Identity) -> Result<(), Problem> {
+        match *self.only_key.read() {
+            Some(key) if caller != (Identity { member: MemberId::OPERATOR, key }) => {
+                let detail = format!(
+                    "the operator has not yet opened this replica after a restore or a recovery, \
+                     and it honours only the operator's key {key}"
+                );
+                Err(retryable(ProblemCode::Stalled, detail))
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Carries out the request's order if it has one, and returns the next challenge.
@@ -71,22 +90,25 @@ impl Gate {
         own_key: &VerifyingKey,
     ) -> Result<u64, Problem> {
         let mut challenge = self.challenge.lock();
-        let Some(is_closed) = request.closed else { return Ok(*challenge) };
-        let order = gate_order(cluster, *challenge, is_closed);
+        if request.signature.is_empty() {
+            return Ok(*challenge);
+        }
+        let only_key = request.only_key.map(KeyId);
+        let order = gate_order(cluster, *challenge, only_key);
         Signature::from_slice(&request.signature)
             .and_then(|signature| own_key.verify_strict(&order, &signature))
             .map_err(|_| {
                 let detail = "that is not this replica's signature of its present challenge";
                 Problem::new(ProblemCode::Unauthenticated, detail)
             })?;
-        mark_closed(&self.home, is_closed).map_err(|error| {
+        mark_closed(&self.home, only_key).map_err(|error| {
             retryable(
                 ProblemCode::Internal,
                 format!("cannot change the file {CLOSED_FILE}: {error}"),
             )
         })?;
-        self.is_closed.store(is_closed, Ordering::SeqCst);
-        tracing::info!("{} to members", if is_closed { "closed" } else { "opened" });
+        *self.only_key.write() = only_key;
+        tracing::info!("{} to members", if only_key.is_some() { "closed" } else { "opened" });
         *challenge = rand::random();
         Ok(*challenge)
     }
@@ -105,22 +127,28 @@ mod tests {
         let [own, other] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
         let gate = Gate::load(home.path()).unwrap();
         let give = |request: &_| gate.obey(request, cluster, &own.verifying_key());
-        let order = |key: &SigningKey, is_closed| {
+        let order = |signer: &SigningKey, only_key: Option<u32>| {
             let challenge = give(&pb::SetClosedRequest::default()).unwrap();
-            let signature = key.sign(&gate_order(cluster, challenge, is_closed)).to_bytes().into();
-            pb::SetClosedRequest { closed: Some(is_closed), signature }
+            let signature = signer.sign(&gate_order(cluster, challenge, only_key.map(KeyId)));
+            pb::SetClosedRequest { only_key, signature: signature.to_bytes().into() }
         };
-        let old_opening = order(&own, false);
+        let admitted = |gate: &Gate| {
+            let caller = |(member, key)| Identity { member: MemberId(member), key: KeyId(key) };
+            [(0, 2), (0, 1), (1, 2)].map(|it| gate.admit(caller(it)).is_ok())
+        };
+        let old_opening = order(&own, None);
         give(&old_opening).unwrap();
-        give(&order(&own, true)).unwrap();
-        let altered = pb::SetClosedRequest { closed: Some(false), ..order(&own, true) };
-        for opening in [old_opening, order(&other, false), altered] {
+        give(&order(&own, Some(2))).unwrap();
+        let altered = pb::SetClosedRequest { only_key: None, ..order(&own, Some(2)) };
+        for opening in [old_opening, order(&other, None), altered] {
             assert!(give(&opening).is_err());
         }
-        assert!(gate.admit(MemberId(1)).is_err() && gate.admit(MemberId::OPERATOR).is_ok());
-        assert!(Gate::load(home.path()).unwrap().is_closed());
+        assert_eq!(
+            [&gate, &Gate::load(home.path()).unwrap()].map(admitted),
+            [[true, false, false]; 2]
+        );
 
-        give(&order(&own, false)).unwrap();
-        assert!(gate.admit(MemberId(1)).is_ok() && !Gate::load(home.path()).unwrap().is_closed());
+        give(&order(&own, None)).unwrap();
+        assert_eq!([&gate, &Gate::load(home.path()).unwrap()].map(admitted), [[true; 3]; 2]);
     }
 }

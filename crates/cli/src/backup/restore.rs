@@ -64,7 +64,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     create_private_dir(&layout.keys())?;
     write_secret(&layout.key(MemberId::OPERATOR), &(operator.reveal() + "\n"))?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
-    (0..sites.len() as u8).try_for_each(|id| mark_closed(&layout.replica(ReplicaId(id)), true))?;
+    for id in (0..sites.len() as u8).map(ReplicaId) {
+        mark_closed(&layout.replica(id), Some(operator.identity.key))?;
+    }
     let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
     let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);

@@ -11,7 +11,7 @@ use kestrel_types::{
 
 use super::{
     history::parse_time,
-    number::{Numbering, Submitted},
+    number::{Numbering, STEP_CLIENTS, Submitted},
     session::Session,
 };
 use crate::limits::LimitOptions;
@@ -62,6 +62,11 @@ pub(super) async fn run(
         Command::Suspend { member } => (member, set_suspended(true)),
         Command::Resume { member } => (member, set_suspended(false)),
         Command::RetireClients { member, first, last, keep } => {
+            ensure!(
+                member != MemberId::OPERATOR || last < STEP_CLIENTS || first >= 2 * STEP_CLIENTS,
+                "the operator's commands need its client numbers from 2^52 to 2^53 - 1, so nothing \
+                 was sent: retire the spans below and above those"
+            );
             let retire = |(first, last)| Admin::RetireClients { member, first, last };
             let commands = spans(first, last, keep).into_iter().map(retire).collect();
             return sweep(session, numbering, commands, Refusal::AlreadyRetired).await;

@@ -19,7 +19,7 @@ use crate::output::note;
 
 /// The client numbers of later steps lie from here to twice this. That is above the automatic ones
 /// of any past day, which the operator may have retired, and exact in any JSON reader.
-const STEP_CLIENTS: u64 = 1 << 52;
+pub(super) const STEP_CLIENTS: u64 = 1 << 52;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]

@@ -103,7 +103,7 @@ impl Connection {
     }
 }
 
-pub(super) fn read_key(path: &Path) -> Result<MemberKey> {
+pub(crate) fn read_key(path: &Path) -> Result<MemberKey> {
     let key = || anyhow::Ok(fs::read_to_string(path)?.trim().parse()?);
     key().with_context(|| path.display().to_string())
 }

@@ -1,6 +1,9 @@
 //! `kestrel open`, and the closing that comes before a recovery.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ed25519_dalek::Signer;
@@ -8,12 +11,12 @@ use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
 use kestrel_server::{gate_order, mark_closed};
-use kestrel_types::ReplicaId;
+use kestrel_types::{Identity, KeyId, MemberId, ReplicaId};
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::{CALL_TIMEOUT, Replicas};
-use crate::{layout::Layout, output::show};
+use crate::{layout::Layout, member::session::read_key, output::show};
 
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
@@ -26,7 +29,7 @@ pub(crate) struct OpenArgs {
 
 pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir);
-    let opened = Replicas::of(&layout)?.set_closed(&layout, false).await;
+    let opened = Replicas::of(&layout)?.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
     show(json, &json!({ "open": true }), "Every replica is open to members.")
@@ -34,8 +37,11 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
 
 impl Replicas {
     /// Closes every replica, and makes sure that none will pass on a member's request afterwards.
-    pub(super) async fn close(&self, layout: &Layout) -> Result<()> {
-        let closed = self.set_closed(layout, true).await;
+    pub(super) async fn close(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
+        let key = read_key(key.unwrap_or(&layout.key(MemberId::OPERATOR)));
+        let Identity { member, key } = key.context("name the operator's key with --key")?.identity;
+        ensure!(member == MemberId::OPERATOR, "that key is not the operator's");
+        let closed = self.set_closed(layout, Some(key)).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
         let disks = self.inspect().await?;
         let busy =
@@ -49,14 +55,15 @@ impl Replicas {
         Ok(())
     }
 
-    async fn set_closed(&self, layout: &Layout, is_closed: bool) -> Result<()> {
+    async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {
         let order = async |id: ReplicaId| {
             // The copies here are what a replacement machine is given.
-            mark_closed(&layout.replica(id), is_closed)?;
+            mark_closed(&layout.replica(id), only_key)?;
             let challenge = self.call_gate(id, SetClosedRequest::default()).await?;
-            let order = gate_order(self.profile.cluster, challenge, is_closed);
+            let order = gate_order(self.profile.cluster, challenge, only_key);
             let signature = self.keys[id.index()].sign(&order).to_bytes().into();
-            self.call_gate(id, SetClosedRequest { closed: Some(is_closed), signature }).await
+            self.call_gate(id, SetClosedRequest { only_key: only_key.map(|key| key.0), signature })
+                .await
         };
         let answers = join_all((0..self.keys.len() as u8).map(ReplicaId).map(order)).await;
         let failures = answers.iter().enumerate().filter_map(|(id, answer)| {

@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// Serve only the operator until `kestrel open`, so that a lost revocation can be made again first.
     #[arg(long)]
     closed: bool,
+    /// The one key of the operator's that is honoured until then [default: keys/operator.key in --dir]
+    #[arg(long, value_name = "FILE", requires = "closed")]
+    key: Option<PathBuf>,
     /// How long to wait for the cluster to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
@@ -77,7 +80,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                  changed. Run this again without --continue-from"
             );
             if args.closed {
-                replicas.close(&layout).await?;
+                replicas.close(&layout, args.key.as_deref()).await?;
             }
             replicas.enter(&disks, timeline, deadline).await?;
             summary["recovered"] = true.into();

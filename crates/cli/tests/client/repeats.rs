@@ -87,3 +87,11 @@ async fn a_repeated_addition_of_a_key_makes_no_second_secret() {
     assert_eq!(refused.0, 3);
     assert_eq!(repeat(&cluster, forbidden, &refused.1), refused);
 }
+
+#[tokio::test]
+async fn the_operator_cannot_retire_the_client_numbers_of_later_steps() {
+    let cluster = launch(1).await;
+    let retire = format!("member retire-clients 0 --first {} --last {}", 1u64 << 52, u64::MAX);
+    assert_eq!(kestrel(&cluster, &retire).0, 1);
+    assert_eq!(kestrel(&cluster, "member add 9 --name Nine").0, 0);
+}

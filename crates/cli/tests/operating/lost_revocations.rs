@@ -99,10 +99,13 @@ async fn a_recovered_cluster_serves_only_the_operator_until_it_is_opened() -> Re
 
 /// The streams are from before the closing, so no later look at their key keeps them out.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_closing_holds_up_the_streams_that_are_open() -> Result<()> {
+async fn a_closing_holds_up_open_streams_and_the_operators_other_keys() -> Result<()> {
     let cluster = launch(3).await?;
     let (survivor, lost) = (ReplicaId(2), [0, 1].map(ReplicaId));
     let thief = client(&cluster)?.pinned(survivor);
+    thief.balance(PAYER, Freshness::Linearizable).await?;
+    let add = "member keys add 0 --out other.key --client 8 --seq 1 --deadline-ms 120000";
+    kestrel_json(&cluster.dir(), &format!("{add} --profile cluster.toml"))?;
     thief.balance(PAYER, Freshness::Linearizable).await?;
     lose_disks(&cluster, &lost).await?;
     let shown = recover(&cluster, "")?.1;
@@ -112,6 +115,9 @@ async fn a_closing_holds_up_the_streams_that_are_open() -> Result<()> {
 
     let theft = thief.submit(666, Seq(2), one_cent());
     assert_closed(&cluster).await?;
+    let other = fs::read_to_string(cluster.dir().join("other.key"))?.trim().parse()?;
+    let read = cluster.direct(survivor, &other)?.balance(PAYER, None).await;
+    assert!(read.is_err_and(|it| it.message().contains("only the operator's key 1")));
     revoke_again_and_open(&cluster).await?;
     assert!(theft.await.is_err());
     Ok(())

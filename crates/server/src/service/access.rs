@@ -115,7 +115,7 @@ impl Service {
 
     /// Likewise, with no second look, and so with no wait for any other replica.
     pub(crate) async fn screen_locally(&self, key: &MemberKey) -> Result<Revocation, Problem> {
-        self.gateway.gate().admit(key.identity.member)?;
+        self.gateway.gate().admit(key.identity)?;
         match self.keys_in_use.find(key) {
             Some(revocation) => Ok(revocation),
             None => self.local_checks.check(key).await,

@@ -9,7 +9,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt};
 use kestrel_admission::{Refusal, Session, Taken, retry_some};
 use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, pb};
-use kestrel_types::{Answer, Batch, ClientId, Identity, MemberId, MemberKey};
+use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, Sleep, sleep, timeout},
@@ -93,6 +93,8 @@ impl Service {
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = batch(key.identity, client, requests);
         self.authenticate(key).await?;
+        // The replica may have been closed while the key was checked.
+        self.gateway.gate().admit(key.identity)?;
         let submitted = self.gateway.submit(&batch?);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             let detail = "no majority answered in time, so the outcome is unknown: \
@@ -116,7 +118,7 @@ impl Service {
             routing.mark_changed();
         }
         Ok(SubmitStream {
-            member: key.identity.member,
+            sender: key.identity,
             session: Session::new(key.identity),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
@@ -135,7 +137,7 @@ impl Service {
 /// One `Submit` stream: a [`Session`], joined to the transport, the replica and the clock.
 pub(crate) struct SubmitStream<I> {
     service: Arc<Service>,
-    member: MemberId,
+    sender: Identity,
     session: Session,
     inbound: I,
     lease: Option<Lease>,
@@ -202,7 +204,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn receive(&mut self, message: pb::SubmitRequest) {
         let gateway = &self.service.gateway;
         let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
-        gateway.usage().charge(Party::Member(self.member), Resource::Requests, requests);
+        gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrival::current();
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);
@@ -212,15 +214,15 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
         // The batches of a stream from before the replica was closed wait until it is opened.
-        while self.session.is_waiting() && gateway.gate().admit(self.member).is_ok() {
+        while self.session.is_waiting() && gateway.gate().admit(self.sender).is_ok() {
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {
                     let done = self.done.clone();
                     let finish = move |end| _ = done.send((taken, end));
-                    gateway.forward(self.member, self.arrived_at, submission, finish);
+                    gateway.forward(self.sender.member, self.arrived_at, submission, finish);
                 }
-                Some(Err(refusal)) => _ = gateway.refuse(self.member, refusal),
+                Some(Err(refusal)) => _ = gateway.refuse(self.sender.member, refusal),
                 None => break,
             }
         }
