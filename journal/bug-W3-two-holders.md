@@ -44,7 +44,7 @@ A review broke the first version in three ways. `clients/python/tests/test_forge
 `without_its_history_only_the_copy_of_a_logbook_that_won_opens` and `a_bad_last_line_stays_until_a_new_name_takes_its_place`.
 
 - A copy that had lost a binding opened again once that was past retention. The winner now marks the group in its file, and without the mark such a file is refused.
-  So is an honest one whose process died just before the mark, if it then stayed closed for the whole retention.
+  So is an honest one that was closed, or whose process died, just before the mark, if it then stayed closed for the whole retention.
 - A last line that a power cut had spoiled refused the file for good, and a refused opening had already cut off a last line that was only damaged. A bad last line now
   counts as torn unless the ledger has bound it, and it is cut off only when a new name takes its place.
 - At the limit on ranges, a logbook opened and then could not pay. A new one now takes both its ranges when it opens.

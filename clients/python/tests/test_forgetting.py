@@ -1,5 +1,6 @@
 """A logbook beside a ledger that forgets: past retention, or in a recovery."""
 
+import os
 from pathlib import Path
 from typing import Any
 
@@ -82,3 +83,13 @@ def test_a_holder_that_stays_open_through_a_recovery_shares_no_number(tmp_path: 
         standby.submit("b", PAY)
         with pytest.raises(LogbookError):
             active.submit("a", PAY)
+
+
+def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ledger: Any = Ledger()
+    logbook = Logbook(ledger, 7, tmp_path / "logbook")
+    monkeypatch.setattr(os, "fsync", lambda _: logbook.close())
+    with pytest.raises(LogbookError, match="closed"):
+        logbook.seq("a")

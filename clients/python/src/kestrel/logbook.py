@@ -72,7 +72,8 @@ class Logbook:
     """
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
-        self._client, self._number, self._lock = client, number, threading.Lock()
+        # A signal handler may close the logbook while its own thread holds the lock.
+        self._client, self._number, self._lock = client, number, threading.RLock()
         self._path, self._pid, self._is_retired = path, os.getpid(), False
         self._seqs = dict[bytes, int]()
         # The last line of each group.
@@ -250,7 +251,8 @@ class Logbook:
 
     def close(self) -> None:
         """Lets another process open the file."""
-        with self._lock:
+        # After a fork, the lock may belong to a thread that is gone.
+        with self._lock if os.getpid() == self._pid else contextlib.nullcontext():
             self._file.close()
 
     def seq(self, name: str) -> int:
