@@ -272,3 +272,25 @@ def test_no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid(cluster: D
                 except kestrel.LogbookError as error:
                     assert "may have been made" in str(error)
         assert bank.balance(101, "linearizable").balance == FUNDS - 10
+
+
+def test_a_profile_with_a_timeline_takes_only_what_was_kept(cluster: Dev) -> None:
+    """The profile says that the cluster was recovered between the two payments."""
+    with cluster.client(1) as bank:
+        kept, lost = (bank.receipt(bank.submit(7, n, Transfer(101, 201, n)).place) for n in (1, 2))
+        balance = bank.balance_proof(101)
+    term = [kept._wire.finality.header, *kept._wire.finality.descendants][-1].term
+    point = f"term = {term}\nheight = {kept.place.height}\n"
+    path = cluster.home / "kestrel-dev/cluster.toml"
+    timeline = f"[timeline]\nfirst_term = {1 << 28}\n[[timeline.branch_points]]\n{point}"
+    path.write_text(f"{path.read_text()}\n{timeline}")
+
+    profile = kestrel.Profile.load(path)
+    assert kestrel.Receipt.from_json(kept.to_json(), profile).fact == kept.fact
+    proof: kestrel.Receipt | kestrel.BalanceProof
+    for proof in lost, balance:
+        with pytest.raises(kestrel.InvalidProof, match="recovery"):
+            type(proof).from_json(proof.to_json(), profile)
+    for proof, code in (kept, 0), (lost, 1), (balance, 1):
+        text = proof.to_json().encode()
+        assert subprocess.run([KESTREL, "verify"], input=text, cwd=cluster.home).returncode == code

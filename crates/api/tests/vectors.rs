@@ -31,7 +31,7 @@ fn each_vector_verifies_or_fails_as_it_says() {
 
 /// The name of what `proof` proves.
 fn verify(proof: &Value) -> Result<&'static str, Box<dyn Error>> {
-    let keys = ClusterKeys { cluster: CLUSTER, keys: public_keys().collect() };
+    let keys = ClusterKeys { cluster: CLUSTER, keys: public_keys().collect(), timeline: None };
     if proof.get("account").is_some() {
         BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?;
         Ok("balance")

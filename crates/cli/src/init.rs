@@ -182,7 +182,7 @@ pub(crate) fn found(
         address: site.address(site.client_port),
         public_key: key.verifying_key(),
     });
-    let profile = Profile { cluster, ca_certificate, replicas: replicas.collect() };
+    let profile = Profile { cluster, ca_certificate, replicas: replicas.collect(), timeline: None };
 
     let first = layout.replica(ReplicaId(0));
     kestrel_node::save_snapshot(&RealDisk::new(&first)?, GENESIS_FILE, &ledger.checkpoint(), None)?;

@@ -170,7 +170,12 @@ mod tests {
     /// A feed that has these pages on their way, and no replica to turn to after them.
     fn feed_of(pages: &[pb::FeedPage]) -> Feed {
         let ca_certificate = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
-        let profile = Profile { cluster: ClusterId::default(), ca_certificate, replicas: vec![] };
+        let profile = Profile {
+            cluster: ClusterId::default(),
+            ca_certificate,
+            replicas: vec![],
+            timeline: None,
+        };
         let key = format!("kestrel_1_1_{:064}", 0).parse().unwrap();
         let options = Options { deadline: Duration::ZERO, ..Options::default() };
         let frame = |page: &pb::FeedPage| {

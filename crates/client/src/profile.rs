@@ -11,6 +11,10 @@
 //! [[replica]]                       # one for each, in the order of their ids
 //! address = "10.0.0.1:7400"
 //! public_key = "<64 hex digits>"
+//!
+//! [timeline]                        # only after `kestrel recover`
+//! first_term = 268435456
+//! branch_points = [{ term = 2, height = 60 }]
 //! ```
 
 use std::{
@@ -18,7 +22,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kestrel_types::{ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, VerifyingKey};
+use kestrel_types::{
+    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, Timeline, VerifyingKey,
+};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -33,6 +39,8 @@ pub struct Profile {
     pub ca_certificate: String,
     /// The replicas, by id.
     pub replicas: Vec<ReplicaProfile>,
+    /// What the last recovery kept, if there has been one.
+    pub timeline: Option<Timeline>,
 }
 
 /// One replica as members know it.
@@ -63,6 +71,7 @@ struct ProfileText {
     cluster: [u8; 32],
     ca_certificate: String,
     replica: Vec<ReplicaText>,
+    timeline: Option<Timeline>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +115,7 @@ impl Profile {
             cluster: ClusterId(Digest(text.cluster)),
             ca_certificate: text.ca_certificate,
             replicas: replicas.collect::<Result<_, _>>()?,
+            timeline: text.timeline,
         })
     }
 
@@ -120,6 +130,7 @@ impl Profile {
             cluster: self.cluster.0.0,
             ca_certificate: self.ca_certificate.clone(),
             replica: replicas.collect(),
+            timeline: self.timeline.clone(),
         };
         toml::to_string_pretty(&text).expect("a profile is plain TOML")
     }
@@ -127,7 +138,7 @@ impl Profile {
     /// What receipts and proofs are checked against.
     pub fn keys(&self) -> ClusterKeys {
         let keys = self.replicas.iter().map(|replica| replica.public_key).collect();
-        ClusterKeys { cluster: self.cluster, keys }
+        ClusterKeys { cluster: self.cluster, keys, timeline: self.timeline.clone() }
     }
 }
 
@@ -143,6 +154,7 @@ mod tests {
             cluster: ClusterId(Digest([7; 32])),
             ca_certificate: "-----BEGIN CERTIFICATE-----\nAAAA\n".into(),
             replicas: vec![ReplicaProfile { address: "bank.example:7400".into(), public_key }],
+            timeline: Timeline::default().branch(Default::default(), Default::default(), 7),
         }
     }
 

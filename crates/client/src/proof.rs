@@ -77,7 +77,11 @@ mod tests {
         let bytes = |it: &Value| hex::FromHex::from_hex(it.as_str().unwrap()).unwrap();
         let keys = file["public_keys"].as_array().unwrap().iter();
         let keys = keys.map(|key| VerifyingKey::from_bytes(&bytes(key)).unwrap()).collect();
-        let keys = ClusterKeys { cluster: ClusterId(Digest(bytes(&file["cluster"]))), keys };
+        let keys = ClusterKeys {
+            cluster: ClusterId(Digest(bytes(&file["cluster"]))),
+            keys,
+            timeline: None,
+        };
         let valid = file["vectors"].as_array().unwrap().iter().filter(|it| it["valid"] == true);
         let mut proofs = valid.map(|vector| &vector["proof"]);
 

@@ -105,6 +105,7 @@ pub(crate) fn texts() -> Vec<Vec<u8>> {
         cluster: ClusterId::default(),
         ca_certificate: "-----BEGIN CERTIFICATE-----".into(),
         replicas: vec![ReplicaProfile { address: "localhost:7401".into(), public_key }],
+        timeline: None,
     };
     let csv = "account,member,balance,currency\n1,0,5,EUR\n2,1,700,\n".into();
     [csv, MemberKey { identity, secret: [7; 32] }.reveal(), profile.to_toml()]

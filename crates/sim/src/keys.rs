@@ -13,7 +13,7 @@ impl Keys {
     pub(crate) fn ed25519(cluster: ClusterId, replicas: usize) -> Self {
         let secrets: Vec<_> = (0..replicas).map(|id| SigningKey::from([id as u8; 32])).collect();
         let keys = secrets.iter().map(SigningKey::verifying_key).collect();
-        Self::Ed25519(ClusterKeys { cluster, keys }, secrets)
+        Self::Ed25519(ClusterKeys { cluster, keys, timeline: None }, secrets)
     }
 
     pub(crate) fn sign(&self, claim: &Claim, signer: ReplicaId) -> Signature {

@@ -96,6 +96,6 @@ impl BalanceProof {
         if accounts.map(|root| state_digest(root, self.rest)) != Some(self.finality.header.state) {
             return Err(Invalid::NotInHeader);
         }
-        Ok(self.finality.verify(verifier)?)
+        Ok(self.finality.verify_kept(verifier)?)
     }
 }

@@ -6,7 +6,7 @@ use ed25519_dalek::Signer;
 pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId};
+use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId, Timeline};
 
 /// The most replicas in a cluster.
 pub const REPLICAS_MAX: usize = 7;
@@ -97,6 +97,12 @@ pub enum Unproven {
          this may have been lost: ask the new cluster, which proves all that it kept"
     )]
     OtherCluster(Digest),
+    /// The header was final, but not in the timeline that the verifier knows.
+    #[error(
+        "it is not of the history that this profile names: a recovery has given it up, or the \
+         profile is from before the last recovery. Fetch it again, and use the newest profile"
+    )]
+    OtherTimeline,
 }
 
 /// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
@@ -111,6 +117,11 @@ pub trait Verifier: Send + Sync {
     fn is_foreign(&self, _cluster: ClusterId) -> bool {
         false
     }
+
+    /// The cluster's timeline, if it is known to have been recovered.
+    fn timeline(&self) -> Option<&Timeline> {
+        None
+    }
 }
 
 /// All that is needed to check a cluster's word without trusting any one replica.
@@ -120,6 +131,8 @@ pub struct ClusterKeys {
     pub cluster: ClusterId,
     /// Each replica's public key, by id.
     pub keys: Vec<VerifyingKey>,
+    /// The timeline that the last recovery began. Receipts and proofs of any other are refused.
+    pub timeline: Option<Timeline>,
 }
 
 impl Verifier for ClusterKeys {
@@ -134,6 +147,10 @@ impl Verifier for ClusterKeys {
 
     fn is_foreign(&self, cluster: ClusterId) -> bool {
         cluster != self.cluster
+    }
+
+    fn timeline(&self) -> Option<&Timeline> {
+        self.timeline.as_ref()
     }
 }
 
@@ -157,6 +174,13 @@ impl Certificate {
 }
 
 impl Finality {
+    /// As [`verify`](Self::verify), and checks that no recovery has given the header up since.
+    pub fn verify_kept(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
+        self.verify(verifier)?;
+        let is_kept = verifier.timeline().is_none_or(|timeline| timeline.admits_final(self));
+        is_kept.then_some(()).ok_or(Unproven::OtherTimeline)
+    }
+
     /// Checks the chain and its certificate.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
         let mut last = &self.header;

@@ -114,7 +114,7 @@ impl Receipt {
         if root != Some(self.finality.header.requests_root) {
             return Err(Invalid::NotInHeader);
         }
-        self.finality.verify(verifier)?;
+        self.finality.verify_kept(verifier)?;
         Fact::of(&self.content, self.outcome).ok_or(Invalid::NotInHeader)
     }
 

@@ -15,12 +15,22 @@ class Replica:
 
 
 @dataclass(frozen=True)
+class Timeline:
+    """The branch of the cluster's history that its last recovery began."""
+
+    first_term: int
+    # The term and the height of the last block that it inherits from each of its ancestors.
+    branch_points: tuple[tuple[int, int], ...]
+
+
+@dataclass(frozen=True)
 class Profile:
     """A cluster as its members know it. It holds no secret."""
 
     cluster: bytes
     ca_certificate: str
     replicas: tuple[Replica, ...]
+    timeline: Timeline | None = None
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -30,4 +40,8 @@ class Profile:
         if text.get("version") != 1:
             raise ValueError(f"{path} is not a cluster profile of version 1")
         replicas = (Replica(r["address"], bytes.fromhex(r["public_key"])) for r in text["replica"])
-        return cls(bytes.fromhex(text["cluster"]), text["ca_certificate"], tuple(replicas))
+        if timeline := text.get("timeline"):
+            points = tuple((it["term"], it["height"]) for it in timeline["branch_points"])
+            timeline = Timeline(timeline["first_term"], points)
+        cluster = bytes.fromhex(text["cluster"])
+        return cls(cluster, text["ca_certificate"], tuple(replicas), timeline)

@@ -16,10 +16,11 @@ from . import jsonform, model
 from .errors import InvalidProof, KestrelError
 from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
-from .profile import Profile
+from .profile import Profile, Timeline
 from .v1 import operation_pb2, proof_pb2
 
 ARITY = 4
+TIMELINE_TERMS = 1 << 28
 DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
 
 
@@ -276,4 +277,19 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
                     "which proves all that it kept"
                 )
             raise InvalidProof(why) from None
+    _require(
+        not profile.timeline or _is_kept(finality.header, last.term, profile.timeline),
+        "it is not of the history that this profile names: a recovery has given it up, or the "
+        "profile is from before the last recovery. Fetch it again, and use the newest profile",
+    )
     return signers
+
+
+def _is_kept(header: proof_pb2.Header, signed_term: int, timeline: Timeline) -> bool:
+    signed_in, points = signed_term // TIMELINE_TERMS, timeline.branch_points
+    is_branch_point = (header.term, header.height) in points
+    return signed_in == timeline.first_term // TIMELINE_TERMS or any(
+        term // TIMELINE_TERMS == signed_in
+        and (is_branch_point or (signed_term, header.height) <= (term, height))
+        for term, height in points
+    )

@@ -25,10 +25,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::gate::{OpenArgs, open};
 use self::plan::{Disk, Plan};
-use crate::{layout::Layout, member::time, output::show};
+use crate::{certificate::replace, layout::Layout, member::time, output::show};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
+    to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
 
 #[derive(clap::Args)]
 #[command(
@@ -64,9 +66,16 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let plan = Plan::of(&disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let text = match plan {
-        Plan::Nothing => "A majority of the disks are sound, so there is nothing to recover. If \
-                          transfers do not settle, `kestrel status` says why."
-            .into(),
+        Plan::Nothing => {
+            // An earlier run may have been interrupted after the cluster served again.
+            let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
+            let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(&layout, it))?;
+            format!(
+                "A majority of the disks are sound, so there is nothing to recover. If transfers \
+                 do not settle, `kestrel status` says why.{}",
+                if is_news { NEW_PROFILE } else { "" }
+            )
+        }
         Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
             summary["continue_from"] = height.0.into();
@@ -82,7 +91,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             if args.closed {
                 replicas.close(&layout, args.key.as_deref()).await?;
             }
-            replicas.enter(&disks, timeline, deadline).await?;
+            replicas.enter(&disks, timeline.clone(), deadline).await?;
+            replicas.note_timeline(&layout, &timeline)?;
             summary["recovered"] = true.into();
             aftermath(height, &args)
         }
@@ -143,7 +153,7 @@ fn aftermath(height: Height, args: &Args) -> String {
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \
          replaced a request that has now settled, it must not send the replacement, or both are paid. \
-         A receipt, read token or feed cursor above that height is void."
+         A receipt, read token or feed cursor above that height is void.{NEW_PROFILE}"
     )
 }
 
@@ -203,6 +213,18 @@ impl Replicas {
             keys.context("this takes a copy of each replica's directory, without its data")?;
         let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
         Ok(Self { profile, certificate, keys })
+    }
+
+    /// Writes the timeline that serves into the profile. Returns whether that changed it.
+    fn note_timeline(&self, layout: &Layout, timeline: &Timeline) -> Result<bool> {
+        if self.profile.timeline.clone().unwrap_or_default() == *timeline {
+            return Ok(false);
+        }
+        let profile = Profile { timeline: Some(timeline.clone()), ..self.profile.clone() };
+        replace(&layout.profile(), &profile.to_toml()).context(
+            "the cluster serves, but its cluster.toml cannot be written: run this again",
+        )?;
+        Ok(true)
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {

@@ -222,3 +222,33 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     assert_eq!(Vec::from_iter(rest.value.entries.iter().map(|entry| entry.place)), [last]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (survivor, lost) = (ReplicaId(2), [0, 1].map(ReplicaId));
+    let pay = async |seq, at| {
+        let bank = client(&cluster)?.pinned(at);
+        let place = bank.submit(1, Seq(seq), one_cent()).await?.place;
+        anyhow::Ok(bank.receipt(place).await?.1)
+    };
+    let kept = pay(1, survivor).await?;
+    cluster.kill(survivor);
+    let void = pay(2, lost[0]).await?;
+    let void_balance = client(&cluster)?.balance_proof(PAYEE, Freshness::Linearizable).await?;
+    recover_without(&cluster, &lost).await?;
+    let new = pay(3, survivor).await?;
+
+    let path = cluster.dir().join("cluster.toml");
+    for is_rerun in [false, true] {
+        if is_rerun {
+            // As if the command had been interrupted before it wrote the profile.
+            fs::write(&path, cluster.profile().to_toml())?;
+            assert!(recover(&cluster, "")?.1.contains("nothing to recover"));
+        }
+        let keys = Profile::load(&path)?.keys();
+        assert_eq!([&kept, &void, &new].map(|it| it.verify(&keys).is_ok()), [true, false, true]);
+        assert!(void_balance.verify(&keys).is_err());
+    }
+    Ok(())
+}

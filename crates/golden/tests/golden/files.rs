@@ -38,6 +38,7 @@ pub(crate) fn keys() -> ClusterKeys {
     ClusterKeys {
         cluster: CLUSTER,
         keys: (0..3).map(|id| signing_key(id).verifying_key()).collect(),
+        timeline: None,
     }
 }
 

@@ -17,7 +17,7 @@ fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
 
 fn cluster_keys(header: &Header) -> ClusterKeys {
     let keys = signers().map(|(_, key)| key.verifying_key()).collect();
-    ClusterKeys { cluster: header.cluster, keys }
+    ClusterKeys { cluster: header.cluster, keys, timeline: None }
 }
 
 pub(crate) fn certify(header: Header) -> Finality {

@@ -269,7 +269,7 @@ impl Config {
 
     /// The cluster's id and public keys.
     pub fn keys(&self) -> ClusterKeys {
-        ClusterKeys { cluster: self.cluster, keys: self.public_keys.clone() }
+        ClusterKeys { cluster: self.cluster, keys: self.public_keys.clone(), timeline: None }
     }
 
     /// One is cheapest: it is often still awake when the next message comes.

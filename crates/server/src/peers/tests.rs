@@ -54,7 +54,7 @@ impl Rig {
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
         let key = |id| SigningKey::from_bytes(&[id; 32]);
         let keys = (0..3).map(|id| key(id).verifying_key()).collect();
-        let keys = ClusterKeys { cluster: CLUSTER, keys };
+        let keys = ClusterKeys { cluster: CLUSTER, keys, timeline: None };
         Arc::new(Peers::new(
             Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
             &addresses,

@@ -56,8 +56,7 @@ fn main() {
             signer: Box::new(|_| unreachable!()),
             verifier: Arc::new(ClusterKeys {
                 cluster: ClusterId::default(),
-                keys: vec![VerifyingKey::default(); 7],
-            }),
+                keys: vec![VerifyingKey::default(); 7], timeline: None }),
             tuning: Tuning::default(),
         };
         let options = Options { ledger, ledger_at_boot: ledger, ..Options::default() };
