@@ -36,6 +36,7 @@ use kestrel_types::{
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
     archived::{continuation, last_archived},
+    builds::Builds,
     divergence::Reporter,
     replay::replay,
     snapshots::{Flaw, SnapshotStore, restore},
@@ -114,6 +115,8 @@ pub fn boot<D: Disk>(
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     start.require_rules(supported_rules)?;
+    let builds = options.build.map(|name| Builds::read(&disk, name())).transpose()?;
+    builds.iter().try_for_each(|builds| builds.check(&reader, start.height, &reporter))?;
     let mut is_cut_off = begins_above(&contents, start.height);
     if is_cut_off && options.give_up_stranded {
         log.keep_copy()?;
@@ -170,6 +173,9 @@ pub fn boot<D: Disk>(
     if log.provenance() == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     if options.give_up_stranded {
         log.give_up_cut_off()?;
+    }
+    if let Some(builds) = builds {
+        builds.record(&disk, start.height);
     }
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 

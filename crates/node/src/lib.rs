@@ -17,6 +17,7 @@
 mod archive;
 mod archived;
 mod boot;
+mod builds;
 mod divergence;
 mod execution;
 mod fatal;
