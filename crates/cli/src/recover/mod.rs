@@ -5,6 +5,7 @@
 //! which copies the best log. Nothing is deleted, and a lost disk counts as lost until it has that
 //! log, so the command can be interrupted and run again.
 
+mod gate;
 mod plan;
 
 use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
@@ -22,11 +23,14 @@ use kestrel_types::{
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::gate::{OpenArgs, open};
 use self::plan::{Disk, Plan};
-use crate::{layout::Layout, member::time, output::show};
+use crate::{certificate::replace, layout::Layout, member::time, output::show};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
+    to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
 
 #[derive(clap::Args)]
 #[command(
@@ -42,22 +46,36 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
+    /// Serve only the operator until `kestrel open`, so that a lost revocation can be made again first.
+    #[arg(long)]
+    closed: bool,
+    /// The one key of the operator's that is honoured until then [default: keys/operator.key in --dir]
+    #[arg(long, value_name = "FILE", requires = "closed")]
+    key: Option<PathBuf>,
     /// How long to wait for the cluster to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
 }
 
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
-    let replicas = Replicas::of(&Layout(args.dir.clone()))?;
+    let layout = Layout(args.dir.clone());
+    let replicas = Replicas::of(&layout)?;
     let disks = replicas.inspect().await?;
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
     let plan = Plan::of(&disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let text = match plan {
-        Plan::Nothing => "A majority of the disks are sound, so there is nothing to recover. If \
-                          transfers do not settle, `kestrel status` says why."
-            .into(),
+        Plan::Nothing => {
+            // An earlier run may have been interrupted after the cluster served again.
+            let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
+            let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(&layout, it))?;
+            format!(
+                "A majority of the disks are sound, so there is nothing to recover. If transfers \
+                 do not settle, `kestrel status` says why.{}",
+                if is_news { NEW_PROFILE } else { "" }
+            )
+        }
         Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
             summary["continue_from"] = height.0.into();
@@ -70,9 +88,13 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 "these disks are final up to height {height}, and not {confirmed}, so nothing was \
                  changed. Run this again without --continue-from"
             );
-            replicas.enter(&disks, timeline, deadline).await?;
+            if args.closed {
+                replicas.close(&layout, args.key.as_deref()).await?;
+            }
+            replicas.enter(&disks, timeline.clone(), deadline).await?;
+            replicas.note_timeline(&layout, &timeline)?;
             summary["recovered"] = true.into();
-            aftermath(height)
+            aftermath(height, &args)
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -109,23 +131,29 @@ fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
         "All up to height {height} is final, and would be kept. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}\n\n\
          Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
-         a backup goes beyond height {height}, it may hold more: consider restoring that instead. If \
-         you have lately revoked a key, frozen an account, suspended a member or retired a client, \
-         keep the members out until you have done that again. Otherwise run:\n\n    \
-         kestrel recover --dir {} --continue-from {height}",
+         a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
+         Otherwise run this. It keeps the members out until you have made again each revocation, \
+         freeze, suspension and retirement that is lost:\n\n    \
+         kestrel recover --dir {} --closed --continue-from {height}",
         args.dir.display()
     )
 }
 
-fn aftermath(height: Height) -> String {
+fn aftermath(height: Height, args: &Args) -> String {
+    let members = match args.closed {
+        true => {
+            format!("Then let the members in, with `kestrel open --dir {}`.", args.dir.display())
+        }
+        false => "Without --closed, this run has not kept the members out meanwhile.".into(),
+    };
     format!(
         "The cluster serves again, and has kept all up to height {height}. First do again whatever \
-         you did after that: revoke, freeze, suspend and retire. Then tell every member that height. \
+         you did after that: revoke, freeze, suspend and retire. {members} Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \
          replaced a request that has now settled, it must not send the replacement, or both are paid. \
-         A receipt, read token or feed cursor above that height is void."
+         A receipt, read token or feed cursor above that height is void.{NEW_PROFILE}"
     )
 }
 
@@ -185,6 +213,18 @@ impl Replicas {
             keys.context("this takes a copy of each replica's directory, without its data")?;
         let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
         Ok(Self { profile, certificate, keys })
+    }
+
+    /// Writes the timeline that serves into the profile. Returns whether that changed it.
+    fn note_timeline(&self, layout: &Layout, timeline: &Timeline) -> Result<bool> {
+        if self.profile.timeline.clone().unwrap_or_default() == *timeline {
+            return Ok(false);
+        }
+        let profile = Profile { timeline: Some(timeline.clone()), ..self.profile.clone() };
+        replace(&layout.profile(), &profile.to_toml()).context(
+            "the cluster serves, but its cluster.toml cannot be written: run this again",
+        )?;
+        Ok(true)
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
@@ -263,6 +303,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         replica,
         incarnation: Incarnation(response.incarnation),
         is_serving: status.serving,
+        holds_requests: status.gateway_bytes > 0,
         is_lost,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),
