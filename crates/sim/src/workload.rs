@@ -2,8 +2,8 @@
 //! any change of order changes an outcome.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, Confirm, Currency, Hold, HoldId, Identity, KeyId, LimitsChange,
-    MemberId, MemberKey, Operation, Timestamp, Transfer,
+    AccountId, Admin, Amount, Confirm, Currency, Digest, Hold, HoldId, Identity, KeyId,
+    LimitsChange, MemberId, MemberKey, Operation, Timestamp, Transfer,
 };
 
 use crate::dice::Dice;
@@ -39,13 +39,29 @@ fn account(dice: &mut Dice) -> AccountId {
     AccountId(dice.within(1..=ACCOUNTS_MAX))
 }
 
+/// Bytes that hope to fool a checksum. In the middle of `length` zeros lies a multiple of the polynomial of
+/// CRC32, so a sector with nothing else in it can be lost without changing any CRC around it.
+fn hostile_bytes(length: usize) -> Vec<u8> {
+    const MULTIPLE: &[u8] = b"M-=m\x08";
+    let mut bytes = vec![0; length];
+    bytes[length / 2 - 2..][..MULTIPLE.len()].copy_from_slice(MULTIPLE);
+    bytes
+}
+
+fn reference(dice: &mut Dice) -> String {
+    match dice.any() {
+        number if number % 4 == 0 => number.to_string(),
+        _ => String::from_utf8(hostile_bytes(64)).expect("they are ASCII"),
+    }
+}
+
 fn transfer(member: MemberId, dice: &mut Dice) -> Transfer {
     let own = AccountId(member.0 + MEMBERS * dice.within(0..=ACCOUNTS_MAX / MEMBERS - 1));
     Transfer {
         from: if dice.chance(0.03) { account(dice) } else { own },
         to: account(dice),
         amount: Amount(dice.within(0..=60)),
-        reference: dice.chance(0.1).then(|| dice.any().to_string().into()),
+        reference: dice.chance(0.1).then(|| reference(dice).into()),
     }
 }
 
@@ -60,6 +76,11 @@ fn admin(dice: &mut Dice) -> Admin {
     let id = passing_key(dice);
     match dice.within(0..=9) {
         0 => Admin::AddMember { member, name: "late joiner".into() },
+        // No client is the late joiner's, so its key can be anything.
+        1 if member.0 > MEMBERS => {
+            let hash = Digest(hostile_bytes(32).try_into().expect("a hash has 32 bytes"));
+            Admin::AddKey { member, key: id, hash }
+        }
         1 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
         2 => Admin::RevokeKey { member, key: id },
         3 => Admin::OpenAccount { account, owner: owner(account), currency },
