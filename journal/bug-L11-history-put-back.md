@@ -15,14 +15,19 @@ them final. And a restore keeps the old headers, so only the signatures told the
 - Each file of blocks names the cluster that wrote it, and a start refuses another's.
 - A segment's index holds the hashes at its two ends. A start refuses two files that disagree about a block, and names both. It reads files that overlap.
 - After a recovery, a file from another data directory is refused if its last block has no certificate and no child on the disk.
-- When a gap is filled, a block below it that the proven chain does not name is set aside and fetched again. That covers a file from a copy of the
-  same directory, whose last blocks are shown until the gap above them is filled.
+- When a gap is filled, a block below it that the proven chain does not name is set aside and fetched again.
 - A skip index from another data directory is dropped and made again.
 
 ## Test
 
-The last five tests in `crates/node/tests/workers/strangers.rs`.
+`strangers::` in `crates/node/tests/workers`, from `a_file_that_ends_among_a_deposed_leaders_blocks_is_refused` on.
 
 ## Cost
 
 A start makes one more small read for each segment, and a replica keeps 72 more bytes of memory for each. The heads of indexes have a new format.
+
+## Still open
+
+A file from a *copy* of the same data directory has its salt. If it also ends short of the next file, its last blocks are shown until the gap above them is filled.
+Refusing it would refuse an honest disk that has lost a block with a certificate. The expected failure is
+`a_file_from_a_copy_of_the_same_directory_shows_no_false_block`.

@@ -27,4 +27,5 @@ Archive workers have one more kind of message. A replica that has filled in arou
 ## Still open
 
 Blocks that only the lost block's certificate proved stay on the disks that have them, since nothing can prove them to another. A backup cannot span a hole:
-a whole one fails and names the block, and only `--recent` and its increments can be taken.
+a whole one fails and names the block, and only `--recent` and its increments can be taken. That needs a new format or a new flag, and was not tried.
+The expected failure is `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up`.

@@ -10,8 +10,7 @@ Retention took the oldest segment of 32 MiB as soon as the history was larger th
 
 ## Fix
 
-The history may now exceed the setting by four segments before one is taken, and a segment is at most a 32nd of the setting. Less can still be kept once,
-when the setting is lowered below 128 MiB or so and the older, larger segments go, and whenever a single block is larger than a tenth of the setting.
+The history may now exceed the setting by four segments before one is taken, and a segment is at most a 32nd of the setting.
 
 ## Test
 
@@ -20,3 +19,9 @@ when the setting is lowered below 128 MiB or so and the older, larger segments g
 ## Cost
 
 The history takes up to an eighth more disk than `retention_mib`, and at most 128 MiB more.
+
+## Still open
+
+With a setting below about 512 MiB, less can be kept for a while: when segments from before the setting go, which they do whole, or when one block is larger than
+a tenth of the setting. Splitting a segment would take space, which a full disk lacks. The expected failure is
+`retention_that_is_set_late_keeps_at_least_what_was_asked_for`.

@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use kestrel_client::{Client, Decision, Error, Freshness, Logbook, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
-    Disk, RealDisk,
+    Disk, File, RealDisk,
     backup::{BlockWriter, Manifest},
     history::StoredBlock,
     snapshot,
@@ -404,4 +404,25 @@ async fn a_forged_backup_is_refused() -> Result<()> {
     manifest.end.certificate.signatures.truncate(1);
     manifest.write(&disk)?;
     assert_refused(&cluster, &backup, "fewer than a majority").await
+}
+
+/// A backup has no way to span a hole, or to end below one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "L13: no backup can hold the blocks below a hole")]
+async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
+    let (cluster, decisions) = used_cluster().await.unwrap();
+    let lost = decisions[9].place.height;
+    for id in cluster.ids() {
+        let file =
+            RealDisk::new(cluster.data_dir(id)).unwrap().open("history-0000000000.blocks").unwrap();
+        // The file's head is followed by one frame for each block.
+        let length = |at| u32::from_le_bytes(file.read_vec(at, 4).unwrap().try_into().unwrap());
+        let frame = (0..lost.0).fold(0, |at, _| at + 8 + u64::from(length(at)));
+        file.write_at(frame + 20, b"damage").unwrap();
+    }
+    let words = ["backup", "--deadline-ms", "5000", "--out"];
+    if let Err(error) = kestrel(&cluster, &words, &cluster.dir().join("backup")).await {
+        assert!(error.to_string().contains(&format!("block {lost}")), "{error}");
+        panic!("L13: no backup can hold the blocks below a hole");
+    }
 }

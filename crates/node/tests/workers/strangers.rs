@@ -196,3 +196,21 @@ fn a_skip_index_of_another_data_directory_is_not_believed() {
     assert_eq!(found.unwrap().map(|it| it.place.height), Some(Height(8)));
     assert_eq!(history.stored(1..=48).find_map(Result::err), None);
 }
+
+/// The file has this directory's salt, and ends short of the next one. So it looks like one of the replica's
+/// own that has lost its last blocks.
+#[test]
+#[should_panic(expected = "L11: a false block is shown until the gap above it is filled")]
+fn a_file_from_a_copy_of_the_same_directory_shows_no_false_block() {
+    let (host, name) = (recovered(12), "history-0000000000.blocks");
+    let copy = host.disk.copy();
+    host.files("history-0").iter().for_each(|name| copy.remove(name).unwrap());
+    let mut history = History::open(copy.clone(), host.options.history).unwrap();
+    given_up(8).iter().for_each(|block| history.append(block).unwrap());
+    copy_in(&host, &copy, name);
+    let shown = host.try_boot().ok().and_then(|rig| rig.node.history.header(Height(7)).ok());
+    assert!(
+        shown.is_none_or(|it| it == header(7)),
+        "L11: a false block is shown until the gap above it is filled"
+    );
+}
