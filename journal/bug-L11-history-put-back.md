@@ -22,12 +22,18 @@ them final. And a restore keeps the old headers, so only the signatures told the
 
 `strangers::` in `crates/node/tests/workers`, from `a_file_that_ends_among_a_deposed_leaders_blocks_is_refused` on.
 
+## Review
+
+A file with the directory's own salt kept its false blocks even where the log held the true ones, because appending skipped any height that was held. It now compares
+the headers, also with the parent's, and drops the false block. The tests are `a_false_block_gives_way_…`. A bad sector at the head of a sealed file, which this fix
+made a start read, no longer stops it.
+
 ## Cost
 
-A start makes one more small read for each segment, and a replica keeps 72 more bytes of memory for each. The heads of indexes have a new format.
+A start makes one more small read for each segment, and reads the blocks that it replays, and a replica keeps 72 more bytes of memory for each. The heads of indexes have a new format.
 
 ## Still open
 
-A file from a *copy* of the same data directory has its salt. If it also ends short of the next file, its last blocks are shown until the gap above them is filled.
+A file from a *copy* of the same data directory has its salt, and so has one from another replica of a restored cluster. If it also ends short of the next file, below what the log holds, its last blocks are shown until the gap above them is filled.
 Refusing it would refuse an honest disk that has lost a block with a certificate. The expected failure is
 `a_file_from_a_copy_of_the_same_directory_shows_no_false_block`.

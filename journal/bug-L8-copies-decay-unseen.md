@@ -15,14 +15,26 @@ The archive worker rereads every block in turn, a MiB at a tick, and rests for a
 checksum becomes a gap, which peers fill.
 
 A file whose reads fail counts as a missing block at once, so the cluster is not healthy. The worker reads it page by page, and again ten seconds later.
-If pages still fail, it rebuilds the index, or copies the readable pages and keeps the old file as `cut-from-history-*`. If no page can be read, it
+If the same pages fail, it rebuilds the index, or copies the readable pages and keeps the old file as `unreadable-history-*`. If no page can be read, it
 suspects the device, changes nothing, and goes on trying.
 
 ## Test
 
 `a_block_that_nobody_reads_is_mended_all_the_same`, `a_bad_sector_counts_as_missing_until_it_is_mended` and `reads_that_fail_for_a_while_cost_no_block`.
 
+## Review
+
+The first fix could itself lose the last copy of sound blocks: when read errors passed after more than ten seconds, when different pages failed, and when a crash
+fell between its two renames. It could also fill a nearly full disk. Now the kept file is tried again every 30 seconds while the history has a gap, a start finishes
+an interrupted replacement, and nothing is replaced without room for it. The tests are `sectors::` in `crates/node/tests/workers`.
+
 ## Cost
 
 Up to about 10 MiB a second of reading on each replica, on the thread that appends. The effect on latency was not measured. At that pace a terabyte of large
 blocks takes a little over a day, and decay can go unseen for that long. Pages that the kernel has cached are checked as cached.
+
+## Still open
+
+A bad sector in what a start must read stops it with 74: the head of an index, the last frame of a sealed file, or an unsealed segment. Nothing is lost, but the
+operator must rebuild that replica or copy its disk. A start cannot tell whether such an error will pass. The expected failure is
+`a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start`.

@@ -9,6 +9,7 @@ mod forged;
 mod layers;
 mod repeats;
 mod rig;
+mod sectors;
 mod stranded;
 mod strangers;
 mod tails;

@@ -214,3 +214,30 @@ fn a_file_from_a_copy_of_the_same_directory_shows_no_false_block() {
         "L11: a false block is shown until the gap above it is filled"
     );
 }
+
+/// The file has this directory's salt, and takes the place of all the replica's own. The log still holds
+/// the true blocks.
+#[test]
+fn a_false_block_gives_way_to_those_that_the_log_certifies() {
+    for last in [9, 12, 18] {
+        let host = Host::new(0);
+        host.trusted();
+        let copy = host.disk.copy();
+        let mut history = History::open(copy.clone(), host.options.history).unwrap();
+        given_up(8).iter().for_each(|block| history.append(block).unwrap());
+        host.trusted().settle(1..=last + 1).unwrap();
+        host.branch_at(last + 1);
+        host.files("history-0").iter().for_each(|name| host.disk.remove(name).unwrap());
+        copy_in(&host, &copy, "history-0000000000.blocks");
+        let history = host.boot().node.history;
+        (1..=last).for_each(|at| assert_eq!(history.header(Height(at)), Ok(header(at)), "{last}"));
+    }
+}
+
+#[test]
+fn a_false_block_gives_way_to_a_child_that_does_not_name_it() {
+    let mut history = History::open(SimDisk::new(), Default::default()).unwrap();
+    given_up(7).iter().chain([chain(8)]).for_each(|block| history.append(block).unwrap());
+    while history.repair().unwrap() {}
+    assert_eq!(history.reader().gaps(), [Height(7)..=Height(7)]);
+}

@@ -140,7 +140,12 @@ impl Lineage<'_> {
     ) -> io::Result<()> {
         let Summary { serial, first, last, last_origin, .. } = *summary;
         let file = serial.blocks_file();
-        self.require_own(&file, FileHead::read(&file, &disk.open(&file)?)?)?;
+        match FileHead::read(&file, &disk.open(&file)?) {
+            Ok(head) => self.require_own(&file, head)?,
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            // A bad sector here is mended like any other, once the replica runs.
+            Err(_) => {}
+        }
         survey.seen.push(Sighting { file, origin: last_origin, height: last });
         survey.note_hash(first.previous(), summary.parent, serial);
         survey.note_hash(last, summary.last_hash, serial);

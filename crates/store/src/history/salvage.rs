@@ -5,7 +5,7 @@ use std::io;
 use kestrel_types::{FinalBlock, Header, RulesSet};
 
 use super::{
-    History,
+    History, StoredBlock,
     catalog::Segment,
     files::{Appender, Serial},
     segment::{FILE_HEAD_BYTES, Scan},
@@ -93,7 +93,7 @@ impl<D: Disk> History<D> {
     }
 
     fn append_durably(&mut self, mut blocks: impl Iterator<Item = FinalBlock>) -> io::Result<()> {
-        blocks.try_for_each(|block| self.append(&block))?;
+        blocks.try_for_each(|it| self.append_stored(&StoredBlock::new(&it), &it.executed))?;
         self.sync()
     }
 }

@@ -1,14 +1,22 @@
 //! Finding decay before the other copies decay too.
 //!
 //! The writer rereads every block in turn, at a bounded pace. What fails its checksum is repaired as if a
-//! member had run into it. A read that the operating system refuses may pass, so nothing is given up for
-//! it until the same file has failed again a while later, and then the file itself is kept.
+//! member had run into it.
+//!
+//! A read that the operating system refuses may pass. So a file is replaced by a copy of its readable pages
+//! only when the same page has failed again a while later. The file itself is kept, and is tried again for
+//! as long as the history has a gap.
 
-use std::{collections::BTreeMap, io, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    time::Duration,
+};
 
 use kestrel_types::Height;
 
-use super::{Extent, History, files::Serial};
+use super::{Extent, History, files::Serial, segment::Scan};
 use crate::{Disk, File, log::unused_name};
 
 /// How much is reread between two looks at the writer's queue.
@@ -17,7 +25,13 @@ const SLICE_BYTES: usize = 1 << 20;
 const REST: Duration = Duration::from_secs(60);
 /// A page that cannot be read at both ends of this time is taken to be lost.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How often the files that were replaced are tried again.
+const REVISIT_EVERY: Duration = Duration::from_secs(30);
 const PAGE_BYTES: usize = 4096;
+/// Goes before the name of a file that was replaced.
+const UNREADABLE: &str = "unreadable-";
+/// Goes before that of its copy, until the copy has taken its place.
+const READABLE: &str = "readable-";
 
 /// How far the rereading has come.
 pub(super) struct Scrub {
@@ -26,13 +40,16 @@ pub(super) struct Scrub {
     due_at: Duration,
     /// Where a pass begins. It differs in each life, or restarts could keep a long history's end unread.
     random: u64,
-    /// When each file whose reads fail is tried again.
-    retries: BTreeMap<Serial, Duration>,
+    /// When each segment whose reads fail is tried again, and which pages of its blocks and of its index
+    /// failed the last time.
+    retries: BTreeMap<Serial, (Duration, [BTreeSet<u64>; 2])>,
+    revisit_at: Duration,
 }
 
 impl Scrub {
     pub(super) fn new(random: u64) -> Self {
-        Self { heights: Vec::new(), due_at: Duration::ZERO, random, retries: BTreeMap::new() }
+        let (heights, due_at, retries, revisit_at) = Default::default();
+        Self { heights, due_at, random, retries, revisit_at }
     }
 }
 
@@ -41,7 +58,8 @@ impl Scrub {
 struct Pages {
     /// With zeros in place of the bad pages.
     bytes: Vec<u8>,
-    bad: usize,
+    /// Their offsets.
+    bad: BTreeSet<u64>,
 }
 
 impl Pages {
@@ -51,11 +69,11 @@ impl Pages {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             file => file?,
         };
-        let mut pages = Self { bytes: vec![0; file.size()? as usize], bad: 0 };
+        let mut pages = Self { bytes: vec![0; file.size()? as usize], ..Self::default() };
         for (offset, page) in (0..).step_by(PAGE_BYTES).zip(pages.bytes.chunks_mut(PAGE_BYTES)) {
             if file.read_at(offset, page).is_err() {
                 page.fill(0);
-                pages.bad += 1;
+                pages.bad.insert(offset);
             }
         }
         Ok(pages)
@@ -63,7 +81,7 @@ impl Pages {
 
     /// That is more likely the fault of the device than of the file.
     fn are_all_bad(&self) -> bool {
-        self.bad > 0 && self.bad == self.bytes.len().div_ceil(PAGE_BYTES)
+        !self.bad.is_empty() && self.bad.len() == self.bytes.len().div_ceil(PAGE_BYTES)
     }
 }
 
@@ -75,7 +93,11 @@ impl<D: Disk> History<D> {
             let pace = Duration::from_secs_f64(self.reread_slice() as f64 / rate as f64);
             self.scrub.due_at = now + if self.scrub.heights.is_empty() { REST } else { pace };
         }
-        let is_due = |serial: &Serial| self.scrub.retries.get(serial).is_none_or(|at| now >= *at);
+        if now >= self.scrub.revisit_at {
+            self.scrub.revisit_at = now + REVISIT_EVERY;
+            self.revisit()?;
+        }
+        let is_due = |serial: &Serial| self.scrub.retries.get(serial).is_none_or(|it| now >= it.0);
         let due = self.shared.unreadable.lock().iter().copied().find(is_due);
         due.map_or(Ok(()), |serial| self.retry(serial, now))
     }
@@ -106,26 +128,25 @@ impl<D: Disk> History<D> {
         visit.cost() + bytes
     }
 
-    /// Reads the files of one serial again. If they failed the last time too, it replaces them.
+    /// Reads the files of one serial again, and replaces them if a page fails that failed the last time.
     fn retry(&mut self, serial: Serial, now: Duration) -> io::Result<()> {
-        let disk = self.shared.disk.clone();
-        let has_failed = self.scrub.retries.insert(serial, now + RETRY_AFTER).is_some();
-        let [blocks, index] = [serial.blocks_file(), serial.index_file()];
-        let (Ok(of_blocks), Ok(of_index)) =
-            (Pages::read(&disk, &blocks), Pages::read(&disk, &index))
+        let (disk, name) = (self.shared.disk.clone(), serial.blocks_file());
+        let before = self.scrub.retries.insert(serial, (now + RETRY_AFTER, Default::default()));
+        let (Ok(blocks), Ok(index)) =
+            (Pages::read(&disk, &name), Pages::read(&disk, &serial.index_file()))
         else {
             return Ok(());
         };
-        if of_blocks.bad + of_index.bad > 0 {
-            tracing::warn!(file = blocks, "this file of the history, or its index, cannot be read");
-            if !has_failed || of_blocks.are_all_bad() {
+        if !blocks.bad.is_empty() || !index.bad.is_empty() {
+            tracing::warn!(name, "this file of the history, or its index, cannot be read");
+            let [of_blocks, of_index] = before.unwrap_or_default().1;
+            let is_lasting = blocks.bad.is_subset(&of_blocks) && index.bad.is_subset(&of_index);
+            if !is_lasting || blocks.are_all_bad() {
+                self.scrub.retries.insert(serial, (now + RETRY_AFTER, [blocks.bad, index.bad]));
                 return Ok(());
             }
-            if of_blocks.bad > 0 {
-                let draft = disk.create(&serial.draft_file())?;
-                draft.write_at(0, &of_blocks.bytes).and_then(|()| draft.sync())?;
-                disk.rename(&blocks, &unused_name(&disk, format!("cut-from-{blocks}"))?)?;
-                disk.rename(&serial.draft_file(), &blocks)?;
+            if !blocks.bad.is_empty() && !replace(&disk, &name, &blocks.bytes)? {
+                return Ok(());
             }
             self.shared.damaged.lock().insert(serial);
             while self.repair()? {}
@@ -134,4 +155,59 @@ impl<D: Disk> History<D> {
         self.shared.unreadable.lock().remove(&serial);
         Ok(())
     }
+
+    /// Fills gaps from the files that were replaced, as far as they can now be read and the chain proves them.
+    fn revisit(&mut self) -> io::Result<()> {
+        let (disk, gaps) = (self.shared.disk.clone(), self.reader().gaps());
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        // Whatever cannot be read now is tried the next time.
+        for name in disk.list().iter().flatten().filter(|name| name.starts_with(UNREADABLE)) {
+            let bytes = Pages::read(&disk, name).unwrap_or_default().bytes;
+            let Ok(scan) = Scan::of(name, &bytes, Some(self.manifest.keeper.salt)) else {
+                continue;
+            };
+            let blocks = scan.blocks().flatten().map(|(block, _)| (block.header.height, block));
+            let blocks = BTreeMap::from_iter(blocks);
+            for gap in &gaps {
+                self.fill(&Vec::from_iter(blocks.range(gap.clone()).rev().map(|it| it.1.clone())))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Puts these bytes in the place of a file, which is kept. Returns whether the disk had room for that, and for
+/// the repair that follows, which writes most blocks once more.
+fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<bool> {
+    let (copy, draft) = (format!("{READABLE}{name}"), format!("{READABLE}{name}.draft"));
+    let written = disk.create(&draft).and_then(|file| {
+        (0..3).try_for_each(|nth| file.write_at((nth * bytes.len()) as u64, bytes))?;
+        file.resize(bytes.len() as u64).and_then(|()| file.sync())
+    });
+    match written {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            return disk.remove(&draft).map(|()| false);
+        }
+        written => written?,
+    }
+    let kept = unused_name(disk, format!("{UNREADABLE}{name}"))?;
+    for (from, to) in [(&*draft, &*copy), (name, &kept), (&copy, name)] {
+        disk.rename(from, to).and_then(|()| disk.sync())?;
+    }
+    Ok(true)
+}
+
+/// Finishes or undoes a replacement that a crash has interrupted.
+pub(super) fn finish_replacing(disk: &impl Disk) -> io::Result<()> {
+    let names = disk.list()?;
+    for (copy, name) in names.iter().filter_map(|it| Some((it, it.strip_prefix(READABLE)?))) {
+        if name.ends_with(".draft") || names.iter().any(|it| it == name) {
+            disk.remove(copy)?;
+        } else {
+            disk.rename(copy, name)?;
+        }
+    }
+    Ok(())
 }

@@ -1,0 +1,116 @@
+//! Sectors of the history that cannot be read, when no peer has their blocks.
+
+use std::{io, ops::Range, time::Duration};
+
+use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
+use kestrel_types::Height;
+
+use crate::rig::*;
+
+/// A sealed file of several pages.
+const LONG: &str = "history-0000000000.blocks";
+
+fn open(disk: &SimDisk) -> History<SimDisk> {
+    let options = HistoryOptions { segment_blocks_max: 90, ..HistoryOptions::default() };
+    History::open(disk.clone(), options).unwrap()
+}
+
+fn with_bad_bytes(bytes: Range<u64>) -> (SimDisk, History<SimDisk>) {
+    let disk = SimDisk::new();
+    let mut history = open(&disk);
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    while history.seal_slice().unwrap() {}
+    history.sync().unwrap();
+    disk.fail_reads_of(LONG, bytes);
+    (disk, history)
+}
+
+fn held(history: &History<SimDisk>) -> usize {
+    (1..=99).filter(|at| history.reader().block(Height(*at)).is_ok()).count()
+}
+
+fn scrub(history: &mut History<SimDisk>, seconds: Range<u64>) -> io::Result<()> {
+    seconds.map(Duration::from_secs).try_for_each(|now| {
+        history.scrub(now)?;
+        history.repair().map(drop)
+    })
+}
+
+#[test]
+fn blocks_come_back_once_their_sectors_can_be_read_again() {
+    for (bytes, restarts) in [(4096..4608, false), (4096..u64::MAX, true), (0..512, false)] {
+        let (disk, mut history) = with_bad_bytes(bytes);
+        scrub(&mut history, 0..15).unwrap();
+        assert!(held(&history) < 99);
+        disk.list().unwrap().iter().for_each(|name| disk.fail_reads_of(name, 0..0));
+        if restarts {
+            history = open(&disk);
+        }
+        scrub(&mut history, 15..100).unwrap();
+        assert_eq!(held(&history), 99);
+    }
+}
+
+#[test]
+fn errors_on_different_pages_cost_no_block() {
+    let (disk, mut history) = with_bad_bytes(4096..4608);
+    scrub(&mut history, 0..1).unwrap();
+    disk.fail_reads_of(LONG, 12288..12800);
+    scrub(&mut history, 1..11).unwrap();
+    disk.fail_reads_of(LONG, 0..0);
+    assert_eq!(held(&history), 99);
+}
+
+#[test]
+fn a_crash_while_a_bad_sector_is_mended_costs_only_that_sector() {
+    let (disk, mut history) = with_bad_bytes(4096..4608);
+    let before = disk.operations();
+    scrub(&mut history, 0..15).unwrap();
+    let expected = held(&history);
+    for (operations, seed) in
+        (0..disk.operations() - before).flat_map(|at| (0..6).map(move |seed| (at, seed)))
+    {
+        let (disk, mut history) = with_bad_bytes(4096..4608);
+        disk.fail_after(operations);
+        _ = scrub(&mut history, 0..15);
+        disk.heal();
+        if seed > 0 {
+            disk.lose_power(6 * operations + seed);
+        }
+        let mut history = open(&disk);
+        scrub(&mut history, 0..15).unwrap();
+        assert!(held(&history) >= expected, "{operations} operations, seed {seed}");
+    }
+}
+
+#[test]
+fn a_bad_sector_on_a_nearly_full_disk_stops_nothing() {
+    for free in (2000..120_000).step_by(6000) {
+        let (disk, mut history) = with_bad_bytes(4096..4608);
+        disk.limit_capacity(disk.used_bytes() + free);
+        scrub(&mut history, 0..15).unwrap();
+        assert!(history.reader().extent().missing_blocks > 0);
+        assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".draft")), "{free}");
+        open(&disk);
+    }
+}
+
+fn starts_with_a_bad_first_sector_in(name: &str) -> bool {
+    let mut host = Host::new(0);
+    host.options.history.segment_blocks_max = 10;
+    host.trusted().settle(1..=48).unwrap();
+    host.disk.fail_reads_of(name, 0..512);
+    host.try_boot().is_ok()
+}
+
+#[test]
+fn a_bad_sector_at_the_head_of_a_sealed_file_does_not_stop_a_start() {
+    assert!(starts_with_a_bad_first_sector_in(LONG));
+}
+
+#[test]
+#[should_panic(expected = "L8: a bad sector stops a start")]
+fn a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start() {
+    let starts = starts_with_a_bad_first_sector_in("history-0000000000.index");
+    assert!(starts, "L8: a bad sector stops a start");
+}
