@@ -4,7 +4,7 @@ use kestrel_client::{Decision, Error};
 use kestrel_types::{Admin, Height, Place, Seq};
 
 use super::{
-    lost_majority::{lose_disks, recover},
+    lost_majority::{left_open, lose_disks, recover},
     *,
 };
 
@@ -16,7 +16,7 @@ async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Heigh
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
     let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
-    let (is_done, said) = recover(cluster, options)?;
+    let (is_done, said) = recover(cluster, &left_open(options))?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
     Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))
@@ -224,5 +224,35 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let cursor = bank.statement(PAYEE, page, Freshness::Linearizable).await?.value.next;
     let rest = bank.statement(PAYEE, Period { cursor, ..page }, Freshness::Linearizable).await?;
     assert_eq!(Vec::from_iter(rest.value.entries.iter().map(|entry| entry.place)), [last]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (survivor, lost) = (ReplicaId(2), [0, 1].map(ReplicaId));
+    let pay = async |seq, at| {
+        let bank = client(&cluster)?.pinned(at);
+        let place = bank.submit(1, Seq(seq), one_cent()).await?.place;
+        anyhow::Ok(bank.receipt(place).await?.1)
+    };
+    let kept = pay(1, survivor).await?;
+    cluster.kill(survivor);
+    let void = pay(2, lost[0]).await?;
+    let void_balance = client(&cluster)?.balance_proof(PAYEE, Freshness::Linearizable).await?;
+    recover_without(&cluster, &lost).await?;
+    let new = pay(3, survivor).await?;
+
+    let path = cluster.dir().join("cluster.toml");
+    for is_rerun in [false, true] {
+        if is_rerun {
+            // As if the command had been interrupted before it wrote the profile.
+            fs::write(&path, cluster.profile().to_toml())?;
+            assert!(recover(&cluster, "")?.1.contains("nothing to recover"));
+        }
+        let keys = Profile::load(&path)?.keys();
+        assert_eq!([&kept, &void, &new].map(|it| it.verify(&keys).is_ok()), [true, false, true]);
+        assert!(void_balance.verify(&keys).is_err());
+    }
     Ok(())
 }
