@@ -243,6 +243,33 @@ async fn a_replica_whose_disk_hangs_does_not_serve_an_empty_feed() {
     assert_eq!((page.status, &page.json()["code"]), (503, &json!("stalled")), "{page:?}");
 }
 
+/// The payment is final, and its repeat waits only for this replica's own history.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_call_that_times_out_does_not_blame_a_majority_that_serves() {
+    let cluster = Cluster::init(Spec::with_accounts(3, &[(10, 1, 1000), (20, 2, 0)])).unwrap();
+    cluster.wire_power().unwrap();
+    cluster.start_all().unwrap();
+    let leader = cluster.ready().await.unwrap();
+    let hung = ReplicaId((leader.0 + 1) % 3);
+    let [sound, slow] = [leader, hung].map(|id| Caller::new(&cluster, id.0, 1));
+    slow.balance(10).await;
+    cluster.hang_history(hung).unwrap();
+    let mut payment = transfer(10, 20, 1);
+    (payment["client"], payment["seq"]) = ("1".into(), "1".into());
+    let settled = sound.post("/v1/transfers", payment.clone()).await.ok();
+
+    let timed_out = kestrel_lab::cluster::eventually(|| async {
+        let reply = slow.send("POST", "/v1/transfers", payment.to_string().into()).await;
+        reply.text.contains("the outcome is unknown").then_some(reply)
+    });
+    let reply = timed_out.await.expect("the repeat times out");
+    assert_eq!(sound.post("/v1/transfers", payment).await.ok(), settled);
+    assert_eq!((reply.status, &reply.json()["code"]), (503, &json!("stalled")), "{reply:?}");
+    assert!(reply.text.contains("the same again, under the same numbers"), "{reply:?}");
+    assert!(!reply.text.contains("majority"), "{reply:?}");
+}
+
 #[tokio::test]
 async fn feeds_whose_readers_pause_hold_up_no_other_read_of_their_member() {
     let cluster = launch(1).await;

@@ -22,7 +22,7 @@ use crate::{
     usage::{Party, Resource},
 };
 
-/// How long a batch outside a stream waits for a majority.
+/// How long a batch outside a stream waits for its answers.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
 
 fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
@@ -97,7 +97,8 @@ impl Service {
         self.gateway.gate().admit(key.identity)?;
         let submitted = self.gateway.submit(&batch?);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
-            let detail = "no majority answered in time, so the outcome is unknown: \
+            // The cause is not known here: it may be an outage, a long queue or a slow history.
+            let detail = "this replica had no answer in time, so the outcome is unknown: \
                           send the same again, under the same numbers";
             return Err(retryable(ProblemCode::Stalled, detail));
         };
