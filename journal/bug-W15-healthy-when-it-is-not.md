@@ -29,3 +29,8 @@ connected to it since it started.
 
 A review hung only the history's files of one replica, and `status` still said healthy, since its log went on syncing. The wait for the disk now
 also counts how long final blocks have waited with none entering the history. `status_does_not_count_on_a_replica_whose_history_hangs` shows it.
+
+The review then hung only the history's syncs, and `status` stayed healthy. The history is synced when a snapshot is taken or a segment is sealed, so
+until then no sync hangs, and the replica is sound. Once one did hang, it was seen only if another block became final behind it, which on an idle
+ledger none does. The wait now also counts how long the archive worker has been in its current round.
+`status_sees_a_hung_sync_of_the_history_on_an_idle_ledger` shows it.

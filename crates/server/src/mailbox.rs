@@ -7,7 +7,11 @@
 //! window. What neither bounds may be lost, and is posted only if the mailbox
 //! [admits](Mailbox::admits) it.
 
-use std::{mem, sync::Arc, time::Instant};
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,11 +32,13 @@ struct Slot<T, N = ()> {
     letters: Vec<T>,
     losable_bytes: usize,
     note: Option<N>,
+    /// When the receiver last collected, unless it is back and waiting.
+    busy_since: Option<Instant>,
 }
 
 impl<T, N> Default for Mailbox<T, N> {
     fn default() -> Self {
-        let slot = Slot { letters: Vec::new(), losable_bytes: 0, note: None };
+        let slot = Slot { letters: Vec::new(), losable_bytes: 0, note: None, busy_since: None };
         Self { slot: Mutex::new(slot), arrived: Condvar::new() }
     }
 }
@@ -84,14 +90,19 @@ impl<T, N> Mailbox<T, N> {
     /// As [`collect`](Mailbox::collect), leaving a note while it sleeps.
     pub(crate) fn collect_with(&self, deadline: Option<Instant>, note: Option<N>) -> Vec<T> {
         let mut slot = self.slot.lock();
-        slot.note = note;
+        (slot.note, slot.busy_since) = (note, None);
         let is_empty = |slot: &mut Slot<T, N>| slot.letters.is_empty();
         match deadline {
             Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_empty, deadline),
             None => self.arrived.wait_while(&mut slot, is_empty),
         }
-        slot.losable_bytes = 0;
+        (slot.losable_bytes, slot.busy_since) = (0, Some(Instant::now()));
         mem::take(&mut slot.letters)
+    }
+
+    /// How long the receiver has been at work on what it last collected.
+    pub(crate) fn busy_for(&self) -> Duration {
+        self.slot.lock().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -160,7 +171,7 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
-    use std::{thread, time::Duration};
+    use std::thread;
 
     use super::*;
 

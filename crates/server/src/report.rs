@@ -74,7 +74,7 @@ pub struct Report {
     pub execute_wait_ms: f64,
     /// Recent time from a block's arrival until it and its header are synced.
     pub durable_wait_ms: f64,
-    /// How long its oldest write has been waiting: for the log's sync, or to enter the history.
+    /// How long its oldest write has been waiting: for a sync, or to enter the history.
     #[serde(default)]
     pub sync_wait_ms: u64,
     /// How long blocks have waited without any of them becoming final.

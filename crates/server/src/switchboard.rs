@@ -193,10 +193,11 @@ impl Switchboard {
     }
 
     /// How long the oldest write to the log has waited, or final blocks with none entering the history.
+    /// The archive worker's round counts too, since on an idle ledger no block waits behind its sync.
     pub(crate) fn disk_wait(&self, status: &Status) -> Duration {
         let is_behind = status.archived < status.final_header.height;
         let archive = is_behind.then(|| self.archive_moved.lock().elapsed());
-        status.sync_wait.max(archive.unwrap_or_default())
+        status.sync_wait.max(archive.unwrap_or_default()).max(self.archive.busy_for())
     }
 
     /// How long blocks have waited without any of them becoming final.

@@ -150,3 +150,27 @@ async fn status_does_not_count_on_a_replica_whose_history_hangs() -> Result<()> 
     status_says(&cluster, "0 more may fail").await;
     Ok(())
 }
+
+/// The history is synced for a snapshot. No block follows that one, so none waits behind the sync.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn status_sees_a_hung_sync_of_the_history_on_an_idle_ledger() -> Result<()> {
+    const SNAPSHOT_AT: u64 = 30;
+    let setting = format!("storage.snapshot_interval_blocks={SNAPSHOT_AT}");
+    let cluster = Cluster::init(spec(3).set(&setting))?;
+    cluster.wire_power()?;
+    cluster.start_all()?;
+    let leader = cluster.ready().await?;
+    let hung = ReplicaId((leader.0 + 1) % 3);
+    cluster.jam_history(hung)?;
+    let mut sender = client(&cluster)?.pinned(leader).sender().await?;
+    while cluster.serving(leader).await?.replica.final_height().0 < SNAPSHOT_AT {
+        let height = sender.number(one_cent()).send().await?.place.height;
+        for id in [leader, hung] {
+            cluster.status_until(id, |it| it.replica.final_height() >= height).await?;
+        }
+    }
+    status_says(&cluster, &format!("Replica {hung} has waited")).await;
+    status_says(&cluster, "0 more may fail").await;
+    Ok(())
+}

@@ -4,6 +4,7 @@
  * INODE, a hard link, and INODE.size, a symbolic link whose text says where its data ended before
  * the first of them, and where the zeros after that did. While it holds `stuck`, no sync begins.
  * While it holds `hung`, a symbolic link, no write at an offset begins to a file whose path has its text.
+ * While it holds `hung-syncs`, a link of the same kind, no sync of such a file begins.
  * While it holds `slow`, a symbolic link, each sync takes as many milliseconds longer as its text says.
  *
  * For each directory that has been synced, names/INODE holds a link to each file that it had then,
@@ -79,16 +80,16 @@ static void note_write(int descriptor, off64_t offset) {
     }
 }
 
-static int is_hung(int descriptor) {
+static int is_hung(const char *note, int descriptor) {
     char text[64] = {0}, link[32], path[4096];
-    if (readlinkat(notes, "hung", text, sizeof text - 1) <= 0) return 0;
+    if (readlinkat(notes, note, text, sizeof text - 1) <= 0) return 0;
     sprintf(link, "/proc/self/fd/%d", descriptor);
     ssize_t length = readlink(link, path, sizeof path);
     return length > 0 && memmem(path, length, text, strlen(text));
 }
 
 ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
-    while (is_hung(descriptor)) {
+    while (is_hung("hung", descriptor)) {
         usleep(1000);
     }
     note_write(descriptor, offset);
@@ -146,7 +147,7 @@ static void note_names(int directory, ino_t inode) {
 }
 
 static int sync_with(int (*real_sync)(int), int descriptor) {
-    while (faccessat(notes, "stuck", F_OK, 0) == 0) {
+    while (faccessat(notes, "stuck", F_OK, 0) == 0 || is_hung("hung-syncs", descriptor)) {
         usleep(1000);
     }
     char delay_ms[16] = {0};
