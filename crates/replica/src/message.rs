@@ -235,8 +235,17 @@ pub struct Leading {
     pub successors: Vec<ReplicaId>,
     /// Its flow control.
     pub admission: Admission,
-    /// In this term it needs nothing more of what the receiver has numbered below this.
-    pub acknowledged: u64,
+    /// What it has got in this term of the batches that the receiver has numbered.
+    pub acknowledged: Received,
+}
+
+/// The numbers of one gateway's batches that have reached a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    /// It needs nothing more below this number.
+    pub all_below: u64,
+    /// It has nothing from this number on.
+    pub none_from: u64,
 }
 
 /// Batches on their way from a gateway to the leader. Their numbers are consecutive.

@@ -8,6 +8,8 @@ pub(crate) enum Timer {
     Election,
     /// The gateway sends the leader what it has admitted.
     Forward,
+    /// Its link has room for the gateway's next message.
+    Pace,
     /// The leader cuts a block.
     Block,
     /// Each stage reviews its situation, and every peer is sent a heartbeat.
@@ -19,6 +21,13 @@ pub(crate) enum Timer {
 }
 
 impl Timer {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Election, Self::Forward, Self::Block, Self::Heartbeat, Self::Tick, Self::Write];
+    pub(crate) const ALL: [Self; 7] = [
+        Self::Election,
+        Self::Forward,
+        Self::Pace,
+        Self::Block,
+        Self::Heartbeat,
+        Self::Tick,
+        Self::Write,
+    ];
 }

@@ -23,11 +23,11 @@ pub(crate) use meter::Meter;
 use std::time::Duration;
 
 /// How much is done in `time` at `rate` a second.
-fn amount_in(time: Duration, rate: u64) -> u64 {
+pub(crate) fn amount_in(time: Duration, rate: u64) -> u64 {
     (rate as f64 * time.as_secs_f64()) as u64
 }
 
 /// How long `amount` takes at `rate` a second.
-fn time_for(amount: u64, rate: u64) -> Duration {
+pub(crate) fn time_for(amount: u64, rate: u64) -> Duration {
     Duration::from_secs_f64(amount as f64 / rate.max(1) as f64)
 }

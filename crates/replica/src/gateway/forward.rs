@@ -5,6 +5,10 @@
 //! again after a timeout (go-back-N). A batch that is acknowledged is not sent again in that term,
 //! however long it queues. A new term's leader gets all that is not final. That is harmless even if
 //! it is in the log already, since the ledger applies each request at most once.
+//!
+//! Copies must not pile up on a link that is full. So after a timeout the gateway first sends a barrier
+//! as a *probe*. The link keeps the order, so once the leader has that, whatever it lacks was lost and is
+//! not still queued. And if the link's rate is known, messages are paced, so that heartbeats get through.
 
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
@@ -12,8 +16,9 @@ use kestrel_types::{ReplicaId, Term, Ticket};
 
 use crate::{
     config::Tuning,
+    flow::{amount_in, time_for},
     interface::Submission,
-    message::{Endpoint, Forward, Forwarded},
+    message::{Endpoint, Forward, Forwarded, Received},
 };
 
 /// What is not acknowledged is sent again once the acknowledgements have stood still for this long.
@@ -22,6 +27,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(700);
 pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// A message is closed once it holds this much.
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
+/// Or once it takes this long to send.
+const MESSAGE_TIME_MAX: Duration = Duration::from_millis(8);
+/// Batches get one part in this many of a link whose rate is known.
+const LINK_DIVISOR: u64 = 2;
 
 /// Where batches go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +65,11 @@ pub(crate) struct Forwarder {
     /// Since when something has been waiting for `acknowledged` to move.
     waiting_since: Duration,
     resent_at: Duration,
+    /// The number of the first probe since the last time that it went back.
+    probe: Option<u64>,
+    /// The bytes a second that it may send to a peer, if that is limited, and when it may send again.
+    rate: Option<u64>,
+    paced_until: Duration,
 }
 
 impl Forwarder {
@@ -75,6 +89,9 @@ impl Forwarder {
             sent: 0,
             waiting_since: Duration::ZERO,
             resent_at: Duration::ZERO,
+            probe: None,
+            rate: tuning.link_bytes_per_second.map(|rate| (rate / LINK_DIVISOR).max(1)),
+            paced_until: Duration::ZERO,
         }
     }
 
@@ -98,6 +115,11 @@ impl Forwarder {
     pub(crate) fn due(&self, now: Duration) -> Option<Duration> {
         let due = self.sealed_at + self.interval;
         (self.has_unsealed() || due > now).then_some(due)
+    }
+
+    /// When the next message may go, if one waits for that.
+    pub(crate) fn paced_until(&self, now: Duration) -> Option<Duration> {
+        (self.paced_until > now && self.has_unsent()).then_some(self.paced_until)
     }
 
     /// Numbers all that was admitted since the last time.
@@ -126,12 +148,24 @@ impl Forwarder {
         self.go_back(now)
     }
 
-    /// The leader of `term` has all that it needs below `number`.
-    pub(crate) fn on_acknowledged(&mut self, term: Term, number: u64, now: Duration) {
-        let number = number.min(self.next_number);
-        if self.target.is_some_and(|target| target.term == term) && number > self.acknowledged {
+    /// Takes the word of the leader of `term`. Returns how much is to be sent again.
+    pub(crate) fn on_acknowledged(
+        &mut self,
+        term: Term,
+        received: Received,
+        now: Duration,
+    ) -> usize {
+        if self.target.is_none_or(|target| target.term != term) {
+            return 0;
+        }
+        let number = received.all_below.min(self.next_number);
+        if number > self.acknowledged {
             (self.acknowledged, self.sent, self.waiting_since) =
                 (number, self.sent.max(number), now);
+        }
+        match self.probe.take_if(|probe| *probe < received.none_from) {
+            Some(probe) if self.acknowledged <= probe => self.go_back(now),
+            _ => 0,
         }
     }
 
@@ -147,17 +181,32 @@ impl Forwarder {
             self.replaced.clear();
         }
         let is_overdue = self.waiting_since.max(self.resent_at) + RESEND_AFTER <= now;
-        if is_overdue && self.is_waiting() { self.go_back(now) } else { 0 }
+        match self.target {
+            _ if !is_overdue || !self.is_waiting() => 0,
+            // A leader that it cannot reach acknowledges nothing, and so no probe either.
+            Some(Target { relays: true, .. }) => self.go_back(now),
+            _ => {
+                let probe = self.barrier();
+                (self.probe, self.resent_at) = (self.probe.or(Some(probe)), now);
+                0
+            }
+        }
     }
 
     /// The next message to send. Its batches have consecutive numbers.
-    pub(crate) fn next_message(&mut self) -> Option<(Target, Forward)> {
+    pub(crate) fn next_message(&mut self, now: Duration) -> Option<(Target, Forward)> {
         let target = self.target?;
+        let rate = self.rate.filter(|_| target.replica != self.me.replica);
+        if rate.is_some() && now < self.paced_until {
+            return None;
+        }
+        let fits = rate.map_or(u64::MAX, |rate| amount_in(MESSAGE_TIME_MAX, rate).max(1));
+        let bytes_max = fits.min(MESSAGE_BYTES_MAX as u64) as usize;
         let unsent = self.outstanding.range(self.sent..);
         let first = *unsent.clone().next()?.0;
         let (mut batches, mut bytes) = (Vec::new(), Vec::new());
         for ((number, batch), expected) in unsent.zip(first..) {
-            if *number != expected || bytes.len() >= MESSAGE_BYTES_MAX {
+            if *number != expected || bytes.len() >= bytes_max {
                 break;
             }
             batches.push(batch.as_ref().map(|batch| {
@@ -166,6 +215,7 @@ impl Forwarder {
                 Forwarded { member, weight, transfers, size: batch.size() as u32 }
             }));
         }
+        self.paced_until = now + rate.map_or(Duration::ZERO, |it| time_for(bytes.len() as u64, it));
         let after = mem::replace(&mut self.sent, first + batches.len() as u64);
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
@@ -227,6 +277,10 @@ impl Forwarder {
         }
     }
 
+    fn has_unsent(&self) -> bool {
+        self.target.is_some() && self.outstanding.range(self.sent..).next().is_some()
+    }
+
     fn has_unsealed(&self) -> bool {
         !self.unsealed.is_empty() || self.is_barrier_wanted
     }
@@ -237,7 +291,7 @@ impl Forwarder {
     }
 
     fn go_back(&mut self, now: Duration) -> usize {
-        (self.sent, self.resent_at) = (self.acknowledged, now);
+        (self.sent, self.resent_at, self.probe) = (self.acknowledged, now, None);
         self.outstanding.range(self.sent..).count()
     }
 }

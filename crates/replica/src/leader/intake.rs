@@ -1,6 +1,6 @@
 //! What gateways have sent for one term, from its arrival until it is in a block.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use kestrel_types::{Incarnation, Parcel, ReplicaId, Term, Ticket};
@@ -8,7 +8,7 @@ use rangemap::RangeSet;
 
 use crate::{
     flow::{Budget, Contents, FairQueue},
-    message::{Endpoint, Forward, Forwarded},
+    message::{Endpoint, Forward, Forwarded, Received},
 };
 
 /// A candidate has one too, so that batches which travel with the votes are in its first blocks.
@@ -71,10 +71,14 @@ impl Intake {
         received.insert(after..end);
     }
 
-    /// The number below which nothing more is needed from this gateway.
-    pub(crate) fn acknowledged(&self, gateway: Endpoint) -> u64 {
+    /// What has come from this gateway.
+    pub(crate) fn acknowledged(&self, gateway: Endpoint) -> Received {
         let received = self.received.get(&(gateway.replica, gateway.incarnation));
-        received.and_then(|received| received.get(&0)).map_or(0, |prefix| prefix.end)
+        let end = |range: Option<&Range<u64>>| range.map_or(0, |it| it.end);
+        Received {
+            all_below: end(received.and_then(|it| it.get(&0))),
+            none_from: end(received.and_then(RangeSet::last)),
+        }
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -25,6 +25,13 @@ use crate::{
     placement::Map,
 };
 
+/// What the heartbeats to one follower take of the link, in bytes a second, with their packets' headers.
+const HEARTBEAT_RATE: u64 = 40_000;
+/// What each block takes besides its own bytes: the framing, and the leader's vote.
+const BLOCK_OVERHEAD_BYTES: usize = 400;
+/// The part of the link that is used. Packets' headers take some of the rest, and a queue needs some to drain.
+const LINK_PERCENT: u64 = 85;
+
 pub(crate) struct Leader {
     intake: Intake,
     flow: FlowController,
@@ -134,7 +141,7 @@ impl Leader {
         let salt = blake3::keyed_hash(entropy, position.as_flattened());
         let block = Block::pack_with(time, salt.as_bytes(), &attest(log, cx), &parcels);
 
-        let held = Contents { bytes: block.len(), ..taken };
+        let held = Contents { bytes: block.len() + BLOCK_OVERHEAD_BYTES, ..taken };
         self.flow.on_cut(cx.now, height, held, chain.execution().mean());
         self.heard = if self.heard == Heard::Now { Heard::InLastBlock } else { Heard::NotLately };
         block
@@ -152,7 +159,10 @@ fn limits(tuning: &Tuning, replicas: usize) -> Limits {
         Pipeline::Serial => tuning.election_timeout,
     };
     let followers = replicas as u64 - 1;
-    let link_rate = tuning.link_bytes_per_second.and_then(|rate| rate.checked_div(followers));
+    let share = tuning.link_bytes_per_second.and_then(|rate| rate.checked_div(followers));
+    // A link that is quite full delays the heartbeats until the followers elect another leader.
+    let link_rate =
+        share.map(|it| (it * LINK_PERCENT / 100).saturating_sub(HEARTBEAT_RATE).max(it / 4));
     Limits { interval: tuning.block_interval, quantum, link_rate }
 }
 

@@ -11,7 +11,7 @@ mod early;
 mod entries;
 mod wire;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kestrel_types::{BlockId, Height, Promise, ReplicaId, Term};
@@ -41,6 +41,8 @@ pub(crate) struct Order {
     /// raft-rs's numbers for its batches of output, each with the write that makes it durable.
     unsynced: VecDeque<(WriteId, u64)>,
     early: Early,
+    /// By follower, the term and the parent of the last probe that carried a block.
+    probed: BTreeMap<u64, (u64, u64)>,
 }
 
 /// Raft's role.
@@ -68,7 +70,7 @@ impl Order {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        Self { node, unsynced: VecDeque::new(), early: Early::default() }
+        Self { node, unsynced: VecDeque::new(), early: Early::default(), probed: BTreeMap::new() }
     }
 
     /// Takes a peer's message.
@@ -263,6 +265,13 @@ impl Order {
             {
                 self.probe_at(follower, height);
             }
+            // raft-rs sees no progress in the answer to an empty probe.
+            RaftKind::Appended { height }
+                if progress.state == ProgressState::Probe
+                    && (progress.matched, progress.next_idx) == (height.0, height.0 + 1) =>
+            {
+                self.stream_after(follower, height);
+            }
             RaftKind::HeartbeatReply if progress.next_idx <= self.node.store().base().height.0 => {
                 self.probe(follower);
             }
@@ -284,11 +293,14 @@ impl Order {
     }
 
     /// raft-rs repeats a probe at every heartbeat until it is answered, so several times in each
-    /// round trip. Full ones would jam the link with copies. It needs one block to see any progress.
-    fn trim_probe(&self, mut message: eraftpb::Message) -> eraftpb::Message {
+    /// round trip. Copies would jam the link, so the first carries one block, and its repeats none.
+    fn trim_probe(&mut self, mut message: eraftpb::Message) -> eraftpb::Message {
         let progress = self.node.raft.prs().get(message.to);
         if progress.is_some_and(|progress| progress.state == ProgressState::Probe) {
-            message.entries.truncate(1);
+            let probe = (message.term, message.index);
+            let is_first =
+                !message.entries.is_empty() && self.probed.insert(message.to, probe) != Some(probe);
+            message.entries.truncate(usize::from(is_first));
         }
         message
     }

@@ -51,7 +51,8 @@ impl Replica {
             voter.review(&map, &mut self.health, &mut self.log, cx);
             if let Some(leader) = voter.as_leader() {
                 let received = leader.intake().acknowledged(cx.peers.me());
-                self.gateway.forwarder.on_acknowledged(self.log.term(), received, now);
+                let resent = self.gateway.forwarder.on_acknowledged(self.log.term(), received, now);
+                report_resent(resent, cx);
             }
             if let Some(behind) = voter.left_behind(certified, &self.log, cx) {
                 self.mode = Mode::CatchingUp(CatchUp::new(certified.height));
@@ -80,7 +81,8 @@ impl Replica {
                 self.certifier.count(from, vote);
             }
             if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
-                self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+                let resent = self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+                report_resent(resent, &mut self.shell.context());
             }
         }
         let time = heartbeat.time;

@@ -243,6 +243,7 @@ impl Replica {
                 .gives_up_at(&self.log, &self.health, cx)
                 .filter(|at| *at > cx.now),
             Timer::Forward => self.gateway.forwarder.due(cx.now),
+            Timer::Pace => self.gateway.forwarder.paced_until(cx.now),
             Timer::Block => {
                 let leader =
                     self.mode.voter()?.as_leader().filter(|_| self.ledger_clock.is_set())?;
@@ -266,7 +267,7 @@ impl Replica {
                 voter.cut(self.ledger_clock.stamp(wall, now), &self.entropy, &mut self.log, cx);
             }
             (Timer::Block, None) => unreachable!("only a voter has this timer"),
-            (Timer::Election, _) => unreachable!("it only wakes the replica"),
+            (Timer::Election | Timer::Pace, _) => unreachable!("it only wakes the replica"),
             (Timer::Forward, _) => self.gateway.forwarder.seal(now),
             (Timer::Heartbeat, _) => self.on_heartbeat_timer(),
             (Timer::Tick, _) => {
@@ -367,7 +368,7 @@ impl Replica {
             report_resent(self.gateway.forwarder.follow(target, cx.now), cx);
         }
         while let Some((Target { replica, relays, .. }, batches)) =
-            self.gateway.forwarder.next_message()
+            self.gateway.forwarder.next_message(self.shell.clock.monotonic)
         {
             let cx = &mut self.shell.context();
             match (relays, replica == cx.id()) {

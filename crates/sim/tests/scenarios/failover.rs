@@ -329,3 +329,22 @@ fn blocks_that_are_slow_to_reach_every_site_settle_in_the_end() {
     assert!(cluster.calls[call].latency().is_some());
     assert!(cluster.status(0).term.0 <= term.0 + 3, "{}", cluster.status(0).term);
 }
+
+#[test]
+fn a_gateway_sends_again_what_was_lost_and_not_what_is_still_on_its_way() {
+    let resends = |cluster: &Cluster| {
+        cluster.notices.iter().filter(|(_, it)| matches!(it, Notice::Resent { .. })).count()
+    };
+    for is_lost in [false, true] {
+        let mut cluster = launch(&Tuning::default());
+        let before = resends(&cluster);
+        cluster.sites[0].sends_only_signals = is_lost;
+        cluster.sites[LEADER].jam = if is_lost { Duration::ZERO } else { 3000 * MS };
+        let call = cluster.submit(0, 1, 1);
+        cluster.run(100 * MS, |_| {});
+        cluster.sites[0].sends_only_signals = false;
+        cluster.run(if is_lost { 1200 * MS } else { 3500 * MS }, |_| {});
+        assert!(cluster.calls[call].latency().is_some());
+        assert_eq!(resends(&cluster) - before, usize::from(is_lost));
+    }
+}

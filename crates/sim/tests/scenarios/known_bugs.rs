@@ -62,9 +62,23 @@ fn lose_the_leader_on_thin_links(file: u64) {
 }
 
 #[test]
-#[should_panic(expected = "H7: the links are choked")]
 fn one_file_and_one_election_do_not_choke_thin_links() {
     lose_the_leader_on_thin_links(300_000);
+}
+
+/// Heartbeats and votes share the leader's link with its blocks.
+#[test]
+fn a_long_file_does_not_fill_the_leaders_link_until_it_is_unseated() {
+    const LINK: u64 = 10_000_000 / 8;
+    let tuning = Tuning { link_bytes_per_second: Some(LINK), ..Tuning::default() };
+    let packets = Packets { loss: Loss::default(), has_udp: false, uplink_bytes_per_second: LINK };
+    let setup = Setup { tuning, packets: Some(packets), members: 20, ..seed::setup() };
+    let mut cluster = Cluster::with(setup);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(LINK));
+    let term = cluster.status(0).term;
+    cluster.pay(1, 300_000);
+    cluster.run(10_000 * MS, |it| it.offer(200));
+    assert_eq!(cluster.status(0).term, term);
 }
 
 /// This shows that the demand above can be met on such links.

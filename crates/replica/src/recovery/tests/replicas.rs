@@ -472,6 +472,28 @@ fn a_peer_that_is_absent_keeps_what_it_last_said_and_one_that_was_never_heard_ke
     assert_eq!((cluster.serving()[0], cluster.machines[0].kept_elsewhere), (true, Height(30)));
 }
 
+/// The follower misses a block, and then the probe that carries it.
+#[test]
+fn a_probe_that_is_repeated_carries_no_block_and_still_brings_the_follower_back() {
+    let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+    cluster.run(2 * SECOND);
+    let leader = cluster.statuses()[0].leader.expect("it has settled").index();
+    let (follower, copies) = ((leader + 1) % 3, std::cell::Cell::new(0));
+    cluster.tell(leader, Event::Read(CallId(1), Freshness::Linearizable));
+    cluster.run_with(SECOND / 4, |it| {
+        let Message::Raft(RaftMessage { kind, .. }) = &it.message else { return Some(it) };
+        let is_block = matches!(kind, RaftKind::Append { blocks, .. } if !blocks.is_empty());
+        let is_copy = is_block && it.route.to.replica.index() == follower;
+        let is_answer = matches!(kind, RaftKind::Appended { .. });
+        copies.set(copies.get() + usize::from(is_copy));
+        (!is_copy && !is_answer).then_some(it)
+    });
+    assert_eq!(copies.get(), 2);
+    cluster.run(SECOND / 10);
+    let statuses = cluster.statuses();
+    assert_eq!(statuses[follower].ordered, statuses[leader].ordered);
+}
+
 /// A settled cluster's two followers, of which only the candidate runs from now on.
 struct Election {
     cluster: Cluster,
