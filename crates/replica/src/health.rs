@@ -51,8 +51,8 @@ impl Health {
     ) {
         let now = cx.now;
         // What was certified meanwhile is not new, although it is news here. So the record begins
-        // again only once a majority has said how far that is.
-        if self.is_leaderless(now) {
+        // again only once a majority has said how far that is. The same goes for a pause.
+        if self.is_leaderless(now) || lateness >= BEHIND_MAX {
             self.certified.clear();
         } else if !self.certified.is_empty() || cx.peers.trusted(now) + 1 >= cx.quorum() {
             self.certified.push_back((now, certified));

@@ -348,3 +348,20 @@ fn a_gateway_sends_again_what_was_lost_and_not_what_is_still_on_its_way() {
         assert_eq!(resends(&cluster) - before, usize::from(is_lost));
     }
 }
+
+/// It learns of the new leader first, and of all that was certified meanwhile only then.
+#[test]
+fn a_leader_that_wakes_does_not_say_that_it_serves_while_it_is_behind() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.run(1000 * MS, trickle);
+    cluster.pause(LEADER, 1900 * MS);
+    cluster.hold_up_execution(LEADER, 1000 * MS);
+    cluster.run(1400 * MS, trickle);
+    let missed = cluster.status(0).final_header.height;
+    cluster.sites[LEADER].request_time = MS / 10;
+    cluster.run(1500 * MS, |cluster| {
+        trickle(cluster);
+        let status = cluster.status(LEADER);
+        assert!(!status.serving || status.final_header.height >= missed, "at {:?}", cluster.now);
+    });
+}
