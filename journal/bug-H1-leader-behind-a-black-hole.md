@@ -30,6 +30,7 @@ Among the scenarios, in `failover`: `a_leader_whose_blocks_do_not_arrive_makes_w
 Heartbeats have two more bytes. After such a fault the leader is not at its best place for half an hour, and a fault that lasts costs another stall of 5 s in each half hour.
 On links where one block takes over 5 s, there are a few needless elections.
 
-## Still open
+## Review
 
-With three replicas down the majority needs the faulty site, and nothing settles until its packets pass again.
+If members used only three gateways, the idle ones outvoted them, and the leader stayed. Two gateways are now enough, unless the leader before did not hear them either. So two that
+are at fault themselves cost one needless election (`two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_one_leader`).

@@ -33,5 +33,8 @@ later than before. The leader's heartbeats have one more number.
 
 ## Still open
 
+The two cases with `tuning.link_mbit` set now hold. Without it the links can still choke: `one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_not_configured` shows that, and is
+expected to fail. So did the audit's case of many faults on a lossy network, in one run on a very busy machine.
+
 Messages of an old term that are already queued are still sent. Without `tuning.link_mbit`, each new leader is sent a gateway's whole backlog at once. A replica that catches up asks
 again after a second, and bulk is paced to no less than 50 Mbit/s, whatever the link.

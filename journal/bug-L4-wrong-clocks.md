@@ -12,7 +12,7 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 ## Fix
 
 - A step of the wall clocks is believed only once it has lasted for as long as it is large, or for a day. Until then the replicas go on by their monotonic clocks, so
-  holds keep their lifetimes, which slewing would have shortened. With three wrong clocks at most there is no contradiction, and nothing has changed.
+  the holds that exist keep their lifetimes, which slewing would have shortened. With three wrong clocks at most there is no contradiction, and nothing has changed.
   A replica whose own time is in doubt still follows at once: one that was suspended, or whose time lies before the last block.
 - Retention has a clock of its own. It begins at the last block's time, runs at twice the rate of the monotonic clock at most, and never passes the wall clock.
   That guards the history even if the ledger's time does jump.
@@ -28,7 +28,14 @@ In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_w
 If all replicas started with clocks that were behind, the ledger's time follows their correction only after as long as they were off, a day at most, or after a
 restart of all. A replica whose clock is behind, or that was down, keeps more history than its setting for a while.
 
+## Review
+
+All replicas started with clocks 20 s behind, which were then set right. A hold that was made during the wait expired 20 s early, when the step was believed. Now a hold counts from the
+later of the two times (`a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step`). The price is that one which is made while most clocks are ahead lasts longer by their
+error, unless its member releases it.
+
 ## Still open
 
 If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The ledger's time then jumps, and
 holds stop expiring until the true time has caught up. A replica that starts again after that, with its clock still wrong, deletes by that time.
+`a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and is expected to fail.

@@ -27,3 +27,8 @@ in `crates/store`. The simulator now allows `too_old` only if every replica has 
 
 While a replica is down, requests for history that the others have given up may get no final answer, even if all have the same retention. A whole backup then
 needs `--accept-missing`, and waits for one deadline before it skips. `ExportHistoryRequest` has a new optional field.
+
+## Review
+
+With one replica down, a statement with no start began at a block that only that one might keep, and so failed everywhere. It now begins at what the replicas in touch keep, and its
+opening balance covers the rest. The test on real processes asks for one.

@@ -32,3 +32,4 @@ If a network fails in the middle of a handshake, after earlier ones timed out, t
 ## Still open
 
 A flood from enough addresses to overflow the strangers' queue still evicts a peer that dials from an address which is not in `peers`.
+`a_peer_that_dials_from_an_unlisted_address_keeps_its_place_in_a_flood_from_many` shows that, and is expected to fail.

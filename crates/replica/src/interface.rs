@@ -301,6 +301,8 @@ pub enum ArchiveJob {
     SkipTo(Box<Finality>),
     /// Some peer may keep the history from this height on, so none of that is too old. It is 1 at first.
     KeptElsewhere(Height),
+    /// Likewise, of the peers that are in touch.
+    KeptInReach(Height),
     /// Retention may count the age of blocks up to this time, even if the newest block is later.
     AgeUntil(Timestamp),
     /// Answer a batch that holds a repeat, by looking up the first attempts.

@@ -110,6 +110,8 @@ impl LedgerClock {
     /// The times for a block that is cut now.
     pub(crate) fn stamp(&mut self, wall: Timestamp, now: Duration) -> BlockTime {
         let TimeBounds { earliest, latest } = self.report(wall, now).bounds;
+        // A step ahead that is not believed yet may be right, and must not cut a hold short then.
+        let latest = self.contradicted_since.map_or(latest, |_| latest.max(self.agreed().latest));
         let lead = |time: Duration| timestamp(time.saturating_add(LEAD_MAX));
         BlockTime {
             time: wall.clamp(timestamp(earliest), lead(earliest)),
@@ -124,7 +126,8 @@ impl LedgerClock {
         }
     }
 
-    fn consult_walls(&mut self) {
+    /// What the wall clocks say.
+    fn agreed(&self) -> TimeBounds {
         let majority = quorum(self.walls.len());
         let sorted = |end: fn(&TimeBounds) -> Duration| {
             let mut ends = Vec::from_iter(self.walls.iter().map(end));
@@ -134,7 +137,11 @@ impl LedgerClock {
         let earliest = sorted(|it| it.earliest)[self.walls.len() - majority];
         let latest = sorted(|it| it.latest)[majority - 1];
         assert!(earliest <= latest, "two majorities have a clock in common");
-        let agreed = TimeBounds { earliest, latest };
+        TimeBounds { earliest, latest }
+    }
+
+    fn consult_walls(&mut self) {
+        let agreed = self.agreed();
         match self.known.intersection(agreed) {
             Some(both) => (self.known, self.contradicted_since) = (both, None),
             None if self.believes_step(agreed) => {

@@ -191,8 +191,9 @@ pub struct Pulse {
     pub is_slow: bool,
     /// How often it has lately given up the lead because large messages did not pass.
     pub times_blocked: u8,
-    /// Whether the leader has long acknowledged nothing of what this replica has forwarded.
-    pub is_unheard: bool,
+    /// If the leader has long acknowledged nothing of what this replica has forwarded: how many leaders
+    /// in a row that has been so with.
+    pub unheard_by: u8,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
 }

@@ -132,6 +132,8 @@ async fn under_load_a_payment_is_too_old_only_once_no_replica_keeps_it() -> Resu
     for id in cluster.running() {
         assert!(!remembers(&cluster, id, 7).await?, "at {id}");
     }
+    // A statement with no start needs no block that only they keep.
+    bank.statement(PAYEE, Period::default(), Freshness::Linearizable).await?;
     let partial = kestrel_json(&cluster.dir(), &format!("{backup} partial --accept-missing"))?;
     assert!(partial["whole"] == false && partial["first_height"].as_u64() > Some(1), "{partial}");
     cluster.start(keepers[2])?;

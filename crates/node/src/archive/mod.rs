@@ -86,6 +86,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
             ArchiveJob::AgeUntil(time) => self.history.age_until(time),
+            ArchiveJob::KeptInReach(from) => self.history.set_kept_in_reach(from),
             ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {
                 self.history.scrub(now)?;

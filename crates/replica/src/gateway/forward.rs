@@ -65,6 +65,9 @@ pub(crate) struct Forwarder {
     /// Since when something has been waiting for `acknowledged` to move.
     waiting_since: Duration,
     resent_at: Duration,
+    /// Since its batches last got through: the last term in which they stalled, the next number at
+    /// that moment, and in how many terms they have stalled.
+    stalls: Option<(Term, u64, u8)>,
     /// The number of the first probe since the last time that it went back.
     probe: Option<u64>,
     /// The bytes a second that it may send to a peer, if that is limited, and when it may send again.
@@ -89,6 +92,7 @@ impl Forwarder {
             sent: 0,
             waiting_since: Duration::ZERO,
             resent_at: Duration::ZERO,
+            stalls: None,
             probe: None,
             rate: tuning.link_bytes_per_second.map(|rate| (rate / LINK_DIVISOR).max(1)),
             paced_until: Duration::ZERO,
@@ -180,6 +184,7 @@ impl Forwarder {
         if self.outstanding.range(..moved_below).next().is_none() {
             self.replaced.clear();
         }
+        self.count_stalls(now);
         let is_overdue = self.waiting_since.max(self.resent_at) + RESEND_AFTER <= now;
         match self.target {
             _ if !is_overdue || !self.is_waiting() => 0,
@@ -251,6 +256,22 @@ impl Forwarder {
 
     pub(crate) fn is_stalled(&self, now: Duration) -> bool {
         self.is_waiting() && self.waiting_since + STALLED_AFTER <= now
+    }
+
+    /// If it is stalled, under how many leaders in a row it has been.
+    pub(crate) fn unheard_by(&self, now: Duration) -> u8 {
+        self.stalls.filter(|_| self.is_stalled(now)).map_or(0, |(_, _, terms)| terms)
+    }
+
+    fn count_stalls(&mut self, now: Duration) {
+        let oldest = self.outstanding.range(self.acknowledged..).next().map(|(number, _)| *number);
+        self.stalls.take_if(|(_, below, _)| oldest.is_none_or(|number| number >= *below));
+        if let Some(Target { term, .. }) = self.target.filter(|_| self.is_stalled(now))
+            && self.stalls.is_none_or(|(last, ..)| last != term)
+        {
+            let terms = self.stalls.map_or(1, |(_, _, terms)| terms.saturating_add(1));
+            self.stalls = Some((term, self.next_number, terms));
+        }
     }
 
     /// Whether this incarnation of this gateway issued the ticket.

@@ -44,7 +44,7 @@ pub(crate) struct Handover {
     stalled_since: Option<(Height, Duration)>,
     /// The block that a majority had, and since when nothing more has reached one.
     undelivered_since: Option<(BlockId, Duration)>,
-    /// Since when most gateways' batches have not arrived.
+    /// Since when several gateways' batches have not arrived.
     unreached_since: Option<Duration>,
     /// For how long a better leader has been known, less the time since in which none was. Noise that
     /// hides the gain for a moment so delays the move only by as much.
@@ -161,9 +161,10 @@ impl Handover {
         self.undelivered_since.take_if(|(block, _)| Some(*block) != delivered);
         self.undelivered_since = self.undelivered_since.or(delivered.map(|it| (it, now)));
 
-        // One gateway alone may be at fault itself.
-        let unheard = followers.iter().filter(|it| it.is_unheard).count();
-        let is_unreached = !is_full && 2 * unheard > followers.len();
+        // One gateway alone may be at fault itself, and so may a few that no earlier leader heard either.
+        let unheard = followers.iter().filter(|it| it.unheard_by > 0).count();
+        let only_here = followers.iter().filter(|it| it.unheard_by == 1).count();
+        let is_unreached = !is_full && (2 * unheard > followers.len() || only_here >= 2);
         self.unreached_since = is_unreached.then(|| self.unreached_since.unwrap_or(now));
 
         let given_up = live().map(|it| it.times_blocked).chain([health.times_blocked(now)]);

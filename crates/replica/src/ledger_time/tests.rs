@@ -193,9 +193,9 @@ fn clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold() {
             cluster.run(10);
             assert!(cluster.cut(id).time <= timestamp(cluster.now + LEAD_MAX));
         }
-        let during = cluster.hold(0, 60);
         cluster.errors_ms.fill(0);
-        for hold in [before, during] {
+        cluster.run(1);
+        for hold in [before, cluster.hold(0, 60)] {
             assert!(cluster.lateness(0, &hold) <= LATE_MAX);
         }
     }
@@ -244,4 +244,29 @@ fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
     assert_eq!(clock.read(at(year), at(year), 105 * SECOND), at(210));
     assert_eq!(clock.read(at(year), at(220), 120 * SECOND), at(220));
     assert_eq!(RetentionClock::default().read(at(year), at(230), Duration::ZERO), at(230));
+}
+
+#[test]
+fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms.fill(-20_000);
+    cluster.start(0..7);
+    cluster.run(5);
+    cluster.errors_ms.fill(0);
+    cluster.run(15);
+    let hold = cluster.hold(0, 25);
+    assert!(cluster.lateness(0, &hold) <= LATE_MAX);
+}
+
+/// To the replicas this looks like a blackout of a year.
+#[test]
+#[should_panic(expected = "L4: the ledger's time has jumped")]
+fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
+    let mut cluster = Cluster::new();
+    cluster.cut(0);
+    cluster.errors_ms.fill(YEAR_MS);
+    cluster.start(0..7);
+    cluster.run(1);
+    let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
+    assert!(is_right, "L4: the ledger's time has jumped");
 }

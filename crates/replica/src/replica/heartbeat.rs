@@ -137,6 +137,10 @@ impl Replica {
         if std::mem::replace(&mut self.kept_elsewhere, from) != from {
             cx.command(Command::Archive(ArchiveJob::KeptElsewhere(from)));
         }
+        let from = cx.peers.live(cx.now).map(|(_, it)| it.keeps_from).min().unwrap_or(Height(1));
+        if std::mem::replace(&mut self.kept_in_reach, from) != from {
+            cx.command(Command::Archive(ArchiveJob::KeptInReach(from)));
+        }
     }
 
     fn pre_vote(&mut self) -> Option<PreVote> {
@@ -176,7 +180,7 @@ impl Replica {
             lag: self.health.lag(),
             is_slow: self.health.is_slow(now),
             times_blocked: self.health.times_blocked(now),
-            is_unheard: self.gateway.forwarder.is_stalled(now),
+            unheard_by: self.gateway.forwarder.unheard_by(now),
             capacity: chain.capacity(),
         };
         let leading = |(leader, successors): &(&Leader, Vec<_>), gateway| Leading {

@@ -61,6 +61,8 @@ pub struct Replica {
     keeps_from: Height,
     /// The last [`ArchiveJob::KeptElsewhere`].
     kept_elsewhere: Height,
+    /// The last [`ArchiveJob::KeptInReach`].
+    kept_in_reach: Height,
     heartbeat_due: Duration,
     tick_due: Duration,
     deadline: Duration,
@@ -113,6 +115,7 @@ impl Replica {
             farthest: None,
             keeps_from: Height(1),
             kept_elsewhere: Height(1),
+            kept_in_reach: Height(1),
             heartbeat_due: now,
             tick_due: now,
             deadline: now,

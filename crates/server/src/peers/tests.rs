@@ -385,6 +385,16 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
 /// no CPU. Once that queue overflows it evicts its oldest, and a stranger in the peer's place is lost.
 #[tokio::test]
 async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_queue() {
+    dial_in_a_flood([127, 0, 0, 1]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "S8: the peer has lost its place")]
+async fn a_peer_that_dials_from_an_unlisted_address_keeps_its_place_in_a_flood_from_many() {
+    dial_in_a_flood([127, 77, 0, 1]).await;
+}
+
+async fn dial_in_a_flood(from: [u8; 4]) {
     let rig = Rig::new();
     let (socket, limits) = (rig.listeners[0].try_clone().unwrap(), Limits::public(600));
     let port = socket.local_addr().unwrap();
@@ -407,14 +417,16 @@ async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_qu
         streams
     };
     let _before = flood(1).await;
-    let stream = TcpStream::connect(port).await.unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((from, 0).into()).unwrap();
+    let stream = socket.connect(port).await.unwrap();
     let peer = rig.replica(1, 1, &rig.authority);
     let handshake =
         tokio::spawn(peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream));
     let mut after = flood(2).await;
     assert!(after[0].read_u8().await.is_err(), "all strangers that came before it are evicted too");
     drop((busy, after));
-    handshake.await.unwrap().expect("the peer keeps its place");
+    handshake.await.unwrap().expect("S8: the peer has lost its place");
 }
 
 /// As when it dials from another address than the one that it listens at.

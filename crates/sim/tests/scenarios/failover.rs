@@ -365,3 +365,22 @@ fn a_leader_that_wakes_does_not_say_that_it_serves_while_it_is_behind() {
         assert!(!status.serving || status.final_header.height >= missed, "at {:?}", cluster.now);
     });
 }
+
+/// The other gateways are idle, and so know nothing of it.
+#[test]
+fn two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_one_leader() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_only_signals = true;
+    let calls = [0, 6].map(|site| cluster.submit(site, 1, 1));
+    cluster.run(9000 * MS, |_| {});
+    assert!(calls.iter().all(|call| cluster.calls[*call].latency().is_some()));
+
+    let mut cluster = launch(&Tuning::default());
+    let term = cluster.status(0).term;
+    for site in [0, 6] {
+        cluster.sites[site].sends_only_signals = true;
+        cluster.submit(site, 1, 1);
+    }
+    cluster.run(60_000 * MS, |_| {});
+    assert!(cluster.status(1).term <= term.next(), "{}", cluster.status(1).term);
+}

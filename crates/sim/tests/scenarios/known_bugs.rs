@@ -39,13 +39,13 @@ fn four_that_all_reach_one_of_them_elect_a_leader_whichever_has_the_best_log() {
     assert!(cluster.calls[call].latency().is_some(), "H4: the transfer has no answer");
 }
 
-/// Each site has 10 Mbit/s, and the replicas are told so. The members send 200 transfers a second,
+/// Each site has 10 Mbit/s, and the replicas may be told so. The members send 200 transfers a second,
 /// and one of them a file too. Then the leader dies. At least half of that rate must still be answered.
-fn lose_the_leader_on_thin_links(file: u64) {
+fn lose_the_leader_on_thin_links(file: u64, is_told: bool) {
     const LINK: u64 = 10_000_000 / 8;
     const RATE: u64 = 200;
     const PERIOD: Duration = Duration::from_secs(20);
-    let tuning = Tuning { link_bytes_per_second: Some(LINK), ..Tuning::default() };
+    let tuning = Tuning { link_bytes_per_second: is_told.then_some(LINK), ..Tuning::default() };
     let packets = Packets { loss: Loss::default(), has_udp: false, uplink_bytes_per_second: LINK };
     let setup = Setup { tuning, packets: Some(packets), members: 20, ..seed::setup() };
     let mut cluster = Cluster::with(setup);
@@ -63,7 +63,13 @@ fn lose_the_leader_on_thin_links(file: u64) {
 
 #[test]
 fn one_file_and_one_election_do_not_choke_thin_links() {
-    lose_the_leader_on_thin_links(300_000);
+    lose_the_leader_on_thin_links(300_000, true);
+}
+
+#[test]
+#[should_panic(expected = "H7: the links are choked")]
+fn one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_not_configured() {
+    lose_the_leader_on_thin_links(300_000, false);
 }
 
 /// Heartbeats and votes share the leader's link with its blocks.
@@ -84,5 +90,5 @@ fn a_long_file_does_not_fill_the_leaders_link_until_it_is_unseated() {
 /// This shows that the demand above can be met on such links.
 #[test]
 fn an_election_alone_does_not_choke_thin_links() {
-    lose_the_leader_on_thin_links(0);
+    lose_the_leader_on_thin_links(0, true);
 }

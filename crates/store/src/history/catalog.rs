@@ -79,6 +79,8 @@ pub(super) struct Catalog {
     pub(super) floor: Height,
     /// The first height that some peer may keep, unless there is no peer.
     pub(super) kept_elsewhere: Option<Height>,
+    /// Likewise, of the peers that are in touch.
+    pub(super) kept_in_reach: Height,
     /// Retention counts ages up to this time at most, if it is given.
     pub(super) age_until: Option<Timestamp>,
     /// The highest header that the history was shown since it was opened, with or without a block.

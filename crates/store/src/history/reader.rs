@@ -34,6 +34,12 @@ impl<D: Disk> HistoryReader<D> {
         self.shared.catalog.read().oldest_anywhere()
     }
 
+    /// Likewise, without the peers that are down.
+    pub fn oldest_in_reach(&self) -> Height {
+        let catalog = self.shared.catalog.read();
+        catalog.kept_in_reach.clamp(catalog.oldest_anywhere(), catalog.floor.next())
+    }
+
     /// The last height that is known to be final.
     pub fn newest(&self) -> Height {
         self.shared.catalog.read().newest()

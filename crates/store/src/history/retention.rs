@@ -114,6 +114,11 @@ impl<D: Disk> History<D> {
         self.shared.catalog.write().kept_elsewhere = from;
     }
 
+    /// Takes note of the first height that some peer which is in touch keeps.
+    pub fn set_kept_in_reach(&self, from: Height) {
+        self.shared.catalog.write().kept_in_reach = from;
+    }
+
     /// An estimate of the lowest height that retention will keep, once every gap is filled. It takes
     /// the missing blocks to be like those that are held.
     pub fn horizon(&self) -> Height {
