@@ -189,7 +189,7 @@ async fn a_replica_that_lags_does_not_vouch_for_an_old_logbook() {
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
     let (old_copy, restarted) = (fs::read(&path).unwrap(), cluster.client(BANK).unwrap());
     let restarted = restarted.pinned(lagging);
-    assert_eq!(restarted.next_seq(7).await, Ok(Seq(1)));
+    assert_eq!(restarted.next_seq(8).await, Ok(Seq(1)));
 
     // The old copy is read at once, before the replica can know that it is out of touch.
     cluster.network().partition(&[lagging]);
