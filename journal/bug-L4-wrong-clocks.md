@@ -32,10 +32,12 @@ restart of all. A replica whose clock is behind, or that was down, keeps more hi
 
 All replicas started with clocks 20 s behind, which were then set right. A hold that was made during the wait expired 20 s early, when the step was believed. Now a hold counts from the
 later of the two times (`a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step`). The price is that one which is made while most clocks are ahead lasts longer by their
-error, unless its member releases it.
+error, unless its member releases it. So an error of over a day is not counted for its first ten minutes. If such a step was a correction, a hold of about a day that was made in those
+minutes can still expire early.
 
 ## Still open
 
 If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The ledger's time then jumps, and
 holds stop expiring until the true time has caught up. A replica that starts again after that, with its clock still wrong, deletes by that time.
-`a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and is expected to fail.
+`a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and `a_second_start_with_a_clock_that_is_ahead_ages_no_history` the loss. Both are expected to fail.
+Closing the second takes a retention clock that is stored on the disk, which was not attempted.

@@ -33,6 +33,8 @@ const DRIFT_DIVISOR: u32 = 5000;
 const LEAD_MAX: Duration = Duration::from_millis(250);
 /// Clocks that were far off when all replicas started must be believed some day after they are set right.
 const STEP_WAIT_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+/// Until a step of more than that has lasted this long, holds are not made to outlast it.
+const GLITCH_MAX: Duration = Duration::from_secs(10 * 60);
 /// Retention's clock makes up for the time in which its replica was down, at this many times the true rate.
 const RETENTION_SPEED_MAX: u32 = 2;
 
@@ -111,7 +113,11 @@ impl LedgerClock {
     pub(crate) fn stamp(&mut self, wall: Timestamp, now: Duration) -> BlockTime {
         let TimeBounds { earliest, latest } = self.report(wall, now).bounds;
         // A step ahead that is not believed yet may be right, and must not cut a hold short then.
-        let latest = self.contradicted_since.map_or(latest, |_| latest.max(self.agreed().latest));
+        let stepped = self.contradicted_since.map(|since| (self.agreed().latest, now - since));
+        let is_likely = |(to, lasted): &(Duration, Duration)| {
+            to.saturating_sub(latest) <= STEP_WAIT_MAX || *lasted >= GLITCH_MAX
+        };
+        let latest = stepped.filter(is_likely).map_or(latest, |(to, _)| to.max(latest));
         let lead = |time: Duration| timestamp(time.saturating_add(LEAD_MAX));
         BlockTime {
             time: wall.clamp(timestamp(earliest), lead(earliest)),

@@ -193,9 +193,9 @@ fn clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold() {
             cluster.run(10);
             assert!(cluster.cut(id).time <= timestamp(cluster.now + LEAD_MAX));
         }
+        let during = cluster.hold(0, 60);
         cluster.errors_ms.fill(0);
-        cluster.run(1);
-        for hold in [before, cluster.hold(0, 60)] {
+        for hold in [before, during] {
             assert!(cluster.lateness(0, &hold) <= LATE_MAX);
         }
     }
@@ -248,14 +248,16 @@ fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
 
 #[test]
 fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
-    let mut cluster = Cluster::new();
-    cluster.errors_ms.fill(-20_000);
-    cluster.start(0..7);
-    cluster.run(5);
-    cluster.errors_ms.fill(0);
-    cluster.run(15);
-    let hold = cluster.hold(0, 25);
-    assert!(cluster.lateness(0, &hold) <= LATE_MAX);
+    for (behind_ms, set_for_s) in [(20_000, 15), (48 * HOUR_MS, 86_395)] {
+        let mut cluster = Cluster::new();
+        cluster.errors_ms.fill(-behind_ms);
+        cluster.start(0..7);
+        cluster.run(5);
+        cluster.errors_ms.fill(0);
+        cluster.run(set_for_s);
+        let hold = cluster.hold(0, 25);
+        assert!(cluster.lateness(0, &hold) <= LATE_MAX);
+    }
 }
 
 /// To the replicas this looks like a blackout of a year.
@@ -269,4 +271,14 @@ fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
     cluster.run(1);
     let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
     assert!(is_right, "L4: the ledger's time has jumped");
+}
+
+/// The ledger's time has jumped as above, and the replica starts once more before its clock is set right.
+#[test]
+#[should_panic(expected = "L4: retention has aged the history")]
+fn a_second_start_with_a_clock_that_is_ahead_ages_no_history() {
+    let now = 1_800_000_000 * SECOND;
+    let ahead = timestamp(now + 365 * 86_400 * SECOND);
+    let time = RetentionClock::default().read(ahead, ahead, Duration::ZERO);
+    assert!(time <= timestamp(now), "L4: retention has aged the history");
 }

@@ -79,11 +79,14 @@ impl World {
         Ok(())
     }
 
-    /// Whether a replica rightly keeps more than its retention by age asks, since its own clock or
-    /// the ledger's may be wrong.
-    pub(crate) fn is_retention_held_back(&self) -> bool {
-        self.replicas().any(|id| self.scenario.retention(id).age_max.is_some())
+    /// Whether a replica rightly keeps more than its retention by age asks, since its clock is behind
+    /// the ledger's time.
+    fn is_retention_held_back(&self, replica: ReplicaId) -> bool {
+        let wall = self.machines[replica.index()].wall;
+        let newest = self.chain.header(self.chain.height()).map(|it| it.time);
+        self.scenario.retention(replica).age_max.is_some()
             && self.machines.iter().any(|machine| machine.wall.was_ever_wrong())
+            && Some(wall.read(self.true_time())) < newest
     }
 
     fn keeps_everything(&self, replica: ReplicaId) -> bool {
@@ -113,10 +116,14 @@ impl World {
         let keepers = self.replicas().filter(|id| self.keeps_everything(*id));
         let keepers = keepers.flat_map(|id| &self.machines[id.index()].process);
         let kept_above = keepers.map(|it| lacks_all_through(&it.node.history)).min();
+        let laggards = self.replicas().filter(|id| self.is_retention_held_back(*id));
+        let laggards = laggards.flat_map(|id| &self.machines[id.index()].process);
+        let held_above = laggards.map(|it| lacks_all_through(&it.node.history)).min();
         let is_right = |height: &u64| {
+            let is_held = held_above.is_some_and(|lacking| *height > lacking.0);
             let is_kept = kept_above.is_some_and(|lacking| *height > lacking.0);
             match history.stored([*height]).next() {
-                Some(Err(Unavailable::Elsewhere(_))) => is_kept || !all_are_well,
+                Some(Err(Unavailable::Elsewhere(_))) => is_kept || is_held || !all_are_well,
                 Some(Err(Unavailable::Expired { .. })) => !is_kept,
                 _ => false,
             }
