@@ -191,8 +191,9 @@ pub struct Pulse {
     pub is_slow: bool,
     /// How often it has lately given up the lead because large messages did not pass.
     pub times_blocked: u8,
-    /// Whether the leader has long acknowledged nothing of what this replica has forwarded.
-    pub is_unheard: bool,
+    /// If the leader has long acknowledged nothing of what this replica has forwarded: how many leaders
+    /// in a row that has been so with.
+    pub unheard_by: u8,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
 }
@@ -235,8 +236,17 @@ pub struct Leading {
     pub successors: Vec<ReplicaId>,
     /// Its flow control.
     pub admission: Admission,
-    /// In this term it needs nothing more of what the receiver has numbered below this.
-    pub acknowledged: u64,
+    /// What it has got in this term of the batches that the receiver has numbered.
+    pub acknowledged: Received,
+}
+
+/// The numbers of one gateway's batches that have reached a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    /// It needs nothing more below this number.
+    pub all_below: u64,
+    /// It has nothing from this number on.
+    pub none_from: u64,
 }
 
 /// Batches on their way from a gateway to the leader. Their numbers are consecutive.

@@ -51,7 +51,8 @@ impl Replica {
             voter.review(&map, &mut self.health, &mut self.log, cx);
             if let Some(leader) = voter.as_leader() {
                 let received = leader.intake().acknowledged(cx.peers.me());
-                self.gateway.forwarder.on_acknowledged(self.log.term(), received, now);
+                let resent = self.gateway.forwarder.on_acknowledged(self.log.term(), received, now);
+                report_resent(resent, cx);
             }
             if let Some(behind) = voter.left_behind(certified, &self.log, cx) {
                 self.mode = Mode::CatchingUp(CatchUp::new(certified.height));
@@ -80,7 +81,8 @@ impl Replica {
                 self.certifier.count(from, vote);
             }
             if let Some(Leading { term, acknowledged, .. }) = heartbeat.leads {
-                self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+                let resent = self.gateway.forwarder.on_acknowledged(term, acknowledged, now);
+                report_resent(resent, &mut self.shell.context());
             }
         }
         let time = heartbeat.time;
@@ -135,6 +137,10 @@ impl Replica {
         if std::mem::replace(&mut self.kept_elsewhere, from) != from {
             cx.command(Command::Archive(ArchiveJob::KeptElsewhere(from)));
         }
+        let from = cx.peers.live(cx.now).map(|(_, it)| it.keeps_from).min().unwrap_or(Height(1));
+        if std::mem::replace(&mut self.kept_in_reach, from) != from {
+            cx.command(Command::Archive(ArchiveJob::KeptInReach(from)));
+        }
     }
 
     fn pre_vote(&mut self) -> Option<PreVote> {
@@ -174,7 +180,7 @@ impl Replica {
             lag: self.health.lag(),
             is_slow: self.health.is_slow(now),
             times_blocked: self.health.times_blocked(now),
-            is_unheard: self.gateway.forwarder.is_stalled(now),
+            unheard_by: self.gateway.forwarder.unheard_by(now),
             capacity: chain.capacity(),
         };
         let leading = |(leader, successors): &(&Leader, Vec<_>), gateway| Leading {
