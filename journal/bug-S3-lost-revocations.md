@@ -35,4 +35,5 @@ A review found that a stolen key of the operator's, whose revocation a recovery 
 ## Still open
 
 `kestrel recover --continue-from` without `--closed` serves members at once, as it did, so that existing scripts keep working.
+`a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to` is expected to fail.
 A request that a surviving leader had already ordered is in the kept log, and settles whatever was revoked meanwhile.

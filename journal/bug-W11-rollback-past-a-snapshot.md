@@ -29,3 +29,4 @@ Each start hashes its own program. A rollback reads all the history that the new
 The blocks below the snapshot are hashed again, but not executed again, since the state from before them is gone. So a release that gave wrong *verdicts* there, and hashed them rightly, can still be rolled back
 unnoticed; `kestrel audit` finds it. A fix would have to keep a snapshot from before each upgrade. No test shows this, because a faulty release can only be made by changing a hash's label in the built program.
 A build that is new to a disk, as on a replica that was rebuilt meanwhile, misses a wrong hash that lies more than 1,024 blocks down.
+`a_release_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot` shows that, and is expected to fail.

@@ -52,5 +52,6 @@ A review broke the first version in three ways. `clients/python/tests/test_forge
 ## Still open
 
 - A lease cannot tell a copy that keeps all three marks: a virtual machine that is cloned with its memory, or a file system that is rolled back to a snapshot without a reboot.
+  `a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_twice` is expected to fail. A claim in the ledger at each hand-over would close it, and has not been tried.
 - A restore or a recovery that forgets a binding forgets which copy had won. If a second copy then binds another name while the first stays open, the first may be told a false "settled".
   `test_a_holder_that_stays_open_through_a_recovery_shares_no_number` shows it, and is expected to fail.

@@ -28,3 +28,4 @@ The profile has a new, optional table. Members need the new profile after each r
 ## Still open
 
 A verifier that keeps a profile from before the recovery still takes a lost payment's receipt. That has no fix: it works offline, and neither of its inputs has changed.
+`a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment` is expected to fail.

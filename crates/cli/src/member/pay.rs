@@ -4,13 +4,14 @@ use std::{iter, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use kestrel_client::{Error, Freshness};
+use kestrel_client::{Error, Freshness, OpenHold, Read};
 use kestrel_types::{AccountId, Amount, Confirm, Hold, HoldId, Operation, Transfer};
 use serde_json::json;
 
 use super::{
     history::time,
     number::Numbering,
+    read::describe_transfer,
     session::{Connection, FIRST_MEMBER, Session},
 };
 
@@ -118,12 +119,18 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             Operation::Hold(Box::new(Hold { id, transfer: payment.into(), lifetime_ms }))
         }
         HoldCommand::Confirm { id, amount, reference } => {
-            let held = match held(&session, &args.numbering, id).await {
+            let (held, caveat) = match held(&session, &args.numbering, id).await {
                 Ok(held) => held,
                 Err(error) => return args.numbering.give_up(&session, error),
             };
             let transfer = Transfer { amount: amount.unwrap_or(held.amount), reference, ..held };
-            Operation::Confirm(Box::new(Confirm { id, transfer }))
+            let confirm = Operation::Confirm(Box::new(Confirm { id, transfer }));
+            let caveat = caveat.map(|text| ("note", text));
+            return args
+                .numbering
+                .submit(&session, confirm)
+                .await?
+                .report(&session, caveat.as_slice());
         }
         HoldCommand::Release { id } => Operation::Release(id),
         HoldCommand::Show { id } => {
@@ -139,14 +146,30 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
 
 /// The accounts and amount of a hold, which a repeated command may itself have ended. The number
 /// is looked up last, because the first run's request may settle between the two reads.
-async fn held(session: &Session, numbering: &Numbering, id: HoldId) -> Result<Transfer, Error> {
+///
+/// A hold's id can be used again, and then a repeat looks just like a confirmation of the new hold under
+/// an old number. So this also gives a note that says what the answer is about.
+async fn held(
+    session: &Session,
+    numbering: &Numbering,
+    id: HoldId,
+) -> Result<(Transfer, Option<String>), Error> {
     let hold = session.client.hold(id, Freshness::Linearizable);
     let hold = match session.wait("the hold", hold).await {
         ended @ Err(Error::NotFound(_)) => ended,
         hold => Ok(hold?),
     };
     match numbering.first_use(session).await? {
-        Some(Operation::Confirm(first)) => Ok(first.transfer),
-        _ => hold.map(|hold| Transfer::new(hold.from, hold.to, hold.amount)),
+        Some(Operation::Confirm(first)) => {
+            let earlier = describe_transfer(&first.transfer);
+            let note = hold.ok().map(|Read { value: OpenHold { from, to, amount, .. }, .. }| {
+                format!(
+                    "this number was used before, to confirm {earlier}. This run has paid nothing \
+                     of hold {id}, which has just been seen open for {amount} from {from} to {to}"
+                )
+            });
+            Ok((first.transfer, note))
+        }
+        _ => hold.map(|hold| (Transfer::new(hold.from, hold.to, hold.amount), None)),
     }
 }

@@ -287,3 +287,31 @@ async fn a_copy_of_a_lease_gives_out_no_number_of_the_original() {
     }
     assert_eq!(paid(&bank).await, 20);
 }
+
+/// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
+#[tokio::test]
+#[should_panic(expected = "W3: two payments have one number")]
+async fn a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_twice() {
+    let cluster = launch(1).await;
+    let (bank, leases) = (cluster.client(BANK).unwrap(), cluster.dir().join("leases"));
+    let number = async || {
+        let lease = Lease::take(&bank, &leases).unwrap();
+        bank.leased_sender(lease).await.unwrap().number(pay(5))
+    };
+    drop(Lease::take(&bank, &leases).unwrap());
+    let only_entry = |dir| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
+    let file = only_entry(only_entry(only_entry(leases.clone())));
+    let put_seal_back =
+        || symlink(cluster.dir().join("seal"), file.with_extension("seal")).unwrap();
+    put_seal_back();
+    assert_eq!(number().await.send().await.unwrap().outcome, Outcome::Settled);
+    let snapshot = fs::read(&file).unwrap();
+
+    let in_flight = number().await;
+    fs::remove_file(file.with_extension("seal")).unwrap();
+    put_seal_back();
+    fs::write(&file, snapshot).unwrap();
+    let next = number().await;
+    let numbers = [in_flight, next].map(|it| (it.client_number(), it.seq()));
+    assert_ne!(numbers[0], numbers[1], "W3: two payments have one number");
+}

@@ -95,3 +95,28 @@ async fn the_operator_cannot_retire_the_client_numbers_of_later_steps() {
     assert_eq!(kestrel(&cluster, &retire).0, 1);
     assert_eq!(kestrel(&cluster, "member add 9 --name Nine").0, 0);
 }
+
+/// Confirms part of a hold, makes another of that id, and confirms all of it under the same number.
+async fn confirm_a_new_hold_under_an_old_number() -> (i32, Value) {
+    let cluster = launch(1).await;
+    let confirm = "hold confirm 7 --client 1 --seq 1";
+    let reserve = |amount| format!("hold reserve 7 --from 10 --to 20 --amount {amount}");
+    for words in [reserve(800), format!("{confirm} --amount 5"), reserve(900)] {
+        assert_eq!(kestrel(&cluster, &words).0, 0);
+    }
+    kestrel(&cluster, confirm)
+}
+
+#[tokio::test]
+async fn a_confirmation_under_a_used_number_says_that_the_open_hold_is_unpaid() {
+    let (_, json) = confirm_a_new_hold_under_an_old_number().await;
+    let note = json["note"].as_str().unwrap();
+    assert!(note.contains("confirm 5 from 10 to 20") && note.contains("open for 900"), "{note}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "W8: it is told that the old confirmation settled")]
+async fn a_confirmation_of_a_new_hold_under_a_used_number_is_a_conflict() {
+    let (exit, _) = confirm_a_new_hold_under_an_old_number().await;
+    assert_eq!(exit, 4, "W8: it is told that the old confirmation settled");
+}

@@ -1,7 +1,7 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
 use kestrel_client::{Decision, Error};
-use kestrel_types::{Admin, Height, Place, Seq};
+use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
 use super::{
     lost_majority::{left_open, lose_disks, recover},
@@ -251,4 +251,33 @@ async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
         assert!(void_balance.verify(&keys).is_err());
     }
     Ok(())
+}
+
+/// A recovery without `--closed` that has lost a payment of member 1's, and then its key's revocation.
+async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
+    let cluster = launch(3).await.unwrap();
+    cluster.kill(ReplicaId(2));
+    let bank = client(&cluster).unwrap();
+    let place = bank.submit(1, Seq(1), one_cent()).await.unwrap().place;
+    let (_, receipt) = bank.receipt(place).await.unwrap();
+    let revoke = Admin::RevokeKey { member: MemberId(1), key: bank.identity().key };
+    _ = administer(&cluster, 1, revoke).await.unwrap();
+    drop(bank);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    (cluster, receipt)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "S3: the revoked key is honoured")]
+async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
+    let (cluster, _) = recovered_without_a_payment_and_a_revocation().await;
+    let read = received(&cluster, ReplicaId(2)).await;
+    assert!(read.is_err(), "S3: the revoked key is honoured");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "W7: the receipt verifies")]
+async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment() {
+    let (cluster, receipt) = recovered_without_a_payment_and_a_revocation().await;
+    assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
 }

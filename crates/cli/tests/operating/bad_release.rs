@@ -144,3 +144,27 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
     }
     Ok(())
 }
+
+/// The bad release hashes only linked transfers differently, and the sound one has never run here.
+#[tokio::test]
+#[should_panic(expected = "W11: it serves on a result that it cannot reproduce")]
+async fn a_release_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot() {
+    let only = ReplicaId(0);
+    let cluster = Cluster::init(spec(1).set("storage.snapshot_interval_blocks=500")).unwrap();
+    start_on(&cluster, &[only], Some(&build(&cluster, "leg").unwrap())).unwrap();
+    cluster.ready().await.unwrap();
+    let mut sender = client(&cluster).unwrap().sender().await.unwrap();
+    let link = Operation::Linked(one_cent().payments().iter().cloned().collect());
+    let mut last = sender.number(link).send().await.unwrap().place.height;
+    while last.0 < 1500 {
+        last = sender.number(one_cent()).send().await.unwrap().place.height;
+    }
+    let disk = RealDisk::new(cluster.data_dir(only)).unwrap();
+    let saved = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| it.0 >= 1500) };
+    eventually(saved).await.unwrap();
+
+    cluster.terminate(only).await.unwrap();
+    start_on(&cluster, &[only], None).unwrap();
+    let serves = cluster.serving(only).await.is_ok();
+    assert!(!serves, "W11: it serves on a result that it cannot reproduce");
+}
