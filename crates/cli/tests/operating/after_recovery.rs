@@ -285,3 +285,39 @@ async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment(
     let (cluster, receipt) = recovered_without_a_payment_and_a_revocation().await;
     assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
 }
+
+/// A replica that catches up is sent only some of the certificates.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuilt_replica_accepts_a_cursor_that_the_recovery_kept() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (survivor, rebuilt) = (ReplicaId(2), ReplicaId(1));
+    let first = client(&cluster)?.submit(1, Seq(1), one_cent()).await?.place;
+    let kept = Place { height: first.height.next(), index: 0 };
+    received(&cluster, survivor).await?;
+    cluster.terminate(survivor).await?;
+    recover_without(&cluster, &[ReplicaId(0), rebuilt]).await?;
+    let last = client(&cluster)?.submit(1, Seq(2), one_cent()).await?.place;
+    cluster.whole().await?;
+    cluster.kill(rebuilt);
+    cluster.wipe(rebuilt)?;
+    cluster.start(rebuilt)?;
+    cluster.serving(rebuilt).await?;
+    cluster.whole().await?;
+    assert_eq!(read_feed(&client(&cluster)?.pinned(rebuilt), kept, last).await?, [last]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_from_after_a_recovery_outlasts_a_restore() -> Result<()> {
+    let old = launch(3).await?;
+    received(&old, ReplicaId(2)).await?;
+    recover_without(&old, &[ReplicaId(0), ReplicaId(1)]).await?;
+    let bank = client(&old)?;
+    _ = bank.submit(1, Seq(1), one_cent()).await?;
+    let kept = bank.feed_from_now().await?.cursor();
+    let new = Cluster::launch(super::after_restore::back_up(&old)?).await?;
+    let bank = client(&new)?;
+    let last = bank.submit(1, Seq(2), one_cent()).await?.place;
+    assert_eq!(read_feed(&bank, kept, last).await?, [last]);
+    Ok(())
+}

@@ -9,7 +9,7 @@ use super::{lost_majority_mishaps::pay_singly, *};
 /// Many times what a start and an election take on loopback.
 const SETTLING: Duration = Duration::from_secs(5);
 
-fn back_up(cluster: &Cluster) -> Result<Spec> {
+pub(super) fn back_up(cluster: &Cluster) -> Result<Spec> {
     kestrel_json(&cluster.dir(), "backup --out backup --profile cluster.toml")?;
     let genesis = Genesis::Backup(vec![cluster.dir().join("backup")], cluster.dir());
     Ok(Spec { genesis, ..spec(3) })
@@ -129,4 +129,19 @@ async fn a_backup_is_restored_although_the_operator_has_retired_most_of_its_clie
     let decision = operator.submit(1, Seq(1), Operation::Admin(retire.into())).await?;
     assert_eq!(decision.outcome, Outcome::Settled);
     Cluster::init(back_up(&old)?).map(drop)
+}
+
+/// The new cluster's blocks have taken the heights of those that the restore gave up.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "X4: the feed goes on")]
+async fn a_cursor_from_above_the_backup_is_refused() {
+    let old = launch(3).await.unwrap();
+    pay_singly(&old, 1, 1).await.unwrap();
+    let restored = back_up(&old).unwrap();
+    pay_singly(&old, 20, 1).await.unwrap();
+    let void = client(&old).unwrap().feed_from_now().await.unwrap().cursor();
+    let new = Cluster::launch(restored).await.unwrap();
+    pay_singly(&new, void.height.0 as i64, 7).await.unwrap();
+    let page = client(&new).unwrap().feed(void).next().await;
+    assert!(page.is_err(), "X4: the feed goes on, and skips the new payments below the cursor");
 }

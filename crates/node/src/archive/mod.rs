@@ -129,6 +129,10 @@ impl<D: Disk> ArchiveWorker<D> {
             let span_us =
                 stored.header.time.0.saturating_sub(began.get_or_insert(stored.header.time).0);
             if let Some(certificate) = stored.certificate {
+                // Only a timeline's last certificate shows how far its readers' cursors hold.
+                let timeline = certificate.claim.block.term.timeline();
+                certificates
+                    .extend(highest.take_if(|it| it.claim.block.term.timeline() != timeline));
                 let previous = certificates.last().map_or(after, |last| last.claim.block.height);
                 highest = Some(certificate);
                 if stored.header.height.above(previous) >= CERTIFICATE_STRIDE {

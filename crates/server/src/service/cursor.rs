@@ -60,10 +60,20 @@ impl Service {
                 return Ok(own);
             }
         }
+        if last_read <= status.final_header.height {
+            // A restore keeps the old cluster's blocks, but not its branch points. The restored
+            // cluster's own first timeline has the tag zero for those blocks too.
+            let read = move |history: &History| history.header(last_read);
+            let header = self.look_up(key, last_read, read).await?;
+            let is_restored = header.cluster != status.final_header.cluster;
+            if is_restored && [0, tag_of(header.term)].contains(&tag) {
+                return Ok(own);
+            }
+        }
         let detail = format!(
             "the cursor is not from the present timeline, and `kestrel recover` may have replaced \
-             what lies before it. Read again from the height that the operator announced. To start \
-             at a later block of the present timeline, give its height and the index {}",
+             what lies before it. Read again from the height that the operator announced, or from \
+             any later block of the present timeline, by giving that height with the index {}",
             tag_of(own) << INDEX_BITS
         );
         Err(Problem::new(ProblemCode::Invalid, detail))
