@@ -26,7 +26,8 @@ suspects the device, changes nothing, and goes on trying.
 
 The first fix could itself lose the last copy of sound blocks: when read errors passed after more than ten seconds, when different pages failed, and when a crash
 fell between its two renames. It could also fill a nearly full disk. Now the kept file is tried again every 30 seconds while the history has a gap, a start finishes
-an interrupted replacement, and nothing is replaced without room for it. The tests are `sectors::` in `crates/node/tests/workers`.
+an interrupted replacement, and nothing is replaced without room for it. While a kept file exists, the replica gives up no gap on its peers' word. The tests are
+`sectors::` in `crates/node/tests/workers`, and `blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up`.
 
 ## Cost
 
@@ -38,3 +39,6 @@ blocks takes a little over a day, and decay can go unseen for that long. Pages t
 A bad sector in what a start must read stops it with 74: the head of an index, the last frame of a sealed file, or an unsealed segment. Nothing is lost, but the
 operator must rebuild that replica or copy its disk. A start cannot tell whether such an error will pass. The expected failure is
 `a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start`.
+
+A kept file fills a gap only from its top. If one page stays bad and no peer has its blocks, those in the pages below it that failed with it stay in the kept file,
+although they can be read again. The expected failure is `blocks_below_a_sector_that_stays_bad_come_back_too`.

@@ -4,7 +4,7 @@ use kestrel_node::{ArchiveWork, ArchiveWorker, Resolver, SnapshotWork, Work, Wor
 use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
-use kestrel_store::{History, HistoryOptions, HistoryReader, Retention, SimDisk};
+use kestrel_store::{Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk};
 use kestrel_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -515,4 +515,23 @@ fn reads_that_fail_for_a_while_cost_no_block() {
         archives[0].assert_whole();
         assert_eq!(archives[0].reader.extent().missing_blocks, 0);
     }
+}
+
+/// Its peers have given up the oldest blocks, and its first pages fail for twenty seconds.
+#[test]
+fn blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let keeper = Archive::with(HistoryOptions { segment_blocks_max: 90, ..options() }, 1..=99);
+    let mut archives = [keeper, trimmed(), trimmed()];
+    run(&mut archives, |_| {});
+    let (disk, mut tick) = (archives[0].disk.clone(), 0);
+    disk.fail_reads_of("history-0000000000.blocks", 0..8192);
+    run(&mut archives, |_| {
+        tick += 1;
+        if tick == 200 {
+            disk.list().unwrap().iter().for_each(|name| disk.fail_reads_of(name, 0..0));
+        }
+    });
+    archives[0].assert_whole();
 }

@@ -114,3 +114,14 @@ fn a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start() {
     let starts = starts_with_a_bad_first_sector_in("history-0000000000.index");
     assert!(starts, "L8: a bad sector stops a start");
 }
+
+#[test]
+#[should_panic(expected = "L8: sound blocks below a lost sector stay in the kept file")]
+fn blocks_below_a_sector_that_stays_bad_come_back_too() {
+    let (disk, mut history) = with_bad_bytes(4096..16384);
+    scrub(&mut history, 0..15).unwrap();
+    disk.fail_reads_of(&format!("unreadable-{LONG}"), 12288..12800);
+    let before = held(&history);
+    scrub(&mut history, 15..100).unwrap();
+    assert!(held(&history) > before, "L8: sound blocks below a lost sector stay in the kept file");
+}

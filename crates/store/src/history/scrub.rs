@@ -102,6 +102,12 @@ impl<D: Disk> History<D> {
         due.map_or(Ok(()), |serial| self.retry(serial, now))
     }
 
+    /// Whether a file that was replaced is still on the disk, and so may yet fill a gap.
+    pub fn keeps_unreadable_file(&self) -> bool {
+        let names = self.shared.disk.list();
+        names.map_or(true, |names| names.iter().any(|name| name.starts_with(UNREADABLE)))
+    }
+
     /// Returns how many bytes that counts for.
     fn reread_slice(&mut self) -> usize {
         let (reader, heights) = (self.reader(), &mut self.scrub.heights);

@@ -256,7 +256,7 @@ impl Backfill {
     }
 
     /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
-    /// While one is silent, the blocks may still come.
+    /// While one is silent, or a file here cannot be read, the blocks may still come.
     fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
         history.fill_from_tails()?;
         let reader = history.reader();
@@ -267,7 +267,11 @@ impl Backfill {
         let peers = || (0..replicas as u8).map(ReplicaId);
         let hopeless = peers().filter(useless).count() + 1 >= replicas;
         let past_retention = peers().any(|peer| expired(&peer));
-        if hopeless && past_retention && *gap.start() == reader.extent().oldest {
+        if hopeless
+            && past_retention
+            && *gap.start() == reader.extent().oldest
+            && !history.keeps_unreadable_file()
+        {
             history.give_up_through(*gap.end())?;
         }
         Ok(())
