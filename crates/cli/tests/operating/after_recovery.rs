@@ -1,10 +1,10 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
 use kestrel_client::{Decision, Error};
-use kestrel_types::{Admin, Height, Place, Seq};
+use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
 use super::{
-    lost_majority::{lose_disks, recover},
+    lost_majority::{left_open, lose_disks, recover},
     *,
 };
 
@@ -16,7 +16,7 @@ async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Heigh
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
     let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
-    let (is_done, said) = recover(cluster, options)?;
+    let (is_done, said) = recover(cluster, &left_open(options))?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
     Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))
@@ -184,6 +184,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let kept = near.feed_from_now().await?.cursor();
     let first = near.submit(1, Seq(1), one_cent()).await?.place;
     _ = far.submit(2, Seq(1), one_cent()).await?;
+    // A read waits for the history, which then has the certificates of all that.
+    received(&cluster, survivor).await?;
 
     cluster.network().partition(&[survivor]);
     let mut unanswered = Vec::new();
@@ -197,6 +199,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
         void.push(Place { height: height.next(), index: 0 });
     }
     drop((unanswered, near, far));
+    // Once healed, the network would bring it what the others sent, and nothing would be lost.
+    cluster.kill(survivor);
     recover_without(&cluster, &lost).await?;
 
     let bank = client(&cluster)?;
@@ -221,4 +225,63 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let rest = bank.statement(PAYEE, Period { cursor, ..page }, Freshness::Linearizable).await?;
     assert_eq!(Vec::from_iter(rest.value.entries.iter().map(|entry| entry.place)), [last]);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (survivor, lost) = (ReplicaId(2), [0, 1].map(ReplicaId));
+    let pay = async |seq, at| {
+        let bank = client(&cluster)?.pinned(at);
+        let place = bank.submit(1, Seq(seq), one_cent()).await?.place;
+        anyhow::Ok(bank.receipt(place).await?.1)
+    };
+    let kept = pay(1, survivor).await?;
+    cluster.kill(survivor);
+    let void = pay(2, lost[0]).await?;
+    let void_balance = client(&cluster)?.balance_proof(PAYEE, Freshness::Linearizable).await?;
+    recover_without(&cluster, &lost).await?;
+    let new = pay(3, survivor).await?;
+
+    let path = cluster.dir().join("cluster.toml");
+    for is_rerun in [false, true] {
+        if is_rerun {
+            // As if the command had been interrupted before it wrote the profile.
+            fs::write(&path, cluster.profile().to_toml())?;
+            assert!(recover(&cluster, "")?.1.contains("nothing to recover"));
+        }
+        let keys = Profile::load(&path)?.keys();
+        assert_eq!([&kept, &void, &new].map(|it| it.verify(&keys).is_ok()), [true, false, true]);
+        assert!(void_balance.verify(&keys).is_err());
+    }
+    Ok(())
+}
+
+/// A recovery without `--closed` that has lost a payment of member 1's, and then its key's revocation.
+async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
+    let cluster = launch(3).await.unwrap();
+    cluster.kill(ReplicaId(2));
+    let bank = client(&cluster).unwrap();
+    let place = bank.submit(1, Seq(1), one_cent()).await.unwrap().place;
+    let (_, receipt) = bank.receipt(place).await.unwrap();
+    let revoke = Admin::RevokeKey { member: MemberId(1), key: bank.identity().key };
+    _ = administer(&cluster, 1, revoke).await.unwrap();
+    drop(bank);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    (cluster, receipt)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "S3: the revoked key is honoured")]
+async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
+    let (cluster, _) = recovered_without_a_payment_and_a_revocation().await;
+    let read = received(&cluster, ReplicaId(2)).await;
+    assert!(read.is_err(), "S3: the revoked key is honoured");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "W7: the receipt verifies")]
+async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment() {
+    let (cluster, receipt) = recovered_without_a_payment_and_a_revocation().await;
+    assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
 }
