@@ -280,3 +280,38 @@ fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
     ledger.finalize(ledger.tip().height);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{Genesis, GenesisMember};
+    use kestrel_types::{BlockId, Executed, KeyId, MemberId, Term, Timestamp};
+
+    use super::*;
+
+    fn genesis() -> Ledger {
+        let keys = vec![(KeyId(0), Digest([1; 32]))];
+        let genesis = Genesis {
+            cluster: ClusterId::default(),
+            secret: [3; 32],
+            time: Timestamp(0),
+            limits: Default::default(),
+            members: vec![GenesisMember { id: MemberId::OPERATOR, name: "Operator".into(), keys }],
+            accounts: Vec::new(),
+        };
+        Ledger::genesis(genesis, Default::default()).unwrap()
+    }
+
+    /// A majority may have certified a wrong result, and only executing the block again shows that.
+    #[test]
+    fn a_recorded_state_that_execution_does_not_give_is_refused() {
+        let id = BlockId { term: Term(1), height: Height(1) };
+        let block = Block { id, bytes: Block::pack(Timestamp(1), &[0; 32], &[]) };
+        let sound = genesis().execute(&[block]).remove(0);
+        let header = Header { state: Digest([1; 32]), ..sound.header };
+        let wrong = Executed { header, ..(*sound).clone() }.into();
+        let [sound, wrong] = [sound, wrong]
+            .map(|executed| replay(&mut genesis(), &[FinalBlock { executed, certificate: None }]));
+        sound.unwrap();
+        assert!(wrong.unwrap_err().to_string().contains("gives another result"));
+    }
+}
