@@ -301,6 +301,7 @@ async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapsh
     new.set(id, &format!("data_dir={}", volume.path().join("data").display()));
     new.start(id)?;
     new.ready().await?;
+    new.open().await?;
     fill_up(volume.path())?;
     let bank = client(&new)?;
     let _unanswered = Vec::from_iter((1..20_000).map(|seq| bank.submit(2, Seq(seq), one_cent())));

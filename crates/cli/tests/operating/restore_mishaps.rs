@@ -147,6 +147,7 @@ async fn a_restored_cluster_does_not_serve_without_the_history_that_it_was_given
     for_each("cp -a late/. .")?;
     new.start_all()?;
     new.bootstrap().await?;
+    new.open().await?;
 
     let bank = client(&new)?;
     let retry = bank.submit(77, Seq(1), one_cent());
