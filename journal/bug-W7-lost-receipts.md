@@ -25,6 +25,11 @@ choose to restore one that holds more than the recovery kept.
 
 The profile has a new, optional table. Members need the new profile after each recovery: one that names an earlier recovery's timeline refuses the receipts of a later one.
 
+## Review
+
+A review found that a recovery after a restore refused the restored receipts, whose terms are the old cluster's. Such a header now passes this check
+(`a_recovery_after_a_restore_keeps_the_receipts_from_before_both`). It also found that the Python verifier refused some kept headers that the Rust one took. Both now have one rule.
+
 ## Still open
 
 A verifier that keeps a profile from before the recovery still takes a lost payment's receipt. That has no fix: it works offline, and neither of its inputs has changed.

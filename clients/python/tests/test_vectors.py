@@ -7,7 +7,9 @@ import pytest
 from cluster import ROOT
 
 from kestrel import BalanceProof, InvalidProof, Profile, Receipt
-from kestrel.profile import Replica
+from kestrel.profile import Replica, Timeline
+from kestrel.proof import _is_kept
+from kestrel.v1.proof_pb2 import Header
 
 FILE = json.loads((ROOT / "docs/receipts.vectors.json").read_text(encoding="utf-8"))
 REPLICAS = tuple(Replica("", bytes.fromhex(key)) for key in FILE["public_keys"])
@@ -31,3 +33,21 @@ def test_a_receipt_cannot_show_a_second_amount() -> None:
     text = next(text for text in sound if '"amount"' in text)
     with pytest.raises(InvalidProof, match="repeated"):
         Receipt.from_json(text.replace('"amount"', '"amount": "999999", "amount"'), PROFILE)
+
+
+@pytest.mark.parametrize(
+    ("header", "signed", "is_kept"),
+    [
+        ((2, 58), (3, b"own"), True),
+        ((2, 61), (3, b"own"), False),
+        ((1, 15), (3, b"own"), False),
+        ((9, 15), (9, b"own"), False),
+        ((9, 15), (9, b"restored from"), True),
+    ],
+)
+def test_a_timeline_keeps_what_leads_to_its_branch_point_and_what_was_restored(
+    header: tuple[int, int], signed: tuple[int, bytes], is_kept: bool
+) -> None:
+    profile = Profile(b"own", "", (), Timeline(1 << 28, ((2, 60),)))
+    first = Header(term=header[0], height=header[1])
+    assert _is_kept(first, Header(term=signed[0], cluster=signed[1]), profile) == is_kept

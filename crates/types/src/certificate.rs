@@ -177,7 +177,10 @@ impl Finality {
     /// As [`verify`](Self::verify), and checks that no recovery has given the header up since.
     pub fn verify_kept(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
         self.verify(verifier)?;
-        let is_kept = verifier.timeline().is_none_or(|timeline| timeline.admits_final(self));
+        // Only a restore signs another cluster's header, and that lies below every branch point.
+        let is_restored =
+            verifier.is_foreign(self.descendants.last().unwrap_or(&self.header).cluster);
+        let is_kept = is_restored || verifier.timeline().is_none_or(|it| it.admits_final(self));
         is_kept.then_some(()).ok_or(Unproven::OtherTimeline)
     }
 

@@ -16,7 +16,7 @@ from . import jsonform, model
 from .errors import InvalidProof, KestrelError
 from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
-from .profile import Profile, Timeline
+from .profile import Profile
 from .v1 import operation_pb2, proof_pb2
 
 ARITY = 4
@@ -278,18 +278,21 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
                 )
             raise InvalidProof(why) from None
     _require(
-        not profile.timeline or _is_kept(finality.header, last.term, profile.timeline),
+        _is_kept(finality.header, last, profile),
         "it is not of the history that this profile names: a recovery has given it up, or the "
         "profile is from before the last recovery. Fetch it again, and use the newest profile",
     )
     return signers
 
 
-def _is_kept(header: proof_pb2.Header, signed_term: int, timeline: Timeline) -> bool:
-    signed_in, points = signed_term // TIMELINE_TERMS, timeline.branch_points
-    is_branch_point = (header.term, header.height) in points
+def _is_kept(header: proof_pb2.Header, signed: proof_pb2.Header, profile: Profile) -> bool:
+    # Only a restore signs another cluster's header, and that lies below every branch point.
+    if not (timeline := profile.timeline) or signed.cluster != profile.cluster:
+        return True
+    signed_in, points = signed.term // TIMELINE_TERMS, timeline.branch_points
+    is_inherited = any(header.term == term and header.height <= height for term, height in points)
     return signed_in == timeline.first_term // TIMELINE_TERMS or any(
         term // TIMELINE_TERMS == signed_in
-        and (is_branch_point or (signed_term, header.height) <= (term, height))
+        and (is_inherited or (signed.term, header.height) <= (term, height))
         for term, height in points
     )

@@ -1,6 +1,7 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
 use kestrel_client::{Decision, Error};
+use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
 use super::{
@@ -284,4 +285,21 @@ async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
 async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment() {
     let (cluster, receipt) = recovered_without_a_payment_and_a_revocation().await;
     assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
+}
+
+/// The restored blocks keep the terms of the old cluster, which say nothing of the new one's timelines.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_after_a_restore_keeps_the_receipts_from_before_both() -> Result<()> {
+    let old = launch(3).await?;
+    recover_without(&old, &[0, 1].map(ReplicaId)).await?;
+    let place = client(&old)?.submit(1, Seq(1), one_cent()).await?.place;
+    _ = client(&old)?.submit(1, Seq(2), one_cent()).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(3) }).await?;
+    assert_eq!(received(&new, ReplicaId(2)).await?, 2);
+
+    recover_without(&new, &[0, 1].map(ReplicaId)).await?;
+    client(&new)?.receipt(place).await?;
+    Ok(())
 }
