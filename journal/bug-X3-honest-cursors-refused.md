@@ -26,3 +26,5 @@ The error and the runbook say to give the announced height together with the ind
 
 One more certificate for each recovery that a replica catches up across. After a restore, a reader that was still behind the old cluster's recovery, but already had
 a cursor from after it, is refused and must use the index that the error gives.
+
+After a second recovery, the announced height with the index zero is still refused, since it cannot be told from a cursor of the first timeline.
