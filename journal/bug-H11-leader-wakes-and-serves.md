@@ -23,4 +23,5 @@ None.
 
 ## Still open
 
-The overloads that drain late or order much twice, such as seeds 302 and 953, still fail. The fault seeds in which a client starves under tiny bounds were not looked into.
+The overloads that drain late or order much twice, such as seeds 302 and 953, still fail. The fault seeds in which a client starves under tiny bounds are not fixed. In one such run, blocks of 512 bytes
+became final at a steady rate, but a request waited for over 15 s behind its own member's retries.
