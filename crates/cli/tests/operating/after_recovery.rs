@@ -1,7 +1,8 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
 use kestrel_client::{Decision, Error};
-use kestrel_types::{Admin, Height, Place, Seq};
+use kestrel_lab::cluster::Genesis;
+use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
 use super::{
     lost_majority::{left_open, lose_disks, recover},
@@ -184,6 +185,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let kept = near.feed_from_now().await?.cursor();
     let first = near.submit(1, Seq(1), one_cent()).await?.place;
     _ = far.submit(2, Seq(1), one_cent()).await?;
+    // A read waits for the history, which then has the certificates of all that.
+    received(&cluster, survivor).await?;
 
     cluster.network().partition(&[survivor]);
     let mut unanswered = Vec::new();
@@ -197,6 +200,8 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
         void.push(Place { height: height.next(), index: 0 });
     }
     drop((unanswered, near, far));
+    // Once healed, the network would bring it what the others sent, and nothing would be lost.
+    cluster.kill(survivor);
     recover_without(&cluster, &lost).await?;
 
     let bank = client(&cluster)?;
@@ -250,5 +255,51 @@ async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
         assert_eq!([&kept, &void, &new].map(|it| it.verify(&keys).is_ok()), [true, false, true]);
         assert!(void_balance.verify(&keys).is_err());
     }
+    Ok(())
+}
+
+/// A recovery without `--closed` that has lost a payment of member 1's, and then its key's revocation.
+async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
+    let cluster = launch(3).await.unwrap();
+    cluster.kill(ReplicaId(2));
+    let bank = client(&cluster).unwrap();
+    let place = bank.submit(1, Seq(1), one_cent()).await.unwrap().place;
+    let (_, receipt) = bank.receipt(place).await.unwrap();
+    let revoke = Admin::RevokeKey { member: MemberId(1), key: bank.identity().key };
+    _ = administer(&cluster, 1, revoke).await.unwrap();
+    drop(bank);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    (cluster, receipt)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "S3: the revoked key is honoured")]
+async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
+    let (cluster, _) = recovered_without_a_payment_and_a_revocation().await;
+    let read = received(&cluster, ReplicaId(2)).await;
+    assert!(read.is_err(), "S3: the revoked key is honoured");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "W7: the receipt verifies")]
+async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment() {
+    let (cluster, receipt) = recovered_without_a_payment_and_a_revocation().await;
+    assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
+}
+
+/// The restored blocks keep the terms of the old cluster, which say nothing of the new one's timelines.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_after_a_restore_keeps_the_receipts_from_before_both() -> Result<()> {
+    let old = launch(3).await?;
+    recover_without(&old, &[0, 1].map(ReplicaId)).await?;
+    let place = client(&old)?.submit(1, Seq(1), one_cent()).await?.place;
+    _ = client(&old)?.submit(1, Seq(2), one_cent()).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(3) }).await?;
+    assert_eq!(received(&new, ReplicaId(2)).await?, 2);
+
+    recover_without(&new, &[0, 1].map(ReplicaId)).await?;
+    client(&new)?.receipt(place).await?;
     Ok(())
 }
