@@ -67,6 +67,9 @@ pub enum Pipeline {
     Serial,
 }
 
+/// A small transfer takes about four times this much, so a gateway's budget is about four windows' worth.
+const WINDOW_BYTES_PER_TRANSFER: u64 = 4;
+
 /// Timers and bounds. None of them bears on safety; the simulator shrinks them to reach rare paths.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
@@ -111,6 +114,14 @@ impl Tuning {
     /// How many blocks may be ordered but not final.
     pub(crate) fn window_blocks(&self) -> u64 {
         if self.pipeline == Pipeline::Serial { 1 } else { self.window_blocks_max }
+    }
+
+    /// The most transfers that a gateway lets its members have unanswered. The admission rate does not
+    /// show that the window is narrow, so this also keeps them to a few windows' worth.
+    pub fn gateway_transfers(&self) -> u64 {
+        let in_blocks = self.window_blocks().saturating_mul(self.block_bytes_max as u64);
+        let window_bytes = in_blocks.min(self.window_bytes_max as u64);
+        self.gateway_transfers_max.min(window_bytes.div_ceil(WINDOW_BYTES_PER_TRANSFER))
     }
 }
 

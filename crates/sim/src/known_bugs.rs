@@ -21,3 +21,15 @@ fn no_client_starves_under_tiny_bounds() {
     });
     assert_eq!(starved, None, "H11: a client starves");
 }
+
+/// This one is fixed. In the scenario of seed 94 a window holds about a hundred transfers, and gateways
+/// once let in half a minute's worth of one member's retries.
+#[test]
+fn gateways_let_in_no_more_than_a_narrow_window_soon_orders() {
+    let failures = (0..200u64).into_par_iter().filter_map(|dice| {
+        let mut world = World::new(94, Trace::new(false));
+        world.dice = Dice::new(dice);
+        world.run().err().map(|violation| (dice, violation))
+    });
+    assert_eq!(failures.collect::<Vec<_>>(), []);
+}
