@@ -329,3 +329,58 @@ fn blocks_that_are_slow_to_reach_every_site_settle_in_the_end() {
     assert!(cluster.calls[call].latency().is_some());
     assert!(cluster.status(0).term.0 <= term.0 + 3, "{}", cluster.status(0).term);
 }
+
+#[test]
+fn a_gateway_sends_again_what_was_lost_and_not_what_is_still_on_its_way() {
+    let resends = |cluster: &Cluster| {
+        cluster.notices.iter().filter(|(_, it)| matches!(it, Notice::Resent { .. })).count()
+    };
+    for is_lost in [false, true] {
+        let mut cluster = launch(&Tuning::default());
+        let before = resends(&cluster);
+        cluster.sites[0].sends_only_signals = is_lost;
+        cluster.sites[LEADER].jam = if is_lost { Duration::ZERO } else { 3000 * MS };
+        let call = cluster.submit(0, 1, 1);
+        cluster.run(100 * MS, |_| {});
+        cluster.sites[0].sends_only_signals = false;
+        cluster.run(if is_lost { 1200 * MS } else { 3500 * MS }, |_| {});
+        assert!(cluster.calls[call].latency().is_some());
+        assert_eq!(resends(&cluster) - before, usize::from(is_lost));
+    }
+}
+
+/// It learns of the new leader first, and of all that was certified meanwhile only then.
+#[test]
+fn a_leader_that_wakes_does_not_say_that_it_serves_while_it_is_behind() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.run(1000 * MS, trickle);
+    cluster.pause(LEADER, 1900 * MS);
+    cluster.hold_up_execution(LEADER, 1000 * MS);
+    cluster.run(1400 * MS, trickle);
+    let missed = cluster.status(0).final_header.height;
+    cluster.sites[LEADER].request_time = MS / 10;
+    cluster.run(1500 * MS, |cluster| {
+        trickle(cluster);
+        let status = cluster.status(LEADER);
+        assert!(!status.serving || status.final_header.height >= missed, "at {:?}", cluster.now);
+    });
+}
+
+/// The other gateways are idle, and so know nothing of it.
+#[test]
+fn two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_one_leader() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_only_signals = true;
+    let calls = [0, 6].map(|site| cluster.submit(site, 1, 1));
+    cluster.run(9000 * MS, |_| {});
+    assert!(calls.iter().all(|call| cluster.calls[*call].latency().is_some()));
+
+    let mut cluster = launch(&Tuning::default());
+    let term = cluster.status(0).term;
+    for site in [0, 6] {
+        cluster.sites[site].sends_only_signals = true;
+        cluster.submit(site, 1, 1);
+    }
+    cluster.run(60_000 * MS, |_| {});
+    assert!(cluster.status(1).term <= term.next(), "{}", cluster.status(1).term);
+}
