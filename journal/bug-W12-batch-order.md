@@ -15,7 +15,7 @@ Once a request is over bound, so is every unused number after it in its batch. T
 of one batch that count up to a used number are admitted at the limit: the range that the first starts is gone before the batch ends. The model has both rules.
 
 A request that would close a gap can now wait behind one that is over bound. The Rust client makes its own batches, so it cuts one that is wholly over bound into runs of
-consecutive numbers. The minimal client sends again in rising order. A batch that a caller gave to the Python client keeps its order.
+consecutive numbers. The minimal client sends each such request again by itself: a review found that rising order left it stuck. A batch that a caller gave to the Python client keeps its order.
 
 ## Test
 

@@ -20,13 +20,13 @@ from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2
 profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
 metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
 waiting = deque()  # The requests that have no answer and are on no stream.
+alone = set()  # Numbers that may be over bound, and would hold up the rest of a batch.
 reading = [1]  # The number of the line that is being read. Empty once all have been.
 
 
 def read_input():
     for line in sys.stdin:
-        if line.strip():
-            seq, payer, payee, amount = map(int, line.split())
+        for seq, payer, payee, amount in [map(int, line.split())] if line.strip() else []:
             transfer = {"from": payer, "to": payee, "amount": amount}
             waiting.append(operation_pb2.Request(seq=seq, transfer=transfer))
         reading[0] += 1
@@ -40,12 +40,12 @@ def read_stream(stream, responses):
 
 def take_reply(reply, requests):
     again = (reply.retry.requests or range(len(requests))) if reply.HasField("retry") else ()
-    for index, request in sorted(enumerate(requests), key=lambda it: it[1].seq):  # Gaps first.
+    alone.update(requests[index].seq for index in again if reply.answers)
+    for index, request in enumerate(requests):
         if index in again:
             waiting.append(request)  # Rules 1 and 3: it keeps its number.
         elif reply.answers:
-            answer = reply.answers[index]
-            verdict = operation_pb2.Verdict.Name(answer.verdict)
+            verdict = operation_pb2.Verdict.Name((answer := reply.answers[index]).verdict)
             print(request.seq, verdict, f"{answer.height}:{answer.index}", flush=True)
         else:
             print(request.seq, "UNKNOWN", reply.problem.detail, flush=True)
@@ -69,8 +69,8 @@ def use(channel, timeout_s):
                 resume_at = max(resume_at, now + reply.retry.after_ms / 1000)
                 had_reply, must_leave = True, must_leave or reply.retry.elsewhere
         elif waiting and now >= resume_at and sum(map(len, sent.values())) < credit:  # Rule 2
-            id = next(ids)
-            sent[id] = [waiting.popleft() for _ in range(min(len(waiting), 1024))]
+            id, size = next(ids), 1 if waiting[0].seq in alone else 1024
+            sent[id] = [waiting.popleft() for _ in range(min(len(waiting), size))]
             batch = ledger_pb2.Batch(id=id, client=client, requests=sent[id])
             outgoing.put(ledger_pb2.SubmitRequest(batches=[batch]))
         else:

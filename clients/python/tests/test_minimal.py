@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from cluster import FUNDS, PATIENCE_S, ROOT, Dev, dev
 
+from kestrel import Transfer
 from kestrel.v1 import operation_pb2 as wire
 
 EXAMPLE = ROOT / "clients/minimal/pay.py"
@@ -124,3 +125,13 @@ def test_it_answers_all_before_a_bad_line_and_then_fails(cluster: Dev, bad: str)
         output, log = process.communicate(f"{lines(range(1))}{bad}\n{lines(range(2, 4))}")
     assert (process.returncode, output.count("VERDICT_SETTLED")) == (1, 1), log
     assert "line 2" in log.splitlines()[-1]
+
+
+def test_a_number_that_closes_a_gap_gets_past_one_that_is_over_bound(cluster: Dev) -> None:
+    with cluster.client(0) as operator, cluster.client(1) as bank:
+        narrow = wire.SetLimits(member=1, ranges_max=2)
+        assert operator.submit(8, 1, wire.Admin(set_limits=narrow)).settled
+        bank.submit_batch(7, [(seq, Transfer(101, 201, 1)) for seq in (10, 12)])
+    with minimal(cluster, cluster.key(1)) as process:
+        output, log = process.communicate(lines(range(1, 12, 10)))
+    assert output.count("VERDICT_SETTLED") == 2, log
