@@ -14,7 +14,8 @@ A start checked its snapshot and replayed the blocks above it. Nothing checked t
 
 The file `builds` in the data directory lists the builds that have run there, each with the height of the snapshot that it started from. A build that finds that others have run since it last did
 computes the hash of the requests and outcomes of every block that they added below the snapshot. If one differs from its header, it exits with 65 and says to put back what last ran.
-A build that is new to the disk checks the last 1,024 blocks.
+A build that is new to the disk checks all that the last build added, or only the last 1,024 blocks if it is of a later release.
+At first every new build checked only those. A review found that this missed an old release that was built again.
 
 ## Test
 
@@ -22,11 +23,11 @@ A build that is new to the disk checks the last 1,024 blocks.
 
 ## Cost
 
-Each start hashes its own program. A rollback reads all the history that the newer release added, before the replica serves. That time has not been measured at full size. The data directory has one more small file.
+Each start hashes its own program. A rollback, or another build of the same release, reads all the history that the last build added, before the replica serves. That time has not been measured at full size. The data directory has one more small file.
 
 ## Still open
 
 The blocks below the snapshot are hashed again, but not executed again, since the state from before them is gone. So a release that gave wrong *verdicts* there, and hashed them rightly, can still be rolled back
 unnoticed; `kestrel audit` finds it. A fix would have to keep a snapshot from before each upgrade. No test shows this, because a faulty release can only be made by changing a hash's label in the built program.
-A build that is new to a disk, as on a replica that was rebuilt meanwhile, misses a wrong hash that lies more than 1,024 blocks down.
-`a_release_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot` shows that, and is expected to fail.
+A build that is new to a disk misses a wrong hash from before the last build began there, and a later release misses one that lies more than 1,024 blocks down.
+`a_later_release_notices_a_wrong_result_far_below_its_snapshot` shows that, and is expected to fail.

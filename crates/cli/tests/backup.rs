@@ -456,3 +456,13 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
         panic!("L13: no backup can hold the blocks below a hole");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N3: the feed fails")]
+async fn the_feed_command_starts_where_the_history_does() {
+    let (old, _) = used_cluster().await.unwrap();
+    let new = restore(&old, back_up(&old, &["--recent"]).await.unwrap()).await.unwrap();
+    let page = command(&new, &old, "feed").unwrap();
+    let is_too_old = page["error"].as_str().is_some_and(|it| it.contains("too old"));
+    assert!(!is_too_old, "N3: the feed fails");
+}

@@ -12,8 +12,9 @@ use crate::{Fatal, divergence::Reporter};
 
 const NAME: &str = "builds";
 const BUILDS_KEPT: usize = 64;
-/// A build that is new here checks only this many blocks, or each upgrade would read all the history.
-const BLOCKS_OF_A_NEW_BUILD: u64 = 1024;
+/// A later release that is new here checks only this many blocks, or each upgrade would read all that
+/// the one before it has added.
+const BLOCKS_OF_AN_UPGRADE: u64 = 1024;
 
 /// The builds that have run on a disk, and the one that is starting.
 pub(crate) struct Builds {
@@ -38,8 +39,13 @@ impl Builds {
     fn others_began(&self, snapshot: Height) -> Option<Height> {
         match self.earlier.iter().rposition(|(build, _)| *build == self.own) {
             Some(own) => self.earlier.get(own + 1).map(|(_, height)| *height),
-            None if self.earlier.is_empty() => None,
-            None => Some(Height(snapshot.0.saturating_sub(BLOCKS_OF_A_NEW_BUILD))),
+            // It may be an earlier release that was built again, or a correction of the last.
+            None => {
+                self.earlier.last().map(|(last, began)| match release(&self.own) > release(last) {
+                    true => Height(snapshot.0.saturating_sub(BLOCKS_OF_AN_UPGRADE)),
+                    false => *began,
+                })
+            }
         }
     }
 
@@ -80,4 +86,9 @@ impl Builds {
             tracing::warn!(%error, "could not note which build runs, so a rollback will check less");
         }
     }
+}
+
+/// The first three numbers of a name such as `0.1.0+466646fcd7ab`.
+fn release(build: &str) -> Vec<u64> {
+    build.split(['.', '+', '-']).take(3).map_while(|number| number.parse().ok()).collect()
 }

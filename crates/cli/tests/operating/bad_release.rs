@@ -145,10 +145,27 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
     Ok(())
 }
 
-/// The bad release hashes only linked transfers differently, and the sound one has never run here.
+#[tokio::test]
+async fn a_build_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot() {
+    let cluster = with_a_wrong_result_far_below_the_snapshot().await;
+    assert!(
+        refuses(&cluster, ReplicaId(0), &[65]).await.unwrap().contains("put back what last ran")
+    );
+}
+
 #[tokio::test]
 #[should_panic(expected = "W11: it serves on a result that it cannot reproduce")]
-async fn a_release_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot() {
+async fn a_later_release_notices_a_wrong_result_far_below_its_snapshot() {
+    let (cluster, only) = (with_a_wrong_result_far_below_the_snapshot().await, ReplicaId(0));
+    // This makes the bad release an earlier one.
+    sh(&cluster.data_dir(only), "sed -i 's/^[^+]*/0.0.0/' builds").unwrap();
+    cluster.start(only).unwrap();
+    let serves = cluster.serving(only).await.is_ok();
+    assert!(!serves, "W11: it serves on a result that it cannot reproduce");
+}
+
+/// A stopped replica that has run only a release that hashes linked transfers differently.
+async fn with_a_wrong_result_far_below_the_snapshot() -> Cluster {
     let only = ReplicaId(0);
     let cluster = Cluster::init(spec(1).set("storage.snapshot_interval_blocks=500")).unwrap();
     start_on(&cluster, &[only], Some(&build(&cluster, "leg").unwrap())).unwrap();
@@ -164,7 +181,6 @@ async fn a_release_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_sn
     eventually(saved).await.unwrap();
 
     cluster.terminate(only).await.unwrap();
-    start_on(&cluster, &[only], None).unwrap();
-    let serves = cluster.serving(only).await.is_ok();
-    assert!(!serves, "W11: it serves on a result that it cannot reproduce");
+    cluster.install(only, None);
+    cluster
 }
