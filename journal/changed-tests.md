@@ -267,9 +267,9 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 |---|---|---|
 | [T7](bug-T7-check-chokes-its-own-flood.md): in the outside check, keys that will be revoked have their own connections, and the flood waits for its replies | Yes. The flood left because replies were slow, which rule 4 of `Submit` forbids | Yes. Its size, the rates and the limits are the same, and a batch that gets no reply now fails the run |
 | T7: the check's ordinary clients retry more patiently while answers are slow | Not shown. The other two changes were never tried without this one | **No.** It eases the storm of retries on a slow cluster, in every episode. It should go unless the slowed episode fails without it |
-| The outside check excuses a batch from "in order, in one block" if one of its requests was ever over bound | As to one block, yes: the rest is recorded by a later attempt | **No.** It excuses the order too, which is [W12](bug-W12-batch-order.md) |
+| The outside check excuses a batch from "in order, in one block" if one of its requests was ever over bound | As to one block, yes: the rest is recorded by a later attempt | **It was not; tightened** in 5a1b942. It had excused the order too, which is [W12](bug-W12-batch-order.md). The check's model now has W12's rules, and still compares each verdict exactly |
 | The outside check's model learns suspensions, retirements and limits. A storm's judge learns the cursors that name a timeline | No. They follow new kinds of client and [W7](bug-W7-cursors-after-recovery.md) | Yes. Each new answer passes only where the model or the recovery explains it. Fewer pages of feeds are judged after a recovery |
-| `a_forged_backup_is_refused` expects a forged opening to be refused by its header | It follows [S5](bug-S5-openings-under-no-hash.md). The fuzz target became stricter too | **Not quite.** That forgery was the only test of the audit's comparison after it executes a block |
+| `a_forged_backup_is_refused` expects a forged opening to be refused by its header | It follows [S5](bug-S5-openings-under-no-hash.md). The fuzz target became stricter too | **It was not; mended.** That forgery was the only test of the comparison that `kestrel audit` makes after it executes a block. 2c6123d adds a test of that |
 | `under_load_a_payment_is_too_old_only_once_no_replica_keeps_it` | Yes. It demanded `too old` while the keepers were dead, which is [L9](bug-L9-too-old-while-keepers-are-down.md) | The old demand is kept for when all are trimmed, and backups are checked too. **But while the keepers are dead it makes one kind of request, where it made four** |
 | The expected failure for latency after an overload became a test of three seeds | No. The bug that those seeds showed was fixed | **No.** It used to search 1,560 overloads for another such seed, and that search was not repeated |
 | Five cases left `check/cases` | `tls_key_alone_issues_money` spoke the old wire, and could no longer fail. `old_logbook_hides_payment` gave the wrong verdict in one run of 30. Three were only slow: those of L8's decaying copies, L13 and S4 | **No,** though none was in CI at 34ee6a8. Each of these bugs keeps tests of its own. The unsteady case was dropped, and not mended |
@@ -281,6 +281,9 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | a2ddc47: `a_cursor_from_among_the_lost_blocks…` kills the survivor before the network heals | Yes. The healed network delivered the lost blocks, so the cursors were rightly accepted | Yes. No assertion moved, and each lost cursor must still be refused |
 | Two tests of crashes in `workers` run as replica 2, not 0 | Yes. The rig gave replica 0 its own signature of blocks that its log never had, which [L7](bug-L7-log-cut-short.md) rightly takes for a loss | Yes. The faults and demands are the same |
 | Tests of restores run `kestrel open`, and most tests of recoveries drop `--closed` from the advice | They follow [S3](bug-S3-lost-revocations.md) | Yes. They run the command that they ran before, and `lost_revocations` follows the whole advice |
+| 63d6e3a: `a_replica_that_is_killed_while_it_copies…` drops `--closed` too, after it failed once with it | Not shown. The command said that 0 of 3 replicas had been told, and the cause is not known | It runs the command that it ran at 34ee6a8. **But that is no longer the command that is advised,** and the failure of the advised one is not explained |
+| c0b28ed: the expected failure of W11 became two tests | No. The system now notices the old test's wrong result | Stricter. The old case must now end with 65, and a later release remains an expected failure |
+| e477277: the planted bug `longest-log` is planted in the announcement too | Yes, by its author's account. The announcement now makes up for a fault in the round alone | It is the same mistake in both places. A fault in the round alone is no longer shown to be caught |
 | The logbook's tests expect format 3, and `a_replica_that_lags…` warms up on another client's number | They follow [W3](bug-W3-two-holders.md) | Yes. A file that was cut is compared by its names and heading, and no longer byte for byte, but it is then opened again, which checks each line's checksum |
 | `a_proof_is_not_returned_unless…` has three replicas, and the proxies of `missing_history` prove the signing key | Yes. Both relied on [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved |
 | `what_a_majority_certified…` no longer avoids a snapshot of the last block | Yes. It steered around [W11](bug-W11-rollback-past-a-snapshot.md) | Stricter. A fourth case forces that snapshot |
