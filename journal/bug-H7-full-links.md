@@ -28,7 +28,8 @@ Among the scenarios: `one_file_and_one_election_do_not_choke_thin_links`, `a_lon
 
 ## Cost
 
-Where `tuning.link_mbit` is set and the leader's link is the bottleneck, the peak rate is at least 15% lower. A batch that is lost on a link that stays up is sent again one round trip
+Where `tuning.link_mbit` is set and the leader's link is the bottleneck, the peak rate is at least 15% lower. A gateway gets half of its link, first in, first out: in the simulator at 10 Mbit/s,
+a transfer took 2.7 s behind another member's file of 300,000. A batch that is lost on a link that stays up is sent again one round trip
 later than before. The leader's heartbeats have one more number.
 
 ## Still open

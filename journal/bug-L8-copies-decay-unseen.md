@@ -42,3 +42,7 @@ operator must rebuild that replica or copy its disk. A start cannot tell whether
 
 A kept file fills a gap only from its top. If one page stays bad and no peer has its blocks, those in the pages below it that failed with it stay in the kept file,
 although they can be read again. The expected failure is `blocks_below_a_sector_that_stays_bad_come_back_too`.
+
+While an `unreadable-*` file is kept, the replica gives up no gap and tells no peer that it lacks a block, since that file may yet be read
+(`a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while`). So even an unrelated one keeps open a gap that every peer has let expire, until the
+operator deletes it. Nothing is lost. The expected failure is `an_unrelated_kept_file_does_not_keep_a_gap_open`.

@@ -113,7 +113,7 @@ pub trait Verifier: Send + Sync {
     /// Whether `signer` made `signature` on `claim`.
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
 
-    /// Whether it is known that `cluster` is not its own. This only words an error.
+    /// Whether it is known that `cluster` is not its own. That marks a header from before a restore.
     fn is_foreign(&self, _cluster: ClusterId) -> bool {
         false
     }

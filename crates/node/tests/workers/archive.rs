@@ -535,3 +535,40 @@ fn blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up() {
     });
     archives[0].assert_whole();
 }
+
+/// The keeper's first pages fail for a while, and another keeper asks for those blocks meanwhile.
+#[test]
+fn a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let keeper = Archive::with(HistoryOptions { segment_blocks_max: 90, ..options() }, 1..=99);
+    let mut archives = [keeper, trimmed(), trimmed()];
+    run(&mut archives, |_| {});
+    let disk = archives[0].disk.clone();
+    disk.fail_reads_of("history-0000000000.blocks", 0..8192);
+    run(&mut archives, |_| {});
+    archives[1] = Archive::with(options(), 95..=99);
+    run(&mut archives, |_| {});
+    disk.list().unwrap().iter().for_each(|name| disk.fail_reads_of(name, 0..0));
+    run(&mut archives, |_| {});
+    run(&mut archives, |_| {});
+    archives[0].assert_whole();
+    archives[1].assert_whole();
+}
+
+/// The file is left from a bad sector that was mended long ago, and holds nothing of the gap.
+#[test]
+#[should_panic(expected = "L8: the gap stays open")]
+fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let missing = [false, true].map(|has_file| {
+        let mut archives = [Archive::with(options(), 95..=99), trimmed(), trimmed()];
+        if has_file {
+            archives[0].disk.create("unreadable-history-0000000077.blocks").unwrap();
+        }
+        (0..3).for_each(|_| _ = run(&mut archives, |_| {}));
+        archives[0].reader.extent().missing_blocks
+    });
+    assert_eq!(missing, [0, 0], "L8: the gap stays open");
+}

@@ -279,7 +279,7 @@ impl Backfill {
 }
 
 /// The peer may give up history for good on the word that this replica lacks it. So a read that merely
-/// failed, or damage that has yet to be mended, gets no answer.
+/// failed, damage that has yet to be mended, or a block that an unreadable file may hold, gets no answer.
 fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Option<Note> {
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
     for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {
@@ -294,9 +294,10 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
             _ if blocks.is_empty() => {
                 let last = Some(*wanted.end()).filter(|last| history.lacks(*last))?;
                 let anchor = reader.certified_below(last).ok()?;
-                return Some(
-                    anchor.map_or(Note::Lacking { last }, |anchor| Note::Hole { last, anchor }),
-                );
+                return match anchor {
+                    Some(anchor) => Some(Note::Hole { last, anchor }),
+                    None => (!history.keeps_unreadable_file()).then_some(Note::Lacking { last }),
+                };
             }
             _ => break,
         }
