@@ -125,7 +125,7 @@ prototypes that came before the first commit.
 
 ## The bugs of the last audit
 
-L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. N is for what the check of the promises found afterwards.
+L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. N and X are for what the check of the promises and the reviews found afterwards.
 What is open is also among the [known issues](../README.md#known-issues).
 
 | | |
@@ -183,9 +183,16 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [H9: a full `witness_dir` stopped a replica](bug-H9-full-witness-dir.md) | fixed |
 | [H10: After `kestrel recover`, an honest disk was refused](bug-H10-honest-disk-refused-after-recover.md) | fixed |
 | [H11: A leader that woke from a pause said that it served](bug-H11-leader-wakes-and-serves.md) | partly fixed |
+| [H11: Gateways let in half a minute's worth of retries behind a narrow window](bug-H11-retries-behind-a-narrow-window.md) | fixed |
 | [H12: an early Ctrl-C left `kestrel dev` refusing its directory](bug-H12-dev-early-interrupt.md) | fixed |
 | [H12: A retention that freed a long history took quadratic time](bug-H12-quadratic-retention.md) | fixed |
 | [H12: four small ways in which a replica stayed down or hung](bug-H12-server-stays-down.md) | fixed |
+| [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
+| [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | open |
+| [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
+| [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
+| [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
+| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | open |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
