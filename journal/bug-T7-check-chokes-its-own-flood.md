@@ -23,15 +23,28 @@ Longer timeouts alone did not help: two such trials failed as before.
 
 - Keys that will be revoked have connections of their own.
 - The flood waits for its replies as long as the check waits for anything, and retries on streams.
-- Other clients still give up their first attempt early, on purpose. While answers take over a second, their retries wait four times as long as the latest answer took.
+
+Other clients still give up early, on purpose, and retry as they did before.
 
 The flood's size, the rates, the faults, the 120 s and the rule of fairness are unchanged. The 120 s that a batch has after the load's end now count from that
 end, where they counted from its next failure. A flood's batch that is never replied to now fails the check, where a retry used to hide it.
 
 ## Test
 
-`test_revoking_a_key_ends_no_call_of_another_key` in [`check/tests/test_wire.py`](../check/tests/test_wire.py) fails without the first change. With all three,
-the slowed episode above ended after 48 s, with all 72 batches answered and no repeat of the flood in the log.
+`test_revoking_a_key_ends_no_call_of_another_key` in [`check/tests/test_wire.py`](../check/tests/test_wire.py) fails without the first change. With both,
+the slowed episode above ended after 76 s.
+
+## Review
+
+A first form of the fix also made the other clients' retries wait longer while answers were slow. That eased the load in every episode, so it was taken out.
+The slowed episode was run twice with it and twice without, on 32 cores that other work shared:
+
+| Load average | With the longer waits | Without them |
+|---|---|---|
+| Falling from about 100 to 35 | Ended after 59 s | Ended after 76 s |
+| Over 100 | Gave up after 120 s | Gave up after 120 s |
+
+At a load average of over 100, the episode as CI runs it ended after 82 s without them. So a machine that is busy enough can still make it give up.
 
 ## Cost
 

@@ -266,11 +266,11 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
 | [T7](bug-T7-check-chokes-its-own-flood.md): in the outside check, keys that will be revoked have their own connections, and the flood waits for its replies | Yes. The flood left because replies were slow, which rule 4 of `Submit` forbids | Yes. Its size, the rates and the limits are the same, and a batch that gets no reply now fails the run |
-| T7: the check's ordinary clients retry more patiently while answers are slow | Not shown. The other two changes were never tried without this one | **No.** It eases the storm of retries on a slow cluster, in every episode. It should go unless the slowed episode fails without it |
+| T7: the check's ordinary clients retry more patiently while answers are slow | No. The slowed episode passes without this change; T7's page has the runs | **It was not; undone.** It eased the storm of retries on a slow cluster, in every episode |
 | The outside check excuses a batch from "in order, in one block" if one of its requests was ever over bound | As to one block, yes: the rest is recorded by a later attempt | **It was not; tightened** in 5a1b942. It had excused the order too, which is [W12](bug-W12-batch-order.md). The check's model now has W12's rules, and still compares each verdict exactly |
 | The outside check's model learns suspensions, retirements and limits. A storm's judge learns the cursors that name a timeline | No. They follow new kinds of client and [W7](bug-W7-cursors-after-recovery.md) | Yes. Each new answer passes only where the model or the recovery explains it. Fewer pages of feeds are judged after a recovery |
 | `a_forged_backup_is_refused` expects a forged opening to be refused by its header | It follows [S5](bug-S5-openings-under-no-hash.md). The fuzz target became stricter too | **It was not; mended.** That forgery was the only test of the comparison that `kestrel audit` makes after it executes a block. 2c6123d adds a test of that |
-| `under_load_a_payment_is_too_old_only_once_no_replica_keeps_it` | Yes. It demanded `too old` while the keepers were dead, which is [L9](bug-L9-too-old-while-keepers-are-down.md) | The old demand is kept for when all are trimmed, and backups are checked too. **But while the keepers are dead it makes one kind of request, where it made four** |
+| `under_load_a_payment_is_too_old_only_once_no_replica_keeps_it` | Yes. It demanded `too old` while the keepers were dead, which is [L9](bug-L9-too-old-while-keepers-are-down.md) | The old demand is kept for when all are trimmed, and backups are checked too. **While the keepers were dead it made one kind of request, where it had made four; restored.** Each replica must now answer all four with a referral |
 | The expected failure for latency after an overload became a test of three seeds | No. The bug that those seeds showed was fixed | **No.** It used to search 1,560 overloads for another such seed, and that search was not repeated |
 | Five cases left `check/cases` | `tls_key_alone_issues_money` spoke the old wire, and could no longer fail. `old_logbook_hides_payment` gave the wrong verdict in one run of 30. Three were only slow: those of L8's decaying copies, L13 and S4 | **No,** though none was in CI at 34ee6a8. Each of these bugs keeps tests of its own. The unsteady case was dropped, and not mended |
 | The simulator's oracle of retention | Yes. It let a majority call a block too old, which is L9 | Stricter about `too old`: all replicas must lack the block, and blocks below a gap count as kept. A first form excused every run with a wrong clock, and was tightened. Now a replica may refer elsewhere only for blocks that a peer holds because its clock is behind, which [L4](bug-L4-wrong-clocks.md) needs |

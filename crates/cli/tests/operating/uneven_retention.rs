@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow};
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_client::Error;
+use kestrel_client::{Error, Obstacle};
 use kestrel_types::{Height, Place, Seq, TEXT_BYTES_MAX};
 use kestrel_wan::Delays;
 
@@ -110,6 +110,30 @@ async fn ask_for_the_first_payment(bank: &Client) -> [Result<(), Error>; 4] {
     ]
 }
 
+/// This replica must give no final answer to any of the four requests, and say why.
+async fn refers_to_the_others(cluster: &Cluster, id: ReplicaId) -> Result<()> {
+    let profile = Profile::load(cluster.dir().join("cluster.toml"))?;
+    let mut deadline = Duration::from_millis(500);
+    let is_referral = |answer: &Result<(), Error>| match answer {
+        Err(Error::Unknown(delay)) => match &delay.obstacle {
+            Obstacle::TurnedAway(_, why) => why.contains("no longer holds"),
+            obstacle => *obstacle == Obstacle::HistoryMissing,
+        },
+        _ => panic!("replica {id} gave the final answer {answer:?}"),
+    };
+    // The client retries a referral until its deadline, which may pass before it has heard one.
+    loop {
+        let options = Options { deadline, ..Options::default() };
+        let bank = Client::new(&profile, cluster.key(MemberId(1))?, options)?.pinned(id);
+        let answers = ask_for_the_first_payment(&bank).await;
+        if answers.each_ref().map(is_referral) == [true; 4] {
+            return Ok(());
+        }
+        deadline *= 2;
+        ensure!(deadline < PATIENCE, "replica {id} does not refer to the others: {answers:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn under_load_a_payment_is_too_old_only_once_no_replica_keeps_it() -> Result<()> {
     let cluster = with_one_replica_trimmed().await?;
@@ -131,6 +155,7 @@ async fn under_load_a_payment_is_too_old_only_once_no_replica_keeps_it() -> Resu
     assert!(format!("{refusal:#}").contains("would not be whole"), "{refusal:#}");
     for id in cluster.running() {
         assert!(!remembers(&cluster, id, 7).await?, "at {id}");
+        refers_to_the_others(&cluster, id).await?;
     }
     // A statement with no start needs no block that only they keep.
     bank.statement(PAYEE, Period::default(), Freshness::Linearizable).await?;
