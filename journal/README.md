@@ -196,6 +196,7 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
+| [T4, T5 and T6: tests that fail on a starved machine](bug-T4-starved-tests.md) | open |
 | [T7: the check's flood never settled, because the check kept abandoning it](bug-T7-check-chokes-its-own-flood.md) | fixed |
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
