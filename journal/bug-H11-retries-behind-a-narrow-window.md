@@ -16,7 +16,8 @@ A gateway's budget is at most about four windows' worth of small transfers.
 ## Test
 
 `gateways_let_in_no_more_than_a_narrow_window_soon_orders`, in `crates/sim/src/known_bugs.rs`, runs that seed's scenario with 200 other dice. More than a dozen of them fail without the fix, and none
-with it. The seed, the workload and the oracle are unchanged. No reviewer has attacked this fix yet.
+with it. The seed, the workload and the oracle are unchanged. A review by reading found no fault in it. It noted that only the simulator
+has windows that are narrow enough for the new bound to act, so its seeds with such a window now queue less at their gateways.
 
 ## Cost
 

@@ -44,5 +44,5 @@ A kept file fills a gap only from its top. If one page stays bad and no peer has
 although they can be read again. The expected failure is `blocks_below_a_sector_that_stays_bad_come_back_too`.
 
 While an `unreadable-*` file is kept, the replica gives up no gap and tells no peer that it lacks a block, since that file may yet be read
-(`a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while`). So even an unrelated one keeps open a gap that every peer has let expire, until the
-operator deletes it. Nothing is lost. The expected failure is `an_unrelated_kept_file_does_not_keep_a_gap_open`.
+(`a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while` and `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill`). So even an unrelated one keeps open a gap that every peer has let expire, here or at a peer, until the
+operator deletes it. Nor does a peer learn meanwhile of the blocks that this replica holds below a hole. Nothing is lost. The expected failure is `an_unrelated_kept_file_does_not_keep_a_gap_open`.

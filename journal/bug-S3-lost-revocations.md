@@ -37,3 +37,6 @@ A review found that a stolen key of the operator's, whose revocation a recovery 
 `kestrel recover --continue-from` without `--closed` serves members at once, as it did, so that existing scripts keep working.
 `a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to` is expected to fail.
 A request that a surviving leader had already ordered is in the kept log, and settles whatever was revoked meanwhile.
+
+A second `recover --closed`, after an interrupted one, once failed with "0 of 3" replicas told. By reading, the first recovery ended while the replicas were being closed, so they
+ignored the new order. They stay closed, and a further run says only that there is nothing to recover. The command should plan again after closing them. No test shows this yet.

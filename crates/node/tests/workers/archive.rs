@@ -36,8 +36,16 @@ impl Archive {
     }
 
     fn with(options: HistoryOptions, heights: impl IntoIterator<Item = u64>) -> Self {
+        Self::above(0, options, heights)
+    }
+
+    /// One that has given up all through `floor`.
+    fn above(floor: u64, options: HistoryOptions, heights: impl IntoIterator<Item = u64>) -> Self {
         let disk = SimDisk::new();
         let mut history = History::open(disk.clone(), options).unwrap();
+        if floor > 0 {
+            history.give_up_through(Height(floor)).unwrap();
+        }
         heights.into_iter().for_each(|height| history.append(chain(height)).unwrap());
         history.skip_to(header(99));
         Self {
@@ -554,6 +562,25 @@ fn a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_wh
     run(&mut archives, |_| {});
     archives[0].assert_whole();
     archives[1].assert_whole();
+}
+
+/// The keeper also holds older blocks, which the one that asks has given up.
+#[test]
+fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
+    let oldest = [false, true].map(|has_file| {
+        let keeper = Archive::holding((1..=20).chain(78..=99));
+        if has_file {
+            keeper.disk.create("unreadable-history-0000000077.blocks").unwrap();
+        }
+        let mut archives = [
+            keeper,
+            Archive::above(20, options(), 78..=99),
+            Archive::above(77, options(), 78..=99),
+        ];
+        (0..3).for_each(|_| _ = run(&mut archives, |_| {}));
+        archives[1].reader.extent().oldest
+    });
+    assert_eq!(oldest, [Height(78), Height(21)]);
 }
 
 /// The file is left from a bad sector that was mended long ago, and holds nothing of the gap.

@@ -292,12 +292,12 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
                 return Some(Note::Expired { oldest: reader.extent().oldest });
             }
             _ if blocks.is_empty() => {
-                let last = Some(*wanted.end()).filter(|last| history.lacks(*last))?;
+                let last = Some(*wanted.end())
+                    .filter(|last| history.lacks(*last) && !history.keeps_unreadable_file())?;
                 let anchor = reader.certified_below(last).ok()?;
-                return match anchor {
-                    Some(anchor) => Some(Note::Hole { last, anchor }),
-                    None => (!history.keeps_unreadable_file()).then_some(Note::Lacking { last }),
-                };
+                return Some(
+                    anchor.map_or(Note::Lacking { last }, |anchor| Note::Hole { last, anchor }),
+                );
             }
             _ => break,
         }
