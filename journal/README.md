@@ -199,4 +199,5 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [T4, T5 and T6: tests that fail on a starved machine](bug-T4-starved-tests.md) | open |
 | [T7: the check's flood never settled, because the check kept abandoning it](bug-T7-check-chokes-its-own-flood.md) | fixed |
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
+| [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
