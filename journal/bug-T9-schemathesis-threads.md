@@ -2,22 +2,22 @@
 
 ## How it showed
 
-`no_input_gets_a_5xx_or_an_answer_that_departs_from_the_document` failed in one run of CI. All 1,681 requests had passed, but the generator of cases had raised
+`no_input_gets_a_5xx_or_an_answer_that_departs_from_the_document` failed in one run of CI. No response had failed a check, but the generator of cases had raised
 `SystemError: AST constructor recursion depth mismatch`.
 
 ## Cause
 
-Hypothesis calls `ast.parse` to describe a lambda. Python 3.11.7 counts the depth of that call in one place for all threads, and the test ran four. This is inferred from the traceback; the
-failure was not reproduced.
+Hypothesis calls `ast.parse` to describe a lambda. In Python 3.11.7 that can fail when several threads are in it at once, and the test runs four.
 
 ## Fix
 
-Schemathesis runs with one worker. Its seed, its number of examples and its checks are unchanged. Its requests no longer overlap, which other tests of the API cover.
+A hook lets one thread at a time into `ast.parse`. The seed, the four workers, the examples and the checks are unchanged. A first fix used one worker, and a review found that less strict,
+since requests no longer overlapped.
 
 ## Test
 
-None can force the race in the interpreter. The test itself shows that one worker is enough.
+There is none in the project, since the race is the interpreter's. A script in which four threads parse while finalizers run raised `SystemError` without the lock, and not with it.
 
 ## Cost
 
-The test takes a little longer.
+None.

@@ -28,6 +28,10 @@ async fn no_input_gets_a_5xx_or_an_answer_that_departs_from_the_document() {
         let key = cluster.key(member).unwrap().reveal();
         let status = Command::new(env::var_os("SCHEMATHESIS").expect("$SCHEMATHESIS is not set"))
             .current_dir(cluster.dir())
+            .env(
+                "SCHEMATHESIS_HOOKS",
+                concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/schemathesis_hooks.py"),
+            )
             .args([
                 "--config-file",
                 concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/schemathesis.toml"),
