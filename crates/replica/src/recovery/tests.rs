@@ -129,6 +129,20 @@ fn a_new_generation_waits_for_the_term_and_the_log_that_each_peer_had_when_it_st
 }
 
 #[test]
+fn a_new_generation_waits_for_the_log_of_the_latest_term_and_not_for_the_longest() {
+    let mut subject = Subject::announcing();
+    let generations = subject.local.generations;
+    for (peer, log_end) in (1..).zip([block(3, 90), block(4, 55), block(3, 95), block(3, 50)]) {
+        let heartbeat = Heartbeat { recovering: TRUSTED, generations, term: Term(4), log_end };
+        subject.protocol.on_heartbeat(ReplicaId(peer), &heartbeat, &mut subject.local);
+    }
+    subject.local.log_end = block(3, 95);
+    assert!(!subject.is_trusted());
+    subject.local.log_end = block(4, 55);
+    assert!(subject.is_trusted());
+}
+
+#[test]
 fn no_number_of_restarts_outranks_a_process_that_has_recovered_since() {
     let mut local = Subject::announcing().local;
     let first = local.generations[local.id];

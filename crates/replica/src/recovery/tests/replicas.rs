@@ -31,6 +31,7 @@ pub(super) struct Machine {
     pub(super) history: Vec<FinalBlock>,
     kept_elsewhere: Height,
     has_halted: bool,
+    fetches_hang: bool,
 }
 
 impl Machine {
@@ -71,6 +72,7 @@ impl Machine {
             history,
             kept_elsewhere: Height(1),
             has_halted,
+            fetches_hang: false,
         }
     }
 
@@ -106,7 +108,7 @@ impl Machine {
                     sent.push(back.carry(Message::FinalBlocks(run)));
                 }
                 Command::Archive(ArchiveJob::KeptElsewhere(from)) => self.kept_elsewhere = from,
-                Command::Snapshot(SnapshotJob::Fetch(..)) => {
+                Command::Snapshot(SnapshotJob::Fetch(..)) if !self.fetches_hang => {
                     self.replica.handle(clock, Event::SnapshotFetched(None));
                 }
                 Command::Halt(_) => self.has_halted = true,
@@ -456,6 +458,126 @@ fn a_process_that_was_replaced_makes_no_majority_although_it_does_not_know() {
         );
         assert!(!after.serving);
     }
+}
+
+/// Replica 0 has just started, and no heartbeat tells it what its disk says of replica 2. It
+/// gets no certificate from a peer either, so it must count the votes itself.
+#[test]
+fn a_replica_that_restarts_still_knows_that_a_process_was_replaced() {
+    for is_replaced in [false, true] {
+        let mut disks = [Witnessed; 3].map(disk);
+        if is_replaced {
+            disks[0].generations[ReplicaId(2)] = super::generation_at(super::block(1, 1));
+        }
+        let keeps_it_secret = |mut envelope: Envelope| {
+            envelope.generations = None;
+            if let Message::Pulse(heartbeat) = &mut envelope.message {
+                heartbeat.certificate = None;
+                if envelope.route.from.replica == ReplicaId(0) {
+                    heartbeat.generations[ReplicaId(2)] = BlockId::default();
+                }
+            }
+            Some(envelope)
+        };
+        let mut cluster = Cluster::new(disks);
+        cluster.run_with(3 * SECOND, keeps_it_secret);
+        let before = cluster.statuses()[0].certified;
+        cluster.tell(0, Event::Read(CallId(1), Freshness::Linearizable));
+        cluster.run_with(5 * SECOND, |it| keeps_it_secret(it).and_then(without(1)));
+        assert_eq!(cluster.statuses()[0].certified == before, is_replaced);
+    }
+}
+
+/// A leader that has been deposed may order a barrier at a position from before the process began.
+#[test]
+fn a_barrier_gives_no_generation_unless_it_is_certified_in_its_own_term() {
+    let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+    cluster.run(2 * SECOND);
+    cluster.run_with(2 * SECOND, without(2));
+    let [Status { term, ordered, .. }, ..] = cluster.statuses();
+    let loses_votes = |mut envelope: Envelope| {
+        match &mut envelope.message {
+            Message::Vote(vote) if vote.claim.block.term == term => return None,
+            Message::Pulse(it) => _ = it.vote.take_if(|vote| vote.claim.block.term == term),
+            _ => {}
+        }
+        Some(envelope)
+    };
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.run_with(SECOND / 2, loses_votes);
+    let [first, second, _] = cluster.statuses();
+    assert!(first.ordered > ordered && second.ordered > ordered, "both hold the barrier");
+    cluster.run_with(SECOND, |it| loses_votes(it).and_then(without(0)));
+    cluster.run_with(5 * SECOND, loses_votes);
+    assert_eq!(cluster.serving(), [true; 3]);
+    let mut records = cluster.machines[2].synced.iter().rev();
+    let known =
+        records.find_map(|it| if let Record::Generations(it) = it { Some(it) } else { None });
+    assert!(known.expect("it has generations")[ReplicaId(2)].term > term);
+}
+
+/// A peer's log ends with such a block if its leader is deposed, and an idle ledger orders no other.
+#[test]
+fn a_recovery_does_not_wait_for_ever_for_a_block_that_never_becomes_final() {
+    let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+    cluster.run(2 * SECOND);
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.run_with(SECOND, |mut envelope| {
+        if let Message::Pulse(heartbeat) = &mut envelope.message
+            && (envelope.route.from.replica.0, envelope.route.to.replica.0) == (0, 2)
+        {
+            heartbeat.ordered.0 += 10;
+        }
+        Some(envelope)
+    });
+    assert_eq!(cluster.serving(), [true, true, false]);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.serving(), [true; 3]);
+}
+
+/// The snapshot takes the place of the log, so a block that is signed meanwhile could be lost.
+#[test]
+fn a_replica_signs_nothing_until_its_fetch_of_a_snapshot_has_ended() {
+    let peer = Recovered { provenance: Witnessed, ..disk_with(0) };
+    let mut cluster = Cluster::new([peer.clone(), peer, disk_with(2)]);
+    cluster.machines[2].fetches_hang = true;
+    let votes = std::cell::Cell::new(0);
+    // Its peers seem to be far ahead, and cannot elect a leader.
+    let network = |mut envelope: Envelope| {
+        match &mut envelope.message {
+            Message::Pulse(it) if envelope.route.to.replica.0 == 2 => it.final_height.0 += 1 << 30,
+            Message::Vote(_) if envelope.route.from.replica.0 == 2 => votes.set(votes.get() + 1),
+            Message::Raft(_) => return None,
+            _ => {}
+        }
+        Some(envelope)
+    };
+    cluster.run_with(SECOND, |it| network(it).and_then(without(2)));
+    cluster.run_with(SECOND, network);
+    cluster.tell(2, Event::Vouch);
+    cluster.run_with(SECOND, network);
+    assert_eq!((cluster.statuses()[2].standing, votes.get()), (Standing::CatchingUp, 0));
+    cluster.tell(2, Event::SnapshotFetched(None));
+    cluster.run_with(STEP, network);
+    assert!(votes.get() > 0, "it had blocks to sign");
+}
+
+#[test]
+fn retention_does_not_go_by_a_wall_clock_that_has_jumped() {
+    let (now, year) = (1_000_000 * SECOND, 365 * 86_400 * SECOND);
+    let stamp = |time: Duration| Timestamp(time.as_micros() as u64);
+    let final_header = Header { time: stamp(now), ..Header::default() };
+    let mut replica = Machine::new(0, Recovered { final_header, ..disk(Witnessed) }).replica;
+    let commands = (0..10).flat_map(|seconds| {
+        let monotonic = seconds * SECOND;
+        replica.poll(Clock { monotonic, wall: stamp(now + year + monotonic) })
+    });
+    let times = commands.filter_map(|it| match it {
+        Command::Archive(ArchiveJob::AgeUntil(time)) => Some(time),
+        _ => None,
+    });
+    let latest = times.max().expect("the history is told the time");
+    assert!(stamp(now) < latest && latest <= stamp(now + 20 * SECOND), "{latest:?}");
 }
 
 #[test]

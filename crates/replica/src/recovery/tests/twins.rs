@@ -1,11 +1,11 @@
 //! Five replicas, of which replica 2 has two processes. With five, a peer can miss a new generation.
 
-use std::time::Duration;
+use std::{cell::OnceCell, time::Duration};
 
 use kestrel_types::{Provenance::*, *};
 
 use super::replicas::{Machine, SECOND, STEP, disk};
-use crate::*;
+use crate::{recovery::protocol::generation_at, *};
 
 const OLD: usize = 2;
 /// This machine runs as replica 2 too.
@@ -78,6 +78,39 @@ impl Cluster {
         }
     }
 
+    /// The new process is trusted, and neither the old one nor replica 4 has heard of it.
+    fn replaced() -> Self {
+        let mut cluster = Self::new();
+        cluster.run(&[0, 1, 2, 3, 4], 5);
+        cluster.run(&[0, 1, 3, 4], 2);
+        cluster.begin_replacement(4);
+        cluster.run(&[0, 1, 3, NEW], 5);
+        assert!(cluster.status(NEW).serving);
+        cluster.run(&[OLD, 4], 1);
+        cluster
+    }
+
+    /// Runs until such a message is sent, and returns it undelivered.
+    fn next_sent(&mut self, group: &[usize], is_it: impl Fn(&Envelope) -> bool) -> Envelope {
+        let found = OnceCell::new();
+        while found.get().is_none() {
+            self.step(group, |it| !is_it(it) || found.set(it.clone()).is_err());
+        }
+        found.into_inner().expect("it was waited for")
+    }
+
+    fn tell(&mut self, index: usize, envelope: Envelope) {
+        let clock = self.clock();
+        self.machines[index].replica.handle(clock, Event::Message(envelope));
+    }
+
+    /// What this machine's process announces as its own.
+    fn generation_of(&mut self, index: usize) -> BlockId {
+        let sent = self.next_sent(&[index], |it| matches!(it.message, Message::Pulse(_)));
+        let Message::Pulse(heartbeat) = sent.message else { unreachable!() };
+        heartbeat.generations[sent.route.from.replica]
+    }
+
     fn assert_one_history(&self) {
         let ids = |it: &Machine| Vec::from_iter(it.history.iter().map(|it| it.executed.block.id));
         let all = Vec::from_iter(self.machines.iter().map(ids));
@@ -86,6 +119,10 @@ impl Cluster {
             assert_eq!(fork, None, "two blocks are final at one height");
         }
     }
+}
+
+fn first_life(id: usize) -> Endpoint {
+    Endpoint { replica: ReplicaId(id as u8), incarnation: Incarnation(id as u64 + 1) }
 }
 
 fn is_barrier_of_2(envelope: &Envelope) -> bool {
@@ -194,4 +231,74 @@ fn no_certificate_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
         assert_eq!(certified_after(vote), before);
     }
     assert!(certified_after(also_from(3)) > before);
+}
+
+/// The old process has not heard of its successor, and only votes reach it.
+#[test]
+fn the_old_process_counts_no_vote_of_a_peer_that_knows_of_the_new_one() {
+    let mut cluster = Cluster::replaced();
+    cluster.read(0);
+    let informed = cluster.next_sent(&[0, 1, 3, NEW], |it| {
+        matches!(it.message, Message::Vote(_)) && it.route.to.replica == ReplicaId(4)
+    });
+    let before = cluster.status(OLD).certified;
+    let mut certified_after = |generations: Option<Box<Generations>>| {
+        for from in [0, 1, 3] {
+            let route = Route { from: first_life(from), to: first_life(OLD), ..informed.route };
+            cluster.tell(
+                OLD,
+                Envelope { route, generations: generations.clone(), ..informed.clone() },
+            );
+        }
+        cluster.status(OLD).certified
+    };
+    assert_eq!(certified_after(informed.generations.clone()), before);
+    assert!(certified_after(None) > before, "nothing else is wrong with these votes");
+}
+
+/// Replica 4 has missed the new generation. It gets replica 3's ballot, and no heartbeat that tells of it.
+#[test]
+fn no_election_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
+    let mut cluster = Cluster::replaced();
+    let Status { term, ordered_term, ordered, .. } = cluster.status(4);
+    let end = BlockId { term: ordered_term, height: ordered };
+    let kind = RaftKind::Ballot(Ballot { candidate: ReplicaId(4), end });
+    let message = Message::Raft(RaftMessage { term: term.next(), kind });
+    let ballot = |from, to| {
+        Route { from: first_life(from), to: first_life(to), timeline: Term(0) }
+            .carry(message.clone())
+    };
+    // A replica that hears of a ballot casts the same one.
+    cluster.tell(3, ballot(1, 3));
+    let informed =
+        cluster.next_sent(&[3], |it| it.message == message && it.route.to == first_life(4));
+    let mut leads_after = |ballot| {
+        cluster.tell(4, ballot);
+        (0..4).for_each(|_| drop(cluster.step(&[], |_| true)));
+        cluster.status(4).leader == Some(ReplicaId(4))
+    };
+    for ballot in [ballot(OLD, 4), informed, ballot(OLD, 4)] {
+        assert!(!leads_after(ballot));
+    }
+    assert!(leads_after(ballot(1, 4)));
+}
+
+/// The leader gets both barriers at once. With equal generations, neither process would be fenced.
+#[test]
+fn a_block_that_holds_the_barriers_of_two_processes_gives_no_generation() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[0, 1, 3, 4], 5);
+    let shared = cluster.blocks(0);
+    cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
+    let of_old = cluster.next_sent(&[0, 1, OLD, 3, 4], is_barrier_of_2);
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    let of_new = cluster.next_sent(&[0, 1, 3, 4, NEW], is_barrier_of_2);
+    let leader = of_new.route.to.replica.index();
+    cluster.tell(leader, of_new.route.carry(of_old.message));
+    cluster.tell(leader, of_new);
+    cluster.run(&[0, 1, 3, 4, NEW], 10);
+    let shared = cluster.machines[0].history[shared].executed.clone();
+    assert_eq!(shared.body.parcels.len(), 2);
+    assert!(cluster.status(NEW).serving);
+    assert!(cluster.generation_of(NEW) > generation_at(shared.block.id));
 }
