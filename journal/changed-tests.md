@@ -289,3 +289,9 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | `what_a_majority_certified…` no longer avoids a snapshot of the last block | Yes. It steered around [W11](bug-W11-rollback-past-a-snapshot.md) | Stricter. A fourth case forces that snapshot |
 | The ledger's model, the model checker, pinned formats, versions and golden files; `builds.rs` spoils from byte 16 | They follow deliberate changes to the rules, the protocol and the formats | Yes. The comparisons are still exact |
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
+
+## Since 47b0503
+
+| Change | Was the old test wrong? | As strict? | Review |
+|---|---|---|---|
+| [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
