@@ -96,7 +96,6 @@ pub fn boot<D: Disk>(
     // It does not go by a snapshot from the future, which wrong clocks may have left.
     let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
     let mut history = History::open_at(disk.clone(), options.history, keeper, as_of.as_ref())?;
-    history.age_until(as_of.map(|it| it.time).unwrap_or_default());
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 

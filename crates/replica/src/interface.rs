@@ -23,7 +23,7 @@ use crate::message::{Envelope, Message, Route};
 pub struct Clock {
     /// Since any fixed moment. It never goes back, and every timer runs on it.
     pub monotonic: Duration,
-    /// Stamped on blocks, and used for nothing else. It may jump.
+    /// Stamped on blocks, and a bound on retention. It may jump.
     pub wall: Timestamp,
 }
 
@@ -303,7 +303,7 @@ pub enum ArchiveJob {
     KeptElsewhere(Height),
     /// Likewise, of the peers that are in touch.
     KeptInReach(Height),
-    /// Retention may count the age of blocks up to this time, even if the newest block is later.
+    /// What the wall clock says. Retention counts the age of blocks up to this time at most.
     AgeUntil(Timestamp),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),

@@ -35,8 +35,6 @@ const LEAD_MAX: Duration = Duration::from_millis(250);
 const STEP_WAIT_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// Until a step of more than that has lasted this long, holds are not made to outlast it.
 const GLITCH_MAX: Duration = Duration::from_secs(10 * 60);
-/// Retention's clock makes up for the time in which its replica was down, at this many times the true rate.
-const RETENTION_SPEED_MAX: u32 = 2;
 
 /// An interval that contains the true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,28 +169,6 @@ impl LedgerClock {
             || known.latest < self.floor
             || witnesses + 1 >= quorum(self.walls.len())
             || self.as_of - since >= step.min(STEP_WAIT_MAX)
-    }
-}
-
-/// The time that retention by age may go by. A deletion cannot be undone, so it trusts neither the
-/// ledger's time nor the wall clock to have jumped ahead.
-#[derive(Default)]
-pub(crate) struct RetentionClock {
-    /// The time of the first block that was seen, as carried forward to a moment of the monotonic clock.
-    carried: Option<(Duration, Duration)>,
-}
-
-impl RetentionClock {
-    /// `last` is the time of the newest final block, which is zero at the genesis.
-    pub(crate) fn read(&mut self, last: Timestamp, wall: Timestamp, now: Duration) -> Timestamp {
-        if last == Timestamp(0) {
-            return last;
-        }
-        let wall = Duration::from_micros(wall.0);
-        let (time, as_of) = self.carried.unwrap_or((Duration::from_micros(last.0), now));
-        let time = wall.clamp(time, time + (now - as_of) * RETENTION_SPEED_MAX);
-        self.carried = Some((time, now));
-        timestamp(time.min(wall))
     }
 }
 

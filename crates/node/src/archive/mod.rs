@@ -85,7 +85,7 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
-            ArchiveJob::AgeUntil(time) => self.history.age_until(time),
+            ArchiveJob::AgeUntil(wall) => self.history.advance_clock(wall, now)?,
             ArchiveJob::KeptInReach(from) => self.history.set_kept_in_reach(from),
             ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {

@@ -599,3 +599,23 @@ fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
     });
     assert_eq!(missing, [0, 0], "L8: the gap stays open");
 }
+
+/// The peers keep everything. By their clocks 60 s have passed, whatever the newest block and the wall clocks say.
+#[test]
+fn a_rebuilt_replica_takes_the_retention_clock_of_its_peers() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let rebuilt = Archive::with(HistoryOptions { retention, ..options() }, 95..=99);
+    let mut archives = [rebuilt, Archive::holding(1..=99), Archive::holding(1..=99)];
+    for now in [0, 30].map(Duration::from_secs) {
+        for archive in &mut archives {
+            archive.now = now;
+            archive.send(ArchiveJob::AgeUntil(header(60).time));
+        }
+    }
+    run(&mut archives, |_| {});
+    archives[0].now = Duration::from_secs(30);
+    archives[0].send(ArchiveJob::AgeUntil(header(99).time));
+    archives[0].now = archives[1].now;
+    run(&mut archives, |_| {});
+    assert!((38..=40).contains(&archives[0].reader.extent().oldest.0));
+}

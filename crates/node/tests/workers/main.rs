@@ -1,5 +1,6 @@
 //! Booting and the workers over a simulated disk, with the test in the replica's place.
 
+mod ages;
 mod archive;
 mod boot;
 mod builds;

@@ -112,6 +112,8 @@ pub(crate) struct Host {
     pub(crate) disk: SimDisk,
     pub(crate) witness: SimDisk,
     pub(crate) options: Options,
+    /// What its wall clock says at a start.
+    pub(crate) wall: Timestamp,
 }
 
 impl Host {
@@ -123,7 +125,8 @@ impl Host {
             snapshots: SnapshotOptions { slice_bytes: 100, window_bytes: 1, ..Default::default() },
             ..Options::default()
         };
-        Self { id: ReplicaId(id), disk: SimDisk::new(), witness: SimDisk::new(), options }
+        let (disk, witness) = (SimDisk::new(), SimDisk::new());
+        Self { id: ReplicaId(id), disk, witness, options, wall: Timestamp(0) }
     }
 
     /// A host that was trusted and has settled every block up to this height.
@@ -165,7 +168,8 @@ impl Host {
             tuning: Tuning::default(),
         };
         let Self { disk, witness, options, .. } = self.clone();
-        let node = boot(config, options, disk, witness, || Ok(genesis()), Clock::default())?;
+        let clock = Clock { wall: self.wall, ..Clock::default() };
+        let node = boot(config, options, disk, witness, || Ok(genesis()), clock)?;
         Ok(Rig { node, now: Duration::ZERO, events: Vec::new(), sent: Vec::new() })
     }
 

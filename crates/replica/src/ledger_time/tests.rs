@@ -236,17 +236,6 @@ fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
 }
 
 #[test]
-fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
-    let at = |seconds: u32| timestamp(1_800_000_000 * SECOND + seconds * SECOND);
-    let (mut clock, year) = (RetentionClock::default(), 365 * 86_400);
-    assert_eq!(clock.read(at(0), at(100), Duration::ZERO), at(0));
-    assert_eq!(clock.read(at(0), at(200), 100 * SECOND), at(200));
-    assert_eq!(clock.read(at(year), at(year), 105 * SECOND), at(210));
-    assert_eq!(clock.read(at(year), at(220), 120 * SECOND), at(220));
-    assert_eq!(RetentionClock::default().read(at(year), at(230), Duration::ZERO), at(230));
-}
-
-#[test]
 fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
     for (behind_ms, set_for_s) in [(20_000, 15), (48 * HOUR_MS, 86_395)] {
         let mut cluster = Cluster::new();
@@ -271,14 +260,4 @@ fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
     cluster.run(1);
     let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
     assert!(is_right, "L4: the ledger's time has jumped");
-}
-
-/// The ledger's time has jumped as above, and the replica starts once more before its clock is set right.
-#[test]
-#[should_panic(expected = "L4: retention has aged the history")]
-fn a_second_start_with_a_clock_that_is_ahead_ages_no_history() {
-    let now = 1_800_000_000 * SECOND;
-    let ahead = timestamp(now + 365 * 86_400 * SECOND);
-    let time = RetentionClock::default().read(ahead, ahead, Duration::ZERO);
-    assert!(time <= timestamp(now), "L4: retention has aged the history");
 }

@@ -19,7 +19,7 @@ use crate::{
         ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Patience, Reply, Retry,
         SnapshotJob, Tick,
     },
-    ledger_time::{LedgerClock, RetentionClock},
+    ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
     message::{Endpoint, Envelope, Forward, Message, Standing},
     mode::Mode,
@@ -46,7 +46,6 @@ pub struct Replica {
     health: Health,
     recency: Recency,
     ledger_clock: LedgerClock,
-    retention_clock: RetentionClock,
     entropy: [u8; 32],
 
     /// What the peers were last told, so that they hear of a change at once.
@@ -107,7 +106,6 @@ impl Replica {
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
-            retention_clock: RetentionClock::default(),
             entropy,
             announced: (Standing::Suspect, false, false),
             leader: None,
@@ -278,9 +276,7 @@ impl Replica {
                 let peers =
                     cx.peers.nearest_first(now).into_iter().filter_map(|id| cx.peers.route(id));
                 let tick = Tick { now, peers: peers.collect() };
-                let time =
-                    self.retention_clock.read(self.log.chain().final_header().time, wall, now);
-                cx.command(Command::Archive(ArchiveJob::AgeUntil(time)));
+                cx.command(Command::Archive(ArchiveJob::AgeUntil(wall)));
                 cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
                 cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
             }

@@ -11,6 +11,7 @@
 //!                                                peers
 //!
 //! history-manifest     see `manifest`
+//! history-clock        see `clock`
 //! history-floor-H      see `manifest`
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
@@ -24,6 +25,7 @@
 
 mod cache;
 mod catalog;
+mod clock;
 mod feed;
 mod files;
 mod fill;

@@ -103,11 +103,6 @@ impl<D: Disk> History<D> {
         left_out.next()
     }
 
-    /// Has retention count the age of blocks up to this time at most, and not up to the newest block's.
-    pub fn age_until(&self, time: Timestamp) {
-        self.shared.catalog.write().age_until = Some(time);
-    }
-
     /// Takes note of the first height that some peer may keep. Readers call nothing from there on
     /// expired. `None` says that there is no peer.
     pub fn set_kept_elsewhere(&self, from: Option<Height>) {

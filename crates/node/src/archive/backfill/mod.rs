@@ -29,7 +29,7 @@ use kestrel_store::{
     Disk, History, HistoryOptions,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, TokenBucket, Verifier, codec};
+use kestrel_types::{Height, ReplicaId, Timestamp, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -58,6 +58,10 @@ enum Note {
     Lacking { last: Height },
     /// The sender has such a gap, and holds a block with a certificate at `anchor`.
     Hole { last: Height, anchor: Height },
+    /// Send the time of the retention clock, of which the sender has no record.
+    AskClock,
+    /// That time.
+    Clock(Timestamp),
 }
 
 impl Note {
@@ -113,6 +117,9 @@ impl Backfill {
         now: Duration,
         out: &mut dyn FnMut(Work),
     ) {
+        if history.wants_clock() {
+            peers.iter().for_each(|route| out(Note::AskClock.send(*route)));
+        }
         self.sources.routes = peers;
         let (overdue, gaps) = (self.sources.review(now), history.reader().gaps());
         let (postponed, retry_at) = &mut self.postponed;
@@ -152,6 +159,14 @@ impl Backfill {
         let refused = match codec::decode(bytes) {
             Ok(Note::Ask { first, last }) => {
                 answer(history, first..=last).into_iter().for_each(|note| out(note.send(route)));
+                return Ok(());
+            }
+            Ok(Note::AskClock) => {
+                history.clock().into_iter().for_each(|time| out(Note::Clock(time).send(route)));
+                return Ok(());
+            }
+            Ok(Note::Clock(time)) => {
+                history.adopt_clock(time);
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {

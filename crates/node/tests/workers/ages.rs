@@ -1,0 +1,87 @@
+//! Retention by age, across starts. The chain has a block for each second, so to a replica that has not run
+//! for as long, its later blocks are what clocks that were ahead would have made.
+
+use std::time::Duration;
+
+use kestrel_replica::{ArchiveJob, Clock, Command, Tick};
+use kestrel_store::Disk;
+use kestrel_types::{Height, Timestamp};
+
+use crate::rig::*;
+
+const CLOCK: &str = "history-clock";
+const A_YEAR_AHEAD: Timestamp = Timestamp(365 * 86_400_000_000);
+
+/// It keeps ten seconds.
+fn host() -> Host {
+    let mut host = Host { wall: A_YEAR_AHEAD, ..Host::new(0) };
+    host.options.history.segment_blocks_max = 1;
+    host.trusted().settle(1..=99).unwrap();
+    host.options.history.retention.age_max = Some(Duration::from_secs(10));
+    host
+}
+
+/// Starts the host, runs it for so long, and returns the oldest height that it then keeps.
+fn oldest_after(host: &Host, seconds: u64) -> u64 {
+    let mut rig = host.boot();
+    for tenths in 0..=10 * seconds {
+        rig.now = Duration::from_millis(100 * tenths);
+        let tick = Tick { now: rig.now, peers: Vec::new() };
+        for job in [ArchiveJob::AgeUntil(host.wall), ArchiveJob::Tick(tick)] {
+            rig.command(Command::Archive(job)).unwrap();
+        }
+    }
+    rig.node.history.extent().oldest.0
+}
+
+#[test]
+fn a_second_start_with_a_clock_that_is_ahead_ages_no_history() {
+    let host = host();
+    for _ in 0..3 {
+        assert_eq!(oldest_after(&host, 1), 1, "L4: retention has aged the history");
+    }
+    let oldest = oldest_after(&host, 30);
+    for _ in 0..3 {
+        assert_eq!(oldest_after(&host, 0), oldest, "L4: retention has aged the history");
+    }
+}
+
+#[test]
+fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
+    assert_eq!(oldest_after(&host(), 20), 31);
+    assert_eq!(oldest_after(&Host { wall: header(25).time, ..host() }, 20), 15);
+}
+
+#[test]
+fn the_time_of_one_life_counts_in_the_next() {
+    let host = host();
+    assert_eq!(oldest_after(&host, 30), 51);
+    assert_eq!(oldest_after(&host, 10), 71);
+}
+
+#[test]
+fn a_retention_that_is_set_late_frees_a_full_disk_by_the_stored_clock_alone() {
+    let host = host();
+    let mut unlimited = host.clone();
+    unlimited.options.history.retention.age_max = None;
+    assert_eq!(oldest_after(&unlimited, 30), 1);
+
+    let behind = Host { wall: header(25).time, ..host.fork() };
+    assert_eq!(behind.boot().node.history.extent().oldest, Height(15));
+    let (lost, damaged) = (host.fork(), host.fork());
+    lost.disk.remove(CLOCK).unwrap();
+    damaged.disk.replace(CLOCK, b"damage").unwrap();
+    assert_eq!([lost, damaged].map(|it| oldest_after(&it, 1)), [1, 1]);
+
+    host.disk.limit_capacity(host.disk.used_bytes());
+    assert_eq!(host.boot().node.history.extent().oldest, Height(51));
+}
+
+#[test]
+fn the_replica_tells_the_archive_the_time() {
+    let mut rig = host().boot();
+    let mut commands = (0..10).flat_map(|second| {
+        rig.node.replica.poll(Clock { monotonic: Duration::from_secs(second), wall: Timestamp(7) })
+    });
+    assert!(commands.any(|it| matches!(it, Command::Archive(ArchiveJob::AgeUntil(Timestamp(7))))));
+}
