@@ -17,10 +17,13 @@ them final. And a restore keeps the old headers, so only the signatures told the
 - After a recovery, a file from another data directory is refused if its last block has no certificate and no child on the disk.
 - When a gap is filled, a block below it that the proven chain does not name is set aside and fetched again.
 - A skip index from another data directory is dropped and made again.
+- A file from a *copy* of the same directory, or from another replica of a restored cluster, has the right salt. If it ends below a gap, it looks like that of an honest disk which
+  has lost a block. So after a recovery a start *withholds* the blocks at the end of each run that nothing proves: no certificate, no child, and no later block of the same term that is known to be on the chain.
+  They wait in a `tail-*` file, and come back once the chain above them names them. A skip index that ends at a block of another term than the one held is dropped.
 
 ## Test
 
-`strangers::` in `crates/node/tests/workers`, from `a_file_that_ends_among_a_deposed_leaders_blocks_is_refused` on.
+`strangers::` in `crates/node/tests/workers`, from `a_file_that_ends_among_a_deposed_leaders_blocks_is_refused` on. `a_file_from_a_copy_of_the_same_directory_shows_no_false_block` shows the withholding.
 
 ## Review
 
@@ -31,9 +34,5 @@ made a start read, no longer stops it.
 ## Cost
 
 A start makes one more small read for each segment, and reads the blocks that it replays, and a replica keeps 72 more bytes of memory for each. The heads of indexes have a new format.
-
-## Still open
-
-A file from a *copy* of the same data directory has its salt, and so has one from another replica of a restored cluster. If it also ends short of the next file, below what the log holds, its last blocks are shown until the gap above them is filled.
-Refusing it would refuse an honest disk that has lost a block with a certificate. The expected failure is
-`a_file_from_a_copy_of_the_same_directory_shows_no_false_block`.
+After a recovery, an honest replica that has lost a block answers `history_missing` for the few blocks below it that only that block proved, if they are the last of their term, until a peer has
+supplied it. If no peer has it, they stay in their file and are not served.

@@ -151,6 +151,7 @@ pub fn boot<D: Disk>(
     let cut_off = contents.cut_off.last().filter(|_| !options.give_up_stranded);
     let last_block = [cut_off.map(|it| it.block.id), contents.end().filter(|_| is_cut_off)];
     let last_block = last_block.into_iter().flatten().fold(last_archived(&mut history)?, Ord::max);
+    history.withhold_unproven(&contents.timeline, final_header)?;
     let headers = tail.iter().map_while(|logged| logged.header).collect();
     let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 

@@ -200,7 +200,6 @@ fn a_skip_index_of_another_data_directory_is_not_believed() {
 /// The file has this directory's salt, and ends short of the next one. So it looks like one of the replica's
 /// own that has lost its last blocks.
 #[test]
-#[should_panic(expected = "L11: a false block is shown until the gap above it is filled")]
 fn a_file_from_a_copy_of_the_same_directory_shows_no_false_block() {
     let (host, name) = (recovered(12), "history-0000000000.blocks");
     let copy = host.disk.copy();
@@ -240,4 +239,49 @@ fn a_false_block_gives_way_to_a_child_that_does_not_name_it() {
     given_up(7).iter().chain([chain(8)]).for_each(|block| history.append(block).unwrap());
     while history.repair().unwrap() {}
     assert_eq!(history.reader().gaps(), [Height(7)..=Height(7)]);
+}
+
+/// It has lost the block whose certificate proved blocks 7 and 8. Their leader made no later block that it holds.
+#[test]
+fn an_honest_block_that_nothing_proves_comes_back_with_the_chain_above_it() {
+    let blocks = Vec::from_iter((1..=15).map(|at| block(if at <= 9 { 1 } else { 2 }, at)));
+    let certified = |executed: Arc<Executed>| FinalBlock {
+        certificate: executed.header.height.0.is_multiple_of(3).then(|| certify(&executed.header)),
+        executed,
+    };
+    let blocks = Vec::from_iter(genesis().execute(&blocks).into_iter().map(certified));
+    let last = blocks[14].executed.header;
+    let timeline = Timeline::default().branch(last.id(), Term(2), 5).unwrap();
+    let disk = SimDisk::new();
+    let mut history = History::open(disk.clone(), Default::default()).unwrap();
+    // Blocks 10 and 11 have lost theirs too, but are of the term in which the timeline branched.
+    [1, 2, 3, 4, 5, 6, 7, 8, 10, 11].iter().for_each(|at| history.append(&blocks[at - 1]).unwrap());
+    for _ in 0..2 {
+        history = History::open(disk.clone(), Default::default()).unwrap();
+        history.withhold_unproven(&timeline, last).unwrap();
+        history.fill_from_tails().unwrap();
+        assert_eq!(history.reader().gaps(), [Height(7)..=Height(9), Height(12)..=Height(15)]);
+    }
+    history.fill(&[StoredBlock::new(&blocks[8])]).unwrap();
+    history.fill_from_tails().unwrap();
+    (1..=11).for_each(|at| {
+        assert_eq!(history.reader().block(Height(at)).unwrap(), blocks[at as usize - 1])
+    });
+}
+
+/// It says that no request with this number lies in blocks 1 to 8.
+#[test]
+fn a_skip_index_from_a_copy_of_the_same_directory_hides_no_block() {
+    let host = recovered(4);
+    let copy = host.disk.copy();
+    host.files("history-0").iter().for_each(|name| copy.remove(name).unwrap());
+    let options = HistoryOptions { skip_fanout: 2, ..host.options.history };
+    let mut history = History::open(copy.clone(), options).unwrap();
+    let mut blocks = given_up(8);
+    blocks[7] = FinalBlock::founding(blocks[7].executed.header);
+    blocks.iter().for_each(|block| history.append(block).unwrap());
+    while history.seal_slice().unwrap() {}
+    copy_in(&host, &copy, "history-0000000002.index");
+    let found = host.boot().node.history.find(ClientId { member: MemberId(1), number: 0 }, Seq(8));
+    assert_eq!(found.unwrap().map(|it| it.place.height), Some(Height(8)));
 }

@@ -48,6 +48,7 @@ mod skip;
 mod statement;
 mod stored;
 mod table;
+mod unproven;
 mod varint;
 mod visit;
 mod writer;

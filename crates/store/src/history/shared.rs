@@ -26,4 +26,11 @@ impl<D> Shared<D> {
         let (catalog, damaged, refuted, unreadable, cache, copy_progress) = Default::default();
         Self { disk, options, catalog, damaged, refuted, unreadable, cache, copy_progress }
     }
+
+    /// Has the next repair drop a block that passes its checksum.
+    pub(super) fn discard(&self, height: Height) {
+        let serial = self.catalog.read().segment(height).map(|it| it.summary.serial);
+        self.refuted.lock().insert(height);
+        self.damaged.lock().extend(serial);
+    }
 }

@@ -235,9 +235,7 @@ impl<'a, D: Disk> Visit<'a, D> {
     /// Has the writer drop a block that passes its checksum, and is false all the same.
     pub(super) fn refute(&self, height: Height) -> Unavailable {
         tracing::error!(%height, "a block of the history is not the one that was certified");
-        let serial = self.shared.catalog.read().segment(height).map(|it| it.summary.serial);
-        self.shared.refuted.lock().insert(height);
-        self.shared.damaged.lock().extend(serial);
+        self.shared.discard(height);
         Unavailable::Missing(height)
     }
 
