@@ -7,12 +7,19 @@
 //!
 //! An increment is a backup like any other, whose blocks reach back to the end of the one before.
 //! Several are checked as one, with each chain of headers passing through every end that it reaches.
+//!
+//! A hole breaks the chain. The blocks below it hang on their own last certificate, and execution starts above it.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Ledger, Options};
-use kestrel_store::{Disk, RealDisk, backup::Manifest, history::StoredBlock, snapshot};
+use kestrel_store::{
+    Disk, RealDisk,
+    backup::{Hole, Manifest},
+    history::StoredBlock,
+    snapshot,
+};
 use kestrel_types::{
     Block, ClusterId, ClusterKeys, Digest, FinalBlock, Header, Height, RulesSet, Verifier,
 };
@@ -37,6 +44,7 @@ pub struct Backup<D = RealDisk> {
 struct Part<D> {
     disk: D,
     manifest: Manifest,
+    holes: Vec<Hole>,
     /// The last headers of the backups that it overlaps or adjoins.
     passes: Vec<Header>,
 }
@@ -102,7 +110,27 @@ impl<D: Disk> Part<D> {
         manifest.end.verify(verifier).context("the backup's last header is not certified")?;
         manifest.end.header.require_rules(RulesSet::KNOWN)?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        Ok(Self { disk, manifest, passes: Vec::new() })
+        let holes = manifest.holes(&disk).context("the backup is not sound")?;
+        Ok(Self { disk, manifest, holes, passes: Vec::new() })
+    }
+
+    /// The runs of heights that it proves, lowest first.
+    fn runs(&self) -> impl Iterator<Item = RangeInclusive<Height>> {
+        let starts = self.holes.iter().map(|it| it.missing.end().next());
+        let ends = self.holes.iter().map(|it| it.unproven_from.previous());
+        let ends = ends.chain([self.manifest.end.header.height]);
+        [self.manifest.first].into_iter().chain(starts).zip(ends).map(|(first, last)| first..=last)
+    }
+
+    /// Drops the blocks that nothing proves. Those below them must end at a certificate.
+    fn retain_proven(&self, batch: &mut Vec<FinalBlock>) -> Result<()> {
+        let height = |block: &FinalBlock| block.executed.header.height;
+        batch.retain(|block| !self.holes.iter().any(|it| it.heights().contains(&height(block))));
+        for block in batch.iter().filter(|block| block.certificate.is_none()) {
+            let is_last = self.holes.iter().any(|it| it.unproven_from == height(block).next());
+            ensure!(!is_last, "nothing proves block {}, which lies below a hole", height(block));
+        }
+        Ok(())
     }
 
     fn require_no_gap(&self, earlier: &Header) -> Result<()> {
@@ -141,7 +169,28 @@ impl<D: Disk> Backup<D> {
 
     /// Verifying from here executes the most.
     pub fn oldest_snapshot(&self) -> Height {
-        self.manifest.snapshots[0]
+        let (mut reached, mut last_hole) = (Height(0), Height(0));
+        for Part { manifest, holes, .. } in &self.parts {
+            // Only an earlier part fills a hole in time for execution.
+            let hole = holes.last().map(|it| *it.missing.end()).filter(|it| *it > reached);
+            last_hole = hole.unwrap_or(last_hole);
+            reached = reached.max(manifest.end.header.height);
+        }
+        let above = self.manifest.snapshots.iter().find(|it| **it >= last_hole);
+        above.copied().unwrap_or(self.newest_snapshot())
+    }
+
+    /// The first and the last height of each run of blocks that no part proves.
+    pub fn missing(&self) -> Vec<(Height, Height)> {
+        let mut runs = Vec::from_iter(self.parts.iter().flat_map(Part::runs));
+        runs.retain(|run| !run.is_empty());
+        runs.sort_by_key(|run| *run.start());
+        let (mut next, mut missing) = (self.manifest.first, Vec::new());
+        for run in runs {
+            missing.extend((*run.start() > next).then(|| (next, run.start().previous())));
+            next = next.max(run.end().next());
+        }
+        missing
     }
 
     /// Verifying from here is quickest.
@@ -170,15 +219,16 @@ impl<D: Disk> Backup<D> {
         let ledger = ledger.context("it has no such snapshot")?;
         let mut verified = Verified { ledger, requests: 0, certificates: 0 };
         let bar = progress("verifying", end.header.height.next().above(*first));
-        let mut next = *first;
+        let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
             let mut blocks = part.manifest.blocks(&part.disk)?;
             while let Some(batch) = take_batch(&mut blocks)? {
                 batch.iter().try_for_each(|block| chain.follow(&block.header))?;
                 let mut batch: Vec<_> =
                     batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
+                part.retain_proven(&mut batch)?;
                 // Backups may overlap.
-                batch.retain(|block| block.executed.header.height >= next);
+                batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
                 replay(&mut verified.ledger, &batch)?;
                 for block in &batch {
                     verified.requests += block.executed.effects.len() as u64;
@@ -187,7 +237,12 @@ impl<D: Disk> Backup<D> {
                 bar.inc(batch.len() as u64);
                 keep(batch)?;
             }
-            next = next.max(part.manifest.end.header.height.next());
+            for run in part.runs() {
+                match done.last_mut().filter(|it| it.contains(&run.start().previous())) {
+                    Some(last) => *last = *last.start()..=*last.end().max(run.end()),
+                    None => done.push(run),
+                }
+            }
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
         Ok(verified)
@@ -198,7 +253,7 @@ impl<D: Disk> Backup<D> {
     fn pin(&self, part: &Part<D>, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
         let Manifest { snapshots, first, end } = &part.manifest;
         let options = Options { threads: rayon::current_num_threads().min(8) };
-        let mut chain = Chain { next: *first, pinned: BTreeMap::new() };
+        let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
             let (ledger, finality) =
                 kestrel_node::load_snapshot(&part.disk, &snapshot::name(height), options)?;
@@ -213,7 +268,13 @@ impl<D: Disk> Backup<D> {
             }
         }
         for header in part.passes.iter().chain([&end.header]) {
-            chain.pin(header.height, header.hash())?;
+            let height = header.height;
+            let is_lost = |it: &Hole| (*it.missing.start()..*it.missing.end()).contains(&height);
+            ensure!(
+                !part.holes.iter().any(is_lost),
+                "one backup ends at height {height}, where another has a hole, so nothing joins them"
+            );
+            chain.pin(height, header.hash())?;
         }
         Ok(chain)
     }
@@ -233,6 +294,7 @@ struct Chain {
     next: Height,
     /// The hashes that headers must have, from the last one seen on.
     pinned: BTreeMap<Height, Digest>,
+    holes: Vec<Hole>,
 }
 
 impl Chain {
@@ -243,6 +305,10 @@ impl Chain {
     }
 
     fn follow(&mut self, header: &Header) -> Result<()> {
+        for Hole { missing, .. } in &self.holes {
+            self.next =
+                if *missing.start() == self.next { missing.end().next() } else { self.next };
+        }
         ensure!(header.height == self.next, "block {} is missing", self.next);
         self.pin(header.height.previous(), header.parent)?;
         self.pinned.remove(&header.height.previous());

@@ -14,12 +14,12 @@ use kestrel_client::{Client, Decision, Error, Freshness, Logbook, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
     Disk, File, RealDisk,
-    backup::{BlockWriter, Manifest},
+    backup::{BlockWriter, Hole, Manifest},
     history::StoredBlock,
     snapshot,
 };
 use kestrel_types::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const BANK: MemberId = MemberId(1);
 const PAYER: AccountId = AccountId(10);
@@ -436,11 +436,11 @@ async fn a_forged_backup_is_refused() -> Result<()> {
     assert_refused(&cluster, &backup, "fewer than a majority").await
 }
 
-/// A backup has no way to span a hole, or to end below one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "L13: no backup can hold the blocks below a hole")]
 async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
     let (cluster, decisions) = used_cluster().await.unwrap();
+    let earlier = back_up(&cluster, &[]).await.unwrap();
+    _ = cluster.client(BANK).unwrap().submit(1, Seq(PAYMENTS + 1), payment(1)).await.unwrap();
     let lost = decisions[9].place.height;
     for id in cluster.ids() {
         let file =
@@ -451,10 +451,37 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
         file.write_at(frame + 20, b"damage").unwrap();
     }
     let words = ["backup", "--deadline-ms", "5000", "--out"];
-    if let Err(error) = kestrel(&cluster, &words, &cluster.dir().join("backup")).await {
-        assert!(error.to_string().contains(&format!("block {lost}")), "{error}");
-        panic!("L13: no backup can hold the blocks below a hole");
+    let error = kestrel(&cluster, &words, &cluster.dir().join("whole")).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("block {lost}")), "{error}");
+
+    let words = ["backup", "--deadline-ms", "5000", "--accept-missing", "--out"];
+    let (backup, missing) = (cluster.dir().join("partial"), json!([[lost, lost]]));
+    let taken = kestrel(&cluster, &words, &backup).await.unwrap();
+    assert_eq!(taken["first_height"], 1, "L13: no backup can hold the blocks below a hole");
+    assert!(taken["whole"] == false && taken["missing"] == missing, "{taken}");
+    let audit = kestrel(&cluster, &["audit"], &backup).await.unwrap();
+    assert!(audit["missing"] == missing && audit["executed_after"].as_u64() >= Some(lost.0));
+    let both = kestrel(&cluster, &["audit", earlier.to_str().unwrap()], &backup).await.unwrap();
+    assert!(both["missing"] == json!([]) && both["executed_after"] == 0, "{both}");
+
+    let new = restore(&cluster, backup.clone()).await.unwrap();
+    let bank = new.client(BANK).unwrap();
+    for (seq, first) in (1..).zip(&decisions).filter(|it| it.1.place.height != lost) {
+        assert_eq!(&bank.submit(1, Seq(seq), payment(seq)).await.unwrap(), first);
     }
+
+    // Without a certificate, the last block below the hole could be anything.
+    let disk = RealDisk::new(&backup).unwrap();
+    let blocks = Manifest::read(&disk).unwrap().blocks(&disk).unwrap();
+    let mut blocks = Vec::from_iter(blocks.map(Result::unwrap));
+    blocks[lost.0 as usize - 2].certificate = None;
+    let mut writer = BlockWriter::create(&disk).unwrap();
+    writer.append(&blocks).unwrap();
+    let error = kestrel(&cluster, &["audit"], &backup).await.unwrap_err();
+    assert!(error.to_string().contains("nothing proves block"), "{error}");
+    writer.finish(&disk, &[Hole { unproven_from: lost.previous(), missing: lost..=lost }]).unwrap();
+    let audit = kestrel(&cluster, &["audit"], &backup).await.unwrap();
+    assert_eq!(audit["missing"], json!([[lost.previous(), lost]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

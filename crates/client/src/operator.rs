@@ -98,7 +98,7 @@ impl Client {
         self.export_page(from, through, None).await
     }
 
-    /// Likewise, but it starts after any blocks that the replica which answers lacks.
+    /// Likewise, but it starts at the first block that the replica which answers holds.
     pub async fn export_history_at_hand(
         &self,
         from: Height,

@@ -6,6 +6,7 @@ use anyhow::Result;
 use kestrel_cli::{Backup, Verified};
 use serde_json::json;
 
+use super::name_missing;
 use crate::{member::session::Cluster, output::show};
 
 #[derive(clap::Args)]
@@ -26,8 +27,16 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         if args.from_snapshot { backup.newest_snapshot() } else { backup.oldest_snapshot() };
     let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
     let (first, end) = (backup.manifest.first, ledger.final_header());
+    let missing = backup.missing();
+    let verdict = match missing.is_empty() {
+        true => "The backup is sound.".into(),
+        false => {
+            format!("The backup is sound, but not whole: it lacks {}.", name_missing(&missing))
+        }
+    };
     let summary = json!({
         "first_height": first,
+        "missing": missing,
         "executed_after": start,
         "height": end.height,
         "state": end.state.to_string(),
@@ -35,7 +44,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "certificates": certificates,
     });
     let text = format!(
-        "The backup is sound.\n  \
+        "{verdict}\n  \
          blocks    {first} to {}, holding {requests} requests and {certificates} certificates\n  \
          executed  every block after height {start}, with the digest that was certified\n  \
          state     {}",

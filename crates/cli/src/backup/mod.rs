@@ -4,3 +4,14 @@
 pub(crate) mod audit;
 pub(crate) mod restore;
 pub(crate) mod take;
+
+use kestrel_types::Height;
+
+/// Names runs of blocks, each given by its first and its last height.
+fn name_missing(runs: &[(Height, Height)]) -> String {
+    let name = |(first, last): &(Height, Height)| match first == last {
+        true => format!("block {first}"),
+        false => format!("blocks {first} to {last}"),
+    };
+    Vec::from_iter(runs.iter().map(name)).join(", ")
+}

@@ -27,6 +27,7 @@ use kestrel_types::{
 use rayon::prelude::*;
 use serde_json::json;
 
+use super::name_missing;
 use crate::{
     init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
     layout::{Layout, create_private_dir},
@@ -71,11 +72,20 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 
     let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
     let dir = layout.0.display();
+    let missing = backup.missing();
+    if !missing.is_empty() {
+        eprintln!(
+            "The history is not whole: it lacks {}. What depends on that is answered `history \
+             missing`, and `kestrel status` reports it.",
+            name_missing(&missing)
+        );
+    }
     let summary = json!({
         "cluster": cluster.to_string(),
         "profile": layout.profile(),
         "replicas": Vec::from_iter(layout.configs()),
         "first_height": first,
+        "missing": missing,
         "restored_height": height,
     });
     let text = format!(

@@ -3,17 +3,19 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use kestrel_cli::{Backup, progress};
 use kestrel_client::{Client, Error};
 use kestrel_store::{
     RealDisk,
-    backup::{BlockWriter, Manifest},
+    backup::{BlockWriter, Hole, Manifest},
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, RulesSet, codec};
+use kestrel_types::{Height, MemberId, ReplicaId, RulesSet, Verifier, codec};
 use serde_json::json;
 
+use super::name_missing;
 use crate::{init::ensure_empty, member::session::Connection};
 
 /// Replicas drop old snapshots, so a slow copy may have to start again with a newer one.
@@ -34,7 +36,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "BACKUP", conflicts_with = "recent")]
     after: Option<PathBuf>,
     /// Go on without old blocks that no replica sends by the deadline, as when those that keep them
-    /// are down. The backup then begins after them. Without this it fails.
+    /// are down, or when they are lost. The backup keeps all others. Without this it fails.
     #[arg(long, conflicts_with = "after")]
     accept_missing: bool,
     #[command(flatten)]
@@ -56,10 +58,11 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
-    let (first, is_whole) =
-        copy_blocks(client, &disk, from, end.header.height, args.accept_missing).await?;
+    let replicas = args.accept_missing.then_some(keys()?.replicas());
+    let Copied { first, holes, is_whole } =
+        copy_blocks(client, &disk, from, end.header.height, replicas).await?;
     ensure!(
-        is_whole || first <= newest.next(),
+        is_whole || holes.last().map_or(first.previous(), |it| *it.missing.end()) <= newest,
         "blocks that follow the newest snapshot are missing too: try again"
     );
     ensure!(
@@ -89,10 +92,14 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     // Until it has its manifest it counts as unfinished, and nothing is built upon it.
     manifest.write(&disk)?;
-    if !is_whole {
+    let missing = backup.missing();
+    if !missing.is_empty() {
+        eprintln!("The backup is not whole: it lacks {}.", name_missing(&missing));
+    }
+    if !is_whole && first > from {
         eprintln!("The backup is not whole: a replica may keep blocks below {first}.");
     }
-    let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest, "whole": is_whole });
+    let summary = json!({ "height": height, "first_height": first, "snapshot_height": newest, "whole": is_whole, "missing": missing });
     let text = format!(
         "Backed up the ledger at height {height}, with its history from height \
          {first}, in {}.\nIt shows every member's accounts: guard it as you do a replica's disk.",
@@ -134,45 +141,78 @@ async fn copy_snapshot(client: &Client, disk: &RealDisk, summary: &Summary) -> R
     Ok(draft.publish(&snapshot::name(height))?)
 }
 
-/// Copies as many of these blocks as the cluster keeps, and returns the height of the first. Also
-/// says whether that is all, as it is unless missing blocks were accepted.
+/// What a backup has of the blocks that were asked for.
+struct Copied {
+    first: Height,
+    holes: Vec<Hole>,
+    /// Whether that is all that the cluster keeps, as it is unless missing blocks were accepted.
+    is_whole: bool,
+}
+
+/// Copies as many of these blocks as the cluster keeps. Given the number of `replicas`, it goes on
+/// without those that none of them sends.
 async fn copy_blocks(
     client: &Client,
     disk: &RealDisk,
     from: Height,
     through: Height,
-    accept_missing: bool,
-) -> Result<(Height, bool)> {
-    let (mut writer, mut first, mut next) = (BlockWriter::create(disk)?, from, from);
-    let (bar, mut is_whole) = (progress("history", through.next().above(from)), true);
+    replicas: Option<usize>,
+) -> Result<Copied> {
+    let (mut writer, mut next, mut unproven_from) = (BlockWriter::create(disk)?, from, from);
+    let mut copied = Copied { first: from, holes: Vec::new(), is_whole: true };
+    let bar = progress("history", through.next().above(from));
     while next <= through {
-        let mut page = client.export_history(next, through).await;
-        let may_skip = accept_missing && matches!(page, Err(Error::Unknown(_)));
-        if may_skip {
-            page = client.export_history_at_hand(next, through).await;
-        }
-        let page = match page {
+        let (blocks, may_skip) = match (client.export_history(next, through).await, replicas) {
             // Retention took a segment from under the page. The next page starts after it.
-            Err(Error::TooOld) => continue,
-            Err(error @ Error::Unknown(_)) => bail!(
+            (Err(Error::TooOld), _) => continue,
+            (Err(Error::Unknown(_)), Some(replicas)) => {
+                (lowest_at_hand(client, replicas, next, through).await?, true)
+            }
+            (Err(error @ Error::Unknown(_)), None) => bail!(
                 "the backup would not be whole, since no replica sent the blocks from {next} on \
-                 ({error}). Try again once `kestrel status` says healthy. If a replica that may \
-                 keep them stays down, --accept-missing leaves them out"
+                 ({error}). Try again once `kestrel status` says healthy. If they are lost, or a \
+                 replica that may keep them stays down, --accept-missing leaves them out"
             ),
-            page => page?,
+            (page, _) => (decode(&page?)?, false),
         };
-        let blocks: Vec<StoredBlock> =
-            page.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>()?;
         let start = blocks.first().map_or(through.next(), |block| block.header.height);
         ensure!(start >= next, "a replica sent block {start} in place of {next}");
         if start > next {
-            (writer, first) = (BlockWriter::create(disk)?, start);
-            is_whole &= !may_skip;
+            if may_skip && next > copied.first {
+                copied.holes.push(Hole { unproven_from, missing: next..=start.previous() });
+            } else {
+                (writer, copied.first) = (BlockWriter::create(disk)?, start);
+                copied.holes.clear();
+            }
+            (unproven_from, copied.is_whole) = (start, copied.is_whole && !may_skip);
         }
         writer.append(&blocks)?;
+        let certified = blocks.iter().rfind(|block| block.certificate.is_some());
+        unproven_from = certified.map_or(unproven_from, |block| block.header.height.next());
         next = Height(start.0 + blocks.len() as u64);
         bar.set_position(next.above(from));
     }
-    writer.finish()?;
-    Ok((first, is_whole))
+    writer.finish(disk, &copied.holes)?;
+    Ok(copied)
+}
+
+/// Each replica may lack other blocks, so all are asked for the first that they hold.
+async fn lowest_at_hand(
+    client: &Client,
+    replicas: usize,
+    from: Height,
+    through: Height,
+) -> Result<Vec<StoredBlock>> {
+    let ask = async |id| {
+        decode(&client.pinned(ReplicaId(id)).export_history_at_hand(from, through).await?)
+    };
+    let mut pages = join_all((0..replicas as u8).map(ask)).await;
+    let start =
+        |page: &Vec<StoredBlock>| page.first().map_or(through.next(), |it| it.header.height);
+    pages.sort_by_key(|page| page.as_ref().map_or(Height(u64::MAX), start));
+    pages.swap_remove(0)
+}
+
+fn decode(page: &[Vec<u8>]) -> Result<Vec<StoredBlock>> {
+    Ok(page.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>()?)
 }

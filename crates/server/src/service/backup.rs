@@ -76,12 +76,17 @@ impl Service {
         self.look_up(key, Height(to_height), move |history| {
             let (mut from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
             if skip_missing == Some(true) {
-                let gap = history.gaps().into_iter().rfind(|gap| gap.start().0 <= to_height);
-                from = from.max(gap.map_or(history.extent().oldest, |gap| gap.end().next()).0);
+                from = from.max(history.extent().oldest.0);
+                let gap = history.gaps().into_iter().find(|gap| gap.contains(&Height(from)));
+                from = gap.map_or(from, |gap| gap.end().next().0);
             }
             let mut blocks = Vec::new();
             for stored in history.stored(from..=to_height) {
-                let encoded = codec::encode(&stored?);
+                let encoded = match stored {
+                    // The next page will meet the same failure, and these blocks are not lost with it.
+                    Err(_) if !blocks.is_empty() => break,
+                    stored => codec::encode(&stored?),
+                };
                 bytes += encoded.len();
                 blocks.push(encoded);
                 if bytes >= PAGE_BYTES_MAX {
