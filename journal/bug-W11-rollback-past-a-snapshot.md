@@ -12,22 +12,28 @@ A start checked its snapshot and replayed the blocks above it. Nothing checked t
 
 ## Fix
 
-The file `builds` in the data directory lists the builds that have run there, each with the height of the snapshot that it started from. A build that finds that others have run since it last did
-computes the hash of the requests and outcomes of every block that they added below the snapshot. If one differs from its header, it exits with 65 and says to put back what last ran.
-A build that is new to the disk checks all that the last build added, or only the last 1,024 blocks if it is of a later release.
-At first every new build checked only those. A review found that this missed an old release that was built again.
+The file `builds` in the data directory lists the builds that have run there, each with the height of the snapshot that it started from. `builds-snapshot` keeps the state at which the last of them began.
+A build that finds that others have run since it last did executes again, from that state or the genesis, every block that the last one added below the snapshot. For the other blocks that it has not seen, which are all
+if it is new to the disk, it computes the hash of the requests and outcomes. If a header comes out otherwise, it exits with 65 and says to put back what last ran.
+
+At first a new build checked only the last 1,024 blocks, and only their hashes. That missed an old release that was built again, a wrong hash further down, and every wrong verdict.
 
 ## Test
 
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
+Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `builds::a_wrong_verdict_…` in `crates/node/tests/workers`.
 
 ## Cost
 
-Each start hashes its own program. A rollback, or another build of the same release, reads all the history that the last build added, before the replica serves. That time has not been measured at full size. The data directory has one more small file.
+Each start hashes its own program. **The first start after every change of build takes time in proportion to the history**: it executes all that the last build added, and reads the rest, before the replica serves.
+That has not been measured at full size, where it will be hours or more. The replicas hold the same blocks, so the [upgrade guide](../docs/operating.md#upgrading) says how to check on one and spare the others.
+The data directory holds one more snapshot.
 
 ## Still open
 
-The blocks below the snapshot are hashed again, but not executed again, since the state from before them is gone. So a release that gave wrong *verdicts* there, and hashed them rightly, can still be rolled back
-unnoticed; `kestrel audit` finds it. A fix would have to keep a snapshot from before each upgrade. No test shows this, because a faulty release can only be made by changing a hash's label in the built program.
-A build that is new to a disk misses a wrong hash from before the last build began there, and a later release misses one that lies more than 1,024 blocks down.
-`a_later_release_notices_a_wrong_result_far_below_its_snapshot` shows that, and is expected to fail.
+A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed if retention or damage has taken a block between the
+last build's first state and it. No start can do better in general, since what it would need is gone; `kestrel audit` finds it in the backups. The expected failure is
+`a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks`.
+
+Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
+in the blocks that a rebuilt replica fetches, whose hashes it does check.

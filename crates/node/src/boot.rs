@@ -115,7 +115,9 @@ pub fn boot<D: Disk>(
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     start.require_rules(supported_rules)?;
     let builds = options.build.map(|name| Builds::read(&disk, name())).transpose()?;
-    builds.iter().try_for_each(|builds| builds.check(&reader, start.height, &reporter))?;
+    if let Some(builds) = &builds {
+        builds.check((&disk, &reader), start.height, options.ledger_at_boot, genesis, &reporter)?;
+    }
     let mut is_cut_off = begins_above(&contents, start.height);
     if is_cut_off && options.give_up_stranded {
         log.keep_copy()?;
@@ -175,7 +177,7 @@ pub fn boot<D: Disk>(
         log.give_up_cut_off()?;
     }
     if let Some(builds) = builds {
-        builds.record(&disk, start.height);
+        builds.record(&disk, start.height, &mut execution);
     }
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 

@@ -3,18 +3,21 @@
 //! A start replays only the blocks above its snapshot. So a release that is rolled back could go on from
 //! results that it cannot reproduce, and then no release could check the whole history. The file `builds`
 //! lists those that have run here, the oldest first, each with the height of the snapshot that it
-//! started from.
+//! started from. `builds-snapshot` holds the state at which the last of them began, unless that was the genesis.
 
-use kestrel_store::{Disk, HistoryReader};
-use kestrel_types::Height;
+use std::{io, thread};
 
-use crate::{Fatal, divergence::Reporter};
+use kestrel_ledger::{Ledger, Options};
+use kestrel_store::{Disk, HistoryReader, history::StoredBlock};
+use kestrel_types::{Header, Height, RulesSet};
+
+use crate::{ExecutionWorker, Fatal, divergence::Reporter, load_snapshot, save_snapshot};
 
 const NAME: &str = "builds";
+const SNAPSHOT: &str = "builds-snapshot";
 const BUILDS_KEPT: usize = 64;
-/// A later release that is new here checks only this many blocks, or each upgrade would read all that
-/// the one before it has added.
-const BLOCKS_OF_AN_UPGRADE: u64 = 1024;
+/// About how much of the history is executed at once.
+const RUN_BYTES: usize = 4 << 20;
 
 /// The builds that have run on a disk, and the one that is starting.
 pub(crate) struct Builds {
@@ -36,45 +39,57 @@ impl Builds {
     }
 
     /// The height above which other builds have run, if any has since this one last did.
-    fn others_began(&self, snapshot: Height) -> Option<Height> {
+    fn others_began(&self) -> Option<Height> {
         match self.earlier.iter().rposition(|(build, _)| *build == self.own) {
             Some(own) => self.earlier.get(own + 1).map(|(_, height)| *height),
-            // It may be an earlier release that was built again, or a correction of the last.
-            None => {
-                self.earlier.last().map(|(last, began)| match release(&self.own) > release(last) {
-                    true => Height(snapshot.0.saturating_sub(BLOCKS_OF_AN_UPGRADE)),
-                    false => *began,
-                })
-            }
+            None => self.earlier.first().map(|_| Height(0)),
         }
     }
 
-    /// Checks that this build computes the same hash of each block's requests and outcomes as those did.
+    /// Checks that this build reproduces what those certified up to `snapshot`. It executes the blocks of
+    /// the last of them again. Of the others, whose states are gone, it hashes the requests and outcomes.
     pub(crate) fn check<D: Disk>(
         &self,
-        history: &HistoryReader<D>,
+        (disk, history): (&D, &HistoryReader<D>),
         snapshot: Height,
+        options: Options,
+        genesis: impl Fn() -> Result<Ledger, Fatal>,
         reporter: &Reporter<D>,
     ) -> Result<(), Fatal> {
-        let Some(began) = self.others_began(snapshot) else { return Ok(()) };
+        let Some(began) = self.others_began() else { return Ok(()) };
         let first = began.next().max(history.extent().oldest);
         tracing::info!(from = %first, through = %snapshot, "checking what another build certified");
-        // A block that is missing or damaged says nothing of any build.
-        for block in history.stored(first.0..=snapshot.0).flatten() {
-            if block.check(block.header.hash()).is_none() {
-                let finding = format!(
-                    "block {} passes its checksums, but this build cannot reproduce its header, \
-                     which another build has computed",
-                    block.header.height
-                );
-                return Err(reporter.report(&finding, &block.header));
-            }
+        let saved = load_snapshot(disk, SNAPSHOT, options).map(|(ledger, _)| ledger);
+        let (mut base, mut reached, mut wrong) = (Height(0), Height(0), None);
+        // A replica that has a snapshot does not need its genesis in order to start.
+        if let Ok(mut ledger) = saved.or_else(|_| genesis()) {
+            base = ledger.final_header().height.min(snapshot);
+            wrong = execute(&mut ledger, history, snapshot)?;
+            reached = ledger.final_header().height;
         }
-        Ok(())
+        let reached = reached.max(first.previous());
+        if wrong.is_none() && reached < snapshot {
+            tracing::warn!(after = %reached, "a block or a state is gone, so the rest is only hashed");
+        }
+        for (first, last) in [(first, base), (reached.next(), snapshot)] {
+            wrong = wrong.or_else(|| hash(history, first, last, options.threads));
+        }
+        let Some(header) = wrong else { return Ok(()) };
+        let finding = format!(
+            "block {} passes its checksums, but this build cannot reproduce its header, which \
+             another build has computed",
+            header.height
+        );
+        Err(reporter.report(&finding, &header))
     }
 
     /// Notes that this build has started. A full disk must not keep it from that.
-    pub(crate) fn record(mut self, disk: &impl Disk, snapshot: Height) {
+    pub(crate) fn record(
+        mut self,
+        disk: &impl Disk,
+        snapshot: Height,
+        execution: &mut ExecutionWorker,
+    ) {
         if self.earlier.last().is_some_and(|(build, _)| *build == self.own) {
             return;
         }
@@ -82,13 +97,63 @@ impl Builds {
         let kept = &self.earlier[self.earlier.len().saturating_sub(BUILDS_KEPT)..];
         let text =
             String::from_iter(kept.iter().map(|(build, height)| format!("{build} {height}\n")));
-        if let Err(error) = disk.replace(NAME, text.as_bytes()) {
+        let noted = disk.replace(NAME, text.as_bytes());
+        if let Err(error) = noted.and_then(|()| keep_state(disk, execution)) {
             tracing::warn!(%error, "could not note which build runs, so a rollback will check less");
         }
     }
 }
 
-/// The first three numbers of a name such as `0.1.0+466646fcd7ab`.
-fn release(build: &str) -> Vec<u64> {
-    build.split(['.', '+', '-']).take(3).map_while(|number| number.parse().ok()).collect()
+fn keep_state(disk: &impl Disk, execution: &mut ExecutionWorker) -> io::Result<()> {
+    let Some(finality) = execution.finality().cloned() else { return Ok(()) };
+    save_snapshot(disk, SNAPSHOT, &execution.ledger().checkpoint(), Some(finality))
+        .inspect_err(|_| _ = disk.remove(&format!("{SNAPSHOT}.draft")))
+}
+
+/// Executes the history up to `last`, as far as it is one chain. Returns any header that comes out otherwise.
+fn execute<D: Disk>(
+    ledger: &mut Ledger,
+    history: &HistoryReader<D>,
+    last: Height,
+) -> Result<Option<Header>, Fatal> {
+    let mut parent = ledger.final_header().hash();
+    let stored = history.stored(ledger.final_header().height.next().0..=last.0);
+    let mut chain = stored.map_while(Result::ok).take_while(|block| {
+        block.header.parent == std::mem::replace(&mut parent, block.header.hash())
+    });
+    loop {
+        let (mut run, mut bytes) = (Vec::new(), 0);
+        let is_whole = chain.any(|block| {
+            bytes += block.size();
+            run.push(block);
+            bytes >= RUN_BYTES
+        });
+        let Some((_, earlier)) = run.split_last() else { return Ok(None) };
+        let blocks = Vec::from_iter(run.iter().map(StoredBlock::block));
+        let states = Vec::from_iter(earlier.iter().map(|block| block.header.state));
+        let ours = ledger.redo(&blocks, &states, RulesSet::KNOWN)?;
+        let wrong = run.iter().zip(ours).find(|(theirs, ours)| theirs.header != ours.header);
+        if wrong.is_some() || !is_whole {
+            return Ok(wrong.map(|(theirs, _)| theirs.header));
+        }
+    }
+}
+
+/// A header that does not commit to its block. One that is missing or damaged says nothing of any build.
+fn hash<D: Disk>(
+    history: &HistoryReader<D>,
+    first: Height,
+    last: Height,
+    threads: usize,
+) -> Option<Header> {
+    let share = last.next().above(first).div_ceil(threads.max(1) as u64).max(1);
+    let search = |from: u64| {
+        let mut blocks = history.stored(from..=last.0.min(from + share - 1)).flatten();
+        blocks.find(|it| it.check(it.header.hash()).is_none()).map(|it| it.header)
+    };
+    thread::scope(|scope| {
+        let starts = (first.0..=last.0).step_by(share as usize);
+        let searches = Vec::from_iter(starts.map(|from| scope.spawn(move || search(from))));
+        searches.into_iter().find_map(|it| it.join().expect("hashing does not panic"))
+    })
 }

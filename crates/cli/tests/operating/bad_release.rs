@@ -154,7 +154,6 @@ async fn a_build_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snap
 }
 
 #[tokio::test]
-#[should_panic(expected = "W11: it serves on a result that it cannot reproduce")]
 async fn a_later_release_notices_a_wrong_result_far_below_its_snapshot() {
     let (cluster, only) = (with_a_wrong_result_far_below_the_snapshot().await, ReplicaId(0));
     // This makes the bad release an earlier one.

@@ -1,8 +1,8 @@
-//! Files that a build with another encoding, or another checksum, has written.
+//! Files that a build with another encoding, another checksum or other verdicts has written.
 
-use kestrel_node::Fatal;
-use kestrel_store::{Disk, History, frame};
-use kestrel_types::Height;
+use kestrel_node::{Fatal, save_snapshot};
+use kestrel_store::{Disk, History, frame, snapshot};
+use kestrel_types::*;
 
 use crate::rig::*;
 
@@ -65,4 +65,84 @@ fn a_second_cut_of_the_log_does_not_replace_the_first() {
     };
     let (first, _) = (cut(), cut());
     assert_eq!(host.disk.read(&format!("cut-{name}")).unwrap(), first);
+}
+
+fn on(host: &Host, build: fn() -> String) -> Host {
+    let mut host = host.clone();
+    host.options.build = Some(build);
+    host
+}
+
+/// Adds block 27 and a snapshot of it, as a release would that gave its transfer this effect, and hashed that rightly.
+fn certify_block_27(host: &Host, effect: Effect) {
+    let mut executed = (*chain(27).executed).clone();
+    executed.effects[0] = effect;
+    executed.header.requests_root = executed.request_tree().root();
+    let (header, certificate) = (executed.header, certify(&executed.header));
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    let last = FinalBlock { executed: executed.into(), certificate: Some(certificate.clone()) };
+    [chain(25), chain(26), &last].iter().for_each(|block| history.append(block).unwrap());
+    let mut ledger = genesis();
+    ledger.execute(&Vec::from_iter((1..=27).map(|height| block(2, height))));
+    ledger.finalize(header.height);
+    let finality = Finality { header, descendants: Vec::new(), certificate };
+    save_snapshot(&host.disk, &snapshot::name(header.height), &ledger.checkpoint(), Some(finality))
+        .unwrap();
+}
+
+/// A host on which release 1 settled 24 blocks and release 2 three more. Retention has taken the first eight.
+fn upgraded(effect: Effect) -> Host {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=24).unwrap();
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    history.give_up_through(Height(8)).unwrap();
+    let host = on(&host, || "2".into());
+    host.boot();
+    certify_block_27(&host, effect);
+    host
+}
+
+#[test]
+fn a_wrong_verdict_below_the_snapshot_stops_an_earlier_and_a_later_release() {
+    let (sound, faulty) = (upgraded(chain(27).executed.effects[0]), upgraded(Effect::OverBound));
+    let others: [fn() -> String; 2] = [|| "1".into(), || "3".into()];
+    for other in others {
+        on(&sound.fork(), other).boot();
+        let host = faulty.fork();
+        for _ in 0..2 {
+            let error = on(&host, other).try_boot().err();
+            assert!(
+                matches!(&error, Some(Fatal::Diverged(why)) if why.contains("block 27")),
+                "{error:?}"
+            );
+        }
+        assert_eq!(host.boot().status().final_header.height, Height(27));
+    }
+}
+
+#[test]
+fn a_wrong_verdict_of_the_first_release_is_found_from_the_genesis() {
+    let host = on(&Host::new(0), || "1".into());
+    host.trusted().settle(1..=24).unwrap();
+    certify_block_27(&host, Effect::OverBound);
+    assert!(matches!(on(&host, || "2".into()).try_boot(), Err(Fatal::Diverged(_))));
+}
+
+/// No state is left from which those blocks could be executed.
+#[test]
+#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
+fn a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=24).unwrap();
+    certify_block_27(&host, Effect::OverBound);
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    history.give_up_through(Height(8)).unwrap();
+    host.files("snapshot-")
+        .iter()
+        .filter(|it| **it != snapshot::name(Height(27)))
+        .for_each(|it| host.disk.remove(it).unwrap());
+    let is_refused = on(&host, || "2".into()).try_boot().is_err();
+    assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
 }
