@@ -12,16 +12,15 @@ Retention took the oldest segment of 32 MiB as soon as the history was larger th
 
 The history may now exceed the setting by four segments before one is taken, and a segment is at most a 32nd of the setting.
 
+That still kept less when a segment was larger: one from before the setting, or one with a very large block. So no segment is now taken for the size if less than the setting would be left, and the
+replica goes on offering such a segment to its peers' clients.
+
 ## Test
 
-`retention_by_size_keeps_at_least_what_was_asked_for`.
+`retention_by_size_keeps_at_least_what_was_asked_for`, `retention_that_is_set_late_keeps_at_least_what_was_asked_for` and
+`large_blocks_neither_take_the_history_below_what_was_asked_for_nor_hide_it_from_peers`.
 
 ## Cost
 
 The history takes up to an eighth more disk than `retention_mib`, and at most 128 MiB more.
-
-## Still open
-
-With a setting below about 512 MiB, less can be kept for a while: when segments from before the setting go, which they do whole, or when one block is larger than
-a tenth of the setting. Splitting a segment would take space, which a full disk lacks. The expected failure is
-`retention_that_is_set_late_keeps_at_least_what_was_asked_for`.
+After a small setting is made, it may take one old segment of 32 MiB more. So to free a full disk, the setting must lie at least that far below what the history holds.

@@ -22,7 +22,7 @@ for n in range(520):  # More than one segment of the history.
     assert "answers" in cluster.api(n % 3, "/v1/batches", {"client": "9", "requests": requests})
 for i in TRIMMED:
     cluster.stop(i)
-    cluster.start(i, sets=["storage.retention_mib=16"])
+    cluster.start(i, sets=["storage.retention_mib=4"])
     assert cluster.ready(i)
 assert cluster.pay(KEEPER, 1, 777) == first
 cluster.stop(KEEPER)

@@ -307,7 +307,7 @@ async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapsh
     let _unanswered = Vec::from_iter((1..20_000).map(|seq| bank.submit(2, Seq(seq), one_cent())));
     assert_eq!(new.exited(id).await?.code(), Some(74));
 
-    new.set(id, "storage.retention_mib=16");
+    new.set(id, "storage.retention_mib=4");
     new.start(id)?;
     let served = new.serving(id).await.map(drop);
     run("umount", &["--lazy"], &[volume.path()])?;

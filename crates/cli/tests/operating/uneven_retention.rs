@@ -45,7 +45,7 @@ pub(super) async fn remembers(cluster: &Cluster, id: ReplicaId, number: u64) -> 
 }
 
 async fn trim(cluster: &Cluster, id: ReplicaId) -> Result<()> {
-    cluster.set(id, "storage.retention_mib=16");
+    cluster.set(id, "storage.retention_mib=4");
     restart_in_turn(cluster, [id]).await?;
     let is_trimmed = || async { remembers(cluster, id, 7).await.ok().filter(|kept| !kept) };
     eventually(is_trimmed).await.expect("it is trimmed");
@@ -170,7 +170,7 @@ async fn under_load_a_payment_is_too_old_only_once_no_replica_keeps_it() -> Resu
     }
     assert_eq!(ask_for_the_first_payment(&client(&cluster)?).await, [const { Ok(()) }; 4]);
 
-    keepers.iter().for_each(|id| cluster.set(*id, "storage.retention_mib=16"));
+    keepers.iter().for_each(|id| cluster.set(*id, "storage.retention_mib=4"));
     for id in &keepers[..2] {
         cluster.start(*id)?;
         cluster.serving(*id).await?;

@@ -101,6 +101,8 @@ pub struct HistoryOptions {
     pub scrub_bytes_per_second: u64,
     /// See [`Retention`].
     pub retention: Retention,
+    /// Retention by size takes no segment that would leave less than this.
+    pub kept_bytes_min: u64,
 }
 
 impl Default for HistoryOptions {
@@ -115,19 +117,20 @@ impl Default for HistoryOptions {
             copy_bytes_per_second: 62_500_000,
             scrub_bytes_per_second: 16 << 20,
             retention: Retention::default(),
+            kept_bytes_min: 0,
         }
     }
 }
 
 impl HistoryOptions {
-    /// Has retention by size keep at least this much, and at most an eighth or four segments more. It
-    /// takes a whole segment with its index at a time, so a small history gets small segments.
+    /// Has retention by size keep at least this much, and as a rule at most an eighth or four segments more.
+    /// It takes a whole segment with its index at a time, so a small history gets small segments.
     #[must_use]
     pub fn keeping_bytes(self, bytes: u64) -> Self {
         let segment_bytes = (bytes / 32).min(self.segment_bytes_max.into());
         let bytes_max = Some(bytes.saturating_add(4 * segment_bytes));
         let retention = Retention { bytes_max, ..self.retention };
-        Self { retention, segment_bytes_max: segment_bytes as u32, ..self }
+        Self { retention, segment_bytes_max: segment_bytes as u32, kept_bytes_min: bytes, ..self }
     }
 }
 

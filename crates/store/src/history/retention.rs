@@ -5,7 +5,7 @@ use std::io;
 use kestrel_types::{Header, Height, Timestamp};
 
 use super::{
-    History, Retention,
+    History, HistoryOptions, Retention,
     catalog::{Catalog, Segment},
     files::Serial,
     segment::Summary,
@@ -23,14 +23,16 @@ fn cutoff(catalog: &Catalog, retention: Retention, tip: &Header) -> Timestamp {
 /// Blocks above `snapshot` stay regardless: a replica that starts from that has no other way on.
 fn expired(
     catalog: &Catalog,
-    retention: Retention,
+    options: &HistoryOptions,
     tip: &Header,
     snapshot: Height,
 ) -> Option<Height> {
     let oldest = catalog.segments_from(Height(0)).next()?;
     let Summary { first, last, first_time, last_time, .. } = oldest.summary;
-    let cutoff = cutoff(catalog, retention, tip);
-    let too_large = retention.bytes_max.is_some_and(|max| catalog.extent().bytes > max);
+    let (cutoff, bytes) = (cutoff(catalog, options.retention, tip), catalog.extent().bytes);
+    // A segment may be far larger than the setting makes them: one from before it, or one of a large block.
+    let too_large = options.retention.bytes_max.is_some_and(|max| bytes > max)
+        && bytes - oldest.bytes() - catalog.skips.bytes_through(last) >= options.kept_bytes_min;
     if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
         Some(last)
     } else {
@@ -43,17 +45,17 @@ impl<D: Disk> History<D> {
     /// Gives up the oldest segment, or the gap before it, if that is past retention and not above
     /// `snapshot`.
     pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
-        let (retention, catalog) = (self.shared.options.retention, self.shared.catalog.read());
-        let height = catalog.tip.and_then(|tip| expired(&catalog, retention, &tip, snapshot));
+        let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
+        let height = catalog.tip.and_then(|tip| expired(&catalog, options, &tip, snapshot));
         drop(catalog);
         height.map_or(Ok(()), |height| self.give_up_through(height))
     }
 
     /// Gives up at once all that was past retention when this snapshot was taken.
     pub(super) fn expire_all(&mut self, snapshot: &Header) -> io::Result<()> {
-        let (retention, mut catalog) = (self.shared.options.retention, self.shared.catalog.write());
+        let (options, mut catalog) = (&self.shared.options, self.shared.catalog.write());
         let (mut serials, before) = (Vec::new(), catalog.floor);
-        while let Some(height) = expired(&catalog, retention, snapshot, snapshot.height) {
+        while let Some(height) = expired(&catalog, options, snapshot, snapshot.height) {
             serials.extend(catalog.give_up_through(height));
         }
         let is_raised = catalog.floor > before;
@@ -89,11 +91,13 @@ impl<D: Disk> History<D> {
         let cutoff =
             catalog.tip.map_or(Timestamp(0), |tip| cutoff(&catalog, options.retention, &tip));
         let oldest = catalog.segments_from(Height(0)).next().map_or(0, Segment::bytes);
-        let mut bytes = catalog.extent().bytes + oldest.max(options.segment_bytes_max.into());
+        let (mut bytes, margin) =
+            (catalog.extent().bytes, oldest.max(options.segment_bytes_max.into()));
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
         let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
         for segment in catalog.segments_from(Height(0)) {
-            let too_large = options.retention.bytes_max.is_some_and(|max| bytes > max);
+            let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
+                && bytes - segment.bytes() >= options.kept_bytes_min;
             if !too_large && segment.summary.first_time >= cutoff {
                 break;
             }
