@@ -26,23 +26,23 @@ suspects the device, changes nothing, and goes on trying.
 
 The first fix could itself lose the last copy of sound blocks: when read errors passed after more than ten seconds, when different pages failed, and when a crash
 fell between its two renames. It could also fill a nearly full disk. Now the kept file is tried again every 30 seconds while the history has a gap, a start finishes
-an interrupted replacement, and nothing is replaced without room for it. While a kept file exists, the replica gives up no gap on its peers' word. The tests are
+an interrupted replacement, and nothing is replaced without room for it. While a kept file may fill a gap, the replica does not give it up on its peers' word, and tells no peer that it lacks those blocks. The tests are
 `sectors::` in `crates/node/tests/workers`, and `blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up`.
+
+## Three later forms
+
+- **A bad sector in what a start must read stopped it.** A start cannot wait ten seconds, so it now goes by three failures in a row. It makes an index again, replaces a file of blocks as above, takes the manifest or the
+  floor from the other of the two, and leaves a tail for the next start. A repair that meets a bad sector does the same. The tests are `no_bad_sector_of_the_history_stops_a_start_or_costs_a_block_for_good` and
+  `a_bad_sector_does_not_stop_the_repair_of_other_damage_in_its_file`.
+- **A kept file filled a gap only from its top,** so one page that stayed bad stranded the blocks below it. The filling now starts again at each certificate, if that is of the same timeline as the block above the gap.
+  The tests are `blocks_below_a_sector_that_stays_bad_come_back_too` and `a_certificate_in_a_kept_file_proves_nothing_across_a_recovery`.
+- **Any kept file held every gap open.** It now counts only for the heights that it may hold: those that can be read in it, and 34 more on either side for each bad page. The tests are
+  `an_unrelated_kept_file_does_not_keep_a_gap_open` and `a_kept_file_counts_only_for_the_heights_that_it_may_hold`.
 
 ## Cost
 
 Up to about 10 MiB a second of reading on each replica, on the thread that appends. The effect on latency was not measured. At that pace a terabyte of large
 blocks takes a little over a day, and decay can go unseen for that long. Pages that the kernel has cached are checked as cached.
 
-## Still open
-
-A bad sector in what a start must read stops it with 74: the head of an index, the last frame of a sealed file, or an unsealed segment. Nothing is lost, but the
-operator must rebuild that replica or copy its disk. A start cannot tell whether such an error will pass. The expected failure is
-`a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start`.
-
-A kept file fills a gap only from its top. If one page stays bad and no peer has its blocks, those in the pages below it that failed with it stay in the kept file,
-although they can be read again. The expected failure is `blocks_below_a_sector_that_stays_bad_come_back_too`.
-
-While an `unreadable-*` file is kept, the replica gives up no gap and tells no peer that it lacks a block, since that file may yet be read
-(`a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while` and `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill`). So even an unrelated one keeps open a gap that every peer has let expire, here or at a peer, until the
-operator deletes it. Nor does a peer learn meanwhile of the blocks that this replica holds below a hole. Nothing is lost. The expected failure is `an_unrelated_kept_file_does_not_keep_a_gap_open`.
+A start still exits with 74 in three cases, on purpose, and changes no file of blocks: if no page of a longer file can be read, if the disk has no room for the copy, or if the log has lost records too. In the last the history
+may hold the only copy of the newest blocks, and to start without them would let a recovery give them up (`a_disk_that_has_lost_its_log_gives_up_no_block_for_a_bad_sector`).

@@ -290,3 +290,4 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | The ledger's model, the model checker, pinned formats, versions and golden files; `builds.rs` spoils from byte 16 | They follow deliberate changes to the rules, the protocol and the formats | Yes. The comparisons are still exact |
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
 | `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
+| `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |

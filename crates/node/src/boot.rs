@@ -75,9 +75,12 @@ pub fn boot<D: Disk>(
     let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
+    // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
+    let replaces_bad_sectors = !scanned.shows_loss(&disk)?;
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
-        Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)
+        let verifier = &*config.verifier;
+        Lineage { cluster, timeline, verifier, own_height, replaces_bad_sectors }.check(&disk)
     };
     let (logged, copy) = (scanned.contents(), Log::timeline(&disk, owner)?);
     match check(logged, &logged.timeline) {
@@ -99,6 +102,7 @@ pub fn boot<D: Disk>(
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
+    history.replace_bad_sectors_at_once(log.provenance() != Provenance::WentBack);
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     if log.provenance() == Provenance::Unknown
         && has_signed_beyond(&contents, owner, &store, &mut history)?
@@ -114,7 +118,7 @@ pub fn boot<D: Disk>(
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     start.require_rules(supported_rules)?;
-    let builds = options.build.map(|name| Builds::read(&disk, name())).transpose()?;
+    let builds = options.build.map(|name| Builds::read(&disk, name()));
     if let Some(builds) = &builds {
         builds.check((&disk, &reader), start.height, options.ledger_at_boot, genesis, &reporter)?;
     }

@@ -26,16 +26,15 @@ pub(crate) struct Builds {
 }
 
 impl Builds {
-    pub(crate) fn read(disk: &impl Disk, own: String) -> Result<Self, Fatal> {
-        let text = disk.read(NAME)?.unwrap_or_default();
+    /// If the list cannot be read, any build may have run.
+    pub(crate) fn read(disk: &impl Disk, own: String) -> Self {
+        let text = disk.read(NAME).or_else(|_| disk.read(NAME));
+        let text = text.unwrap_or_else(|_| Some("unknown 0".into())).unwrap_or_default();
         let entry = |line: &str| {
             let (build, height) = line.split_once(' ')?;
             Some((build.into(), height.parse().ok()?))
         };
-        Ok(Self {
-            earlier: String::from_utf8_lossy(&text).lines().filter_map(entry).collect(),
-            own,
-        })
+        Self { earlier: String::from_utf8_lossy(&text).lines().filter_map(entry).collect(), own }
     }
 
     /// The height above which other builds have run, if any has since this one last did.

@@ -53,6 +53,18 @@ impl Format {
         frame::split(&bytes, 0).map(|(payload, _)| self.decode(name, payload)).transpose()
     }
 
+    /// As [`Self::read`], for a file that has a second copy. One that twice cannot be read counts as damaged.
+    pub(crate) fn read_copy<T: DeserializeOwned>(
+        &self,
+        disk: &impl Disk,
+        name: &str,
+    ) -> io::Result<Option<T>> {
+        match self.read(disk, name).or_else(|_| self.read(disk, name)) {
+            Err(error) if error.kind() != io::ErrorKind::Unsupported => Ok(None),
+            result => result,
+        }
+    }
+
     /// Decodes the payload of a file's first frame, which has passed its checksum.
     pub(crate) fn decode<T: DeserializeOwned>(&self, name: &str, payload: &[u8]) -> io::Result<T> {
         let rest = payload.strip_prefix(&self.kind).and_then(<[u8]>::split_first_chunk);

@@ -570,7 +570,9 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
     let oldest = [false, true].map(|has_file| {
         let keeper = Archive::holding((1..=20).chain(78..=99));
         if has_file {
-            keeper.disk.create("unreadable-history-0000000077.blocks").unwrap();
+            let name = "unreadable-history-0000000077.blocks";
+            keeper.disk.replace(name, &[1; 512]).unwrap();
+            keeper.disk.fail_reads_of(name, 0..512);
         }
         let mut archives = [
             keeper,
@@ -585,7 +587,6 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
 
 /// The file is left from a bad sector that was mended long ago, and holds nothing of the gap.
 #[test]
-#[should_panic(expected = "L8: the gap stays open")]
 fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
     let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, time::Duration};
 
 use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
-use kestrel_types::Height;
+use kestrel_types::*;
 
 use crate::rig::*;
 
@@ -109,14 +109,12 @@ fn a_bad_sector_at_the_head_of_a_sealed_file_does_not_stop_a_start() {
 }
 
 #[test]
-#[should_panic(expected = "L8: a bad sector stops a start")]
 fn a_bad_sector_at_the_head_of_an_index_does_not_stop_a_start() {
     let starts = starts_with_a_bad_first_sector_in("history-0000000000.index");
     assert!(starts, "L8: a bad sector stops a start");
 }
 
 #[test]
-#[should_panic(expected = "L8: sound blocks below a lost sector stay in the kept file")]
 fn blocks_below_a_sector_that_stays_bad_come_back_too() {
     let (disk, mut history) = with_bad_bytes(4096..16384);
     scrub(&mut history, 0..15).unwrap();
@@ -124,4 +122,86 @@ fn blocks_below_a_sector_that_stays_bad_come_back_too() {
     let before = held(&history);
     scrub(&mut history, 15..100).unwrap();
     assert!(held(&history) > before, "L8: sound blocks below a lost sector stay in the kept file");
+}
+
+/// The last file is sealed at a height of 60, and is not at 57.
+#[test]
+fn no_bad_sector_of_the_history_stops_a_start_or_costs_a_block_for_good() {
+    for height in [57, 60] {
+        let mut sound = Host::new(0);
+        sound.options.history.segment_blocks_max = 30;
+        sound.options.build = Some(|| "1".into());
+        sound.trusted().settle(1..=height).unwrap();
+        let mut history = History::open(sound.disk.clone(), sound.options.history).unwrap();
+        history.keep_tail(&[chain(70).executed.clone()]).unwrap();
+        while history.seal_slice().unwrap() {}
+        history.sync().unwrap();
+        for name in ["history-", "tail-", "builds"].map(|it| sound.files(it)).concat() {
+            let size = sound.disk.read(&name).unwrap().unwrap().len() as u64;
+            for start in (0..size).step_by(512) {
+                let host = sound.fork();
+                host.disk.fail_reads_of(&name, start..start + 512);
+                let rig = host.try_boot().unwrap_or_else(|it| panic!("{name} at {start}: {it}"));
+                assert_eq!(rig.status().ordered, Height(height), "{name} at {start}");
+                drop(rig);
+
+                host.files("").iter().for_each(|name| host.disk.fail_reads_of(name, 0..0));
+                let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+                history.skip_to(header(height));
+                scrub(&mut history, 0..100).unwrap();
+                assert_eq!(held(&history), height as usize, "{name} at {start}");
+            }
+        }
+    }
+}
+
+/// The history is all that is left, so a start must not settle for less of it.
+#[test]
+fn a_disk_that_has_lost_its_log_gives_up_no_block_for_a_bad_sector() {
+    let host = Host::settled(0, 48);
+    let lost = [host.files("snapshot-"), host.files("log-")].concat();
+    lost.iter().for_each(|name| host.disk.remove(name).unwrap());
+    let name = host.files("history-0").pop().unwrap();
+    host.disk.fail_reads_of(&name, 4096..4608);
+    assert!(host.try_boot().is_err());
+    host.disk.fail_reads_of(&name, 0..0);
+    assert_eq!(host.boot().status().final_header, header(48));
+}
+
+/// A timeline that was given up has certified other blocks, and a file of those is put back under a kept file's name.
+#[test]
+fn a_certificate_in_a_kept_file_proves_nothing_across_a_recovery() {
+    let (copy, disk) = (SimDisk::new(), SimDisk::new());
+    let mut history = open(&copy);
+    (1..=20).for_each(|height| history.append(chain(height)).unwrap());
+    disk.replace(&format!("unreadable-{LONG}"), &copy.read(LONG).unwrap().unwrap()).unwrap();
+    let term = Timeline::default().branch(header(5).id(), header(5).term, 5).unwrap().first_term;
+    let mut history = open(&disk);
+    history.skip_to(Header { term, ..header(30) });
+    scrub(&mut history, 0..100).unwrap();
+    assert_eq!(held(&history), 0);
+}
+
+/// The sector that cost some of the blocks 1 to 90 stays bad.
+#[test]
+fn a_kept_file_counts_only_for_the_heights_that_it_may_hold() {
+    let (_disk, mut history) = with_bad_bytes(4096..4608);
+    scrub(&mut history, 0..100).unwrap();
+    assert!(history.may_regain_through(Height(99)));
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    history.give_up_through(Height(200)).unwrap();
+    history.skip_to(Header { height: Height(300), ..header(99) });
+    assert!(!history.may_regain_through(Height(300)));
+}
+
+#[test]
+fn a_bad_sector_does_not_stop_the_repair_of_other_damage_in_its_file() {
+    let (disk, mut history) = with_bad_bytes(12288..12800);
+    history.replace_bad_sectors_at_once(true);
+    disk.flip_bit(LONG, 8 * 200);
+    assert!(history.reader().block(Height(1)).is_err());
+    history.repair().unwrap();
+    disk.fail_reads_of(&format!("unreadable-{LONG}"), 0..0);
+    scrub(&mut history, 0..100).unwrap();
+    assert_eq!(held(&history), 98);
 }

@@ -55,6 +55,8 @@ pub(super) struct Tails {
     files: BTreeMap<String, BTreeMap<Height, Digest>>,
     /// That of the newest snapshot. Tails hold none, and no later block may exist to prove them.
     certificate: Option<Certificate>,
+    /// The highest height in a file that could not be read. It is left for the next start.
+    pub(super) unread_through: Height,
 }
 
 impl Tails {
@@ -64,8 +66,16 @@ impl Tails {
             // A draft was interrupted, so no snapshot has replaced the log that it was made from.
             if name.ends_with(".draft") {
                 disk.remove(&name)?;
-            } else {
-                tails.files.insert(name.clone(), hashes(&read(disk, &name)?));
+                continue;
+            }
+            match read(disk, &name).or_else(|_| read(disk, &name)) {
+                Ok(blocks) => _ = tails.files.insert(name, hashes(&blocks)),
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "passing over a tail that cannot be read");
+                    let last = name.split('-').nth(1).and_then(|it| it.parse().ok());
+                    tails.unread_through = tails.unread_through.max(last.unwrap_or_default());
+                }
             }
         }
         Ok(tails)

@@ -1,7 +1,8 @@
 //! Whose blocks the history's files hold.
 //!
 //! Opening the history drops any block that two files hold, and retention deletes whole files. So all
-//! files are checked before either, and by reading only.
+//! files are checked before either, and by reading only. Only a file with a bad sector is mended first, since
+//! it cannot be checked as it is.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +15,7 @@ use super::{
     files::{IndexFile, Serial, is_damage},
     index::Head,
     manifest::Manifest,
+    scrub::mend_at_once,
     segment::{FileHead, Origin, Salt, Scan, Summary},
 };
 use crate::{
@@ -32,6 +34,8 @@ pub struct Lineage<'a> {
     pub verifier: &'a dyn Verifier,
     /// The height of any state of this cluster, such as a snapshot or the genesis.
     pub own_height: Option<Height>,
+    /// Whether the blocks in a bad sector count as missing. Otherwise the check fails on them.
+    pub replaces_bad_sectors: bool,
 }
 
 /// Who made one block of a file.
@@ -97,12 +101,12 @@ impl Survey {
 }
 
 impl Lineage<'_> {
-    /// Fails with the name of a file that holds any other block. It changes nothing.
+    /// Fails with the name of a file that holds any other block. It deletes no block.
     pub fn check(&self, disk: &impl Disk) -> io::Result<()> {
         let mut survey = Survey { salt: Manifest::salt(disk)?, ..Survey::default() };
         let mut sealed = Vec::new();
         for serial in Serial::all(disk)? {
-            match sound_head(disk, serial)? {
+            match self.mending(disk, serial, || sound_head(disk, serial))? {
                 Some(Head::Segment(summary, _)) => {
                     self.note_sealed(disk, &summary, &mut survey)?;
                     sealed.push(summary);
@@ -130,6 +134,23 @@ impl Lineage<'_> {
         }
         self.judge(&survey.seen)?;
         survey.require_one_chain(self.timeline)
+    }
+
+    fn mending<T>(
+        &self,
+        disk: &impl Disk,
+        serial: Serial,
+        read: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match read() {
+            Err(error)
+                if error.kind() != io::ErrorKind::Unsupported
+                    && mend_at_once(disk, serial, self.replaces_bad_sectors)? =>
+            {
+                read()
+            }
+            result => result,
+        }
     }
 
     fn note_sealed(
@@ -186,7 +207,7 @@ impl Lineage<'_> {
         survey: &mut Survey,
     ) -> io::Result<()> {
         let file = serial.blocks_file();
-        let bytes = disk.read(&file)?.unwrap_or_default();
+        let bytes = self.mending(disk, serial, || disk.read(&file))?.unwrap_or_default();
         let scan = Scan::of(&file, &bytes, survey.salt)?;
         self.require_own(&file, scan.head)?;
         let (mut inherited, mut is_certified) = (None, BTreeMap::new());

@@ -76,12 +76,12 @@ struct Record {
 
 /// The sound files, the manifest first. A damaged one may be anybody's, so its name counts for nothing.
 fn records(disk: &impl Disk) -> io::Result<Vec<Record>> {
-    let written = FORMAT.read(disk, MANIFEST)?;
+    let written = FORMAT.read_copy(disk, MANIFEST)?;
     let written = written.map(|(keeper, floor)| Record { name: MANIFEST.into(), keeper, floor });
     let mut records = Vec::from_iter(written);
     for name in disk.list()? {
         if let Some(floor) = name.strip_prefix(FLOOR_PREFIX).and_then(|it| it.parse().ok())
-            && let Some(keeper) = FLOOR_FORMAT.read(disk, &name)?
+            && let Some(keeper) = FLOOR_FORMAT.read_copy(disk, &name)?
         {
             records.push(Record { name, keeper, floor: Height(floor) });
         }

@@ -8,6 +8,7 @@ use super::{
     History, StoredBlock,
     catalog::Segment,
     files::{Appender, Serial},
+    scrub::mend_at_once,
     segment::{FILE_HEAD_BYTES, Scan},
     writer::Unsealed,
 };
@@ -23,7 +24,11 @@ impl<D: Disk> History<D> {
     ) -> io::Result<()> {
         let (disk, serial, name) =
             (self.shared.disk.clone(), self.take_serial(), old.blocks_file());
-        let bytes = disk.read(&name)?.unwrap_or_default();
+        let bytes = match disk.read(&name) {
+            Err(_) if mend_at_once(&disk, old, self.scrub.replaces_at_once)? => disk.read(&name),
+            result => result,
+        };
+        let bytes = bytes?.unwrap_or_default();
         let scan = Scan::of(&name, &bytes, Some(self.manifest.keeper.salt))?;
         if scan.fails_every_checksum() {
             // Without its index it is examined again at each start.

@@ -5,18 +5,20 @@
 //!
 //! A read that the operating system refuses may pass. So a file is replaced by a copy of its readable pages
 //! only when the same page has failed again a while later. The file itself is kept, and is tried again for
-//! as long as the history has a gap.
+//! as long as the history has a gap that it may fill.
+//!
+//! A start cannot wait that long, so it goes by failures in a row: see [`mend_at_once`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     time::Duration,
 };
 
-use kestrel_types::Height;
+use kestrel_types::{Header, Height};
 
-use super::{Extent, History, files::Serial, segment::Scan};
+use super::{Extent, History, StoredBlock, files::Serial, segment::Scan};
 use crate::{Disk, File, log::unused_name};
 
 /// How much is reread between two looks at the writer's queue.
@@ -28,6 +30,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// How often the files that were replaced are tried again.
 const REVISIT_EVERY: Duration = Duration::from_secs(30);
 const PAGE_BYTES: usize = 4096;
+/// No page has a part in more blocks, since a header alone holds four hashes.
+const PAGE_BLOCKS_MAX: u64 = PAGE_BYTES as u64 / 128 + 2;
 /// Goes before the name of a file that was replaced.
 const UNREADABLE: &str = "unreadable-";
 /// Goes before that of its copy, until the copy has taken its place.
@@ -44,12 +48,26 @@ pub(super) struct Scrub {
     /// failed the last time.
     retries: BTreeMap<Serial, (Duration, [BTreeSet<u64>; 2])>,
     revisit_at: Duration,
+    /// The heights that each file which was replaced may hold, once that is known.
+    spans: BTreeMap<String, RangeInclusive<Height>>,
+    /// See [`History::replace_bad_sectors_at_once`].
+    pub(super) replaces_at_once: bool,
 }
 
 impl Scrub {
     pub(super) fn new(random: u64) -> Self {
-        let (heights, due_at, retries, revisit_at) = Default::default();
-        Self { heights, due_at, random, retries, revisit_at }
+        let (heights, due_at, retries, revisit_at, spans) = Default::default();
+        Self { heights, due_at, random, retries, revisit_at, spans, replaces_at_once: false }
+    }
+
+    /// Whether this is a file that was replaced, and may hold a block of one of these gaps.
+    fn may_fill(&self, name: &str, gaps: &[RangeInclusive<Height>]) -> bool {
+        let meets = |gap: &RangeInclusive<Height>| {
+            self.spans
+                .get(name)
+                .is_none_or(|it| it.start().max(gap.start()) <= it.end().min(gap.end()))
+        };
+        name.starts_with(UNREADABLE) && gaps.iter().any(meets)
     }
 }
 
@@ -79,6 +97,15 @@ impl Pages {
         Ok(pages)
     }
 
+    /// The heights that the file may hold, given the blocks that could be read. A segment's are consecutive.
+    fn span(&self, blocks: &BTreeMap<Height, StoredBlock>) -> Option<RangeInclusive<Height>> {
+        let unseen = self.bad.len() as u64 * PAGE_BLOCKS_MAX;
+        let Some((first, last)) = blocks.keys().next().zip(blocks.keys().next_back()) else {
+            return self.bad.is_empty().then_some(Height(0)..=Height(0));
+        };
+        Some(Height(first.0.saturating_sub(unseen))..=Height(last.0.saturating_add(unseen)))
+    }
+
     /// That is more likely the fault of the device than of the file.
     fn are_all_bad(&self) -> bool {
         !self.bad.is_empty() && self.bad.len() == self.bytes.len().div_ceil(PAGE_BYTES)
@@ -102,10 +129,33 @@ impl<D: Disk> History<D> {
         due.map_or(Ok(()), |serial| self.retry(serial, now))
     }
 
-    /// Whether a file that was replaced is still on the disk, and so may yet fill a gap.
-    pub fn keeps_unreadable_file(&self) -> bool {
+    /// Whether a file that could not be read may yet supply a missing block, at this height or below.
+    pub fn may_regain_through(&self, last: Height) -> bool {
+        let gaps = self.reader().gaps().into_iter().filter(|gap| *gap.start() <= last);
+        let gaps = Vec::from_iter(gaps.map(|gap| *gap.start()..=last.min(*gap.end())));
         let names = self.shared.disk.list();
-        names.map_or(true, |names| names.iter().any(|name| name.starts_with(UNREADABLE)))
+        gaps.first().is_some_and(|gap| *gap.start() <= self.tails.unread_through)
+            || names.map_or(true, |names| names.iter().any(|name| self.scrub.may_fill(name, &gaps)))
+    }
+
+    /// Has [`History::read_mending`] and repairs, which cannot wait, take the blocks in a bad sector for
+    /// missing. Otherwise they fail on them.
+    pub fn replace_bad_sectors_at_once(&mut self, replaces: bool) {
+        self.scrub.replaces_at_once = replaces;
+    }
+
+    /// Has the next repair take up the files whose reads keep failing. Says whether there was one.
+    pub(super) fn mend_unreadable(&mut self) -> io::Result<bool> {
+        let mut has_mended = false;
+        let serials = self.shared.unreadable.lock().clone();
+        for serial in serials {
+            if mend_at_once(&self.shared.disk, serial, self.scrub.replaces_at_once)? {
+                self.shared.damaged.lock().insert(serial);
+                self.shared.unreadable.lock().remove(&serial);
+                has_mended = true;
+            }
+        }
+        Ok(has_mended)
     }
 
     /// Returns how many bytes that counts for.
@@ -169,19 +219,77 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         // Whatever cannot be read now is tried the next time.
-        for name in disk.list().iter().flatten().filter(|name| name.starts_with(UNREADABLE)) {
-            let bytes = Pages::read(&disk, name).unwrap_or_default().bytes;
-            let Ok(scan) = Scan::of(name, &bytes, Some(self.manifest.keeper.salt)) else {
+        let Ok(names) = disk.list() else { return Ok(()) };
+        self.scrub.spans.retain(|name, _| names.contains(name));
+        for name in &names {
+            if !self.scrub.may_fill(name, &gaps) {
                 continue;
-            };
+            }
+            let Ok(pages) = Pages::read(&disk, name) else { continue };
+            let salt = self.manifest.keeper.salt;
+            let Ok(scan) = Scan::of(name, &pages.bytes, Some(salt)) else { continue };
             let blocks = scan.blocks().flatten().map(|(block, _)| (block.header.height, block));
             let blocks = BTreeMap::from_iter(blocks);
+            self.scrub.spans.extend(pages.span(&blocks).map(|span| (name.clone(), span)));
             for gap in &gaps {
-                self.fill(&Vec::from_iter(blocks.range(gap.clone()).rev().map(|it| it.1.clone())))?;
+                let mut found = Vec::from_iter(blocks.range(gap.clone()).map(|it| it.1.clone()));
+                found.reverse();
+                let filled = self.fill(&found)?;
+                if scan.head.is_none_or(|head| head.salt == salt) {
+                    self.fill_below_hole(*gap.end(), &found[filled..])?;
+                }
             }
         }
         Ok(())
     }
+
+    /// Adds blocks of its own, highest first, that lie below a hole in the gap which ended at `top`.
+    /// The chain starts again at each certificate. Their checksums vouch for the signatures.
+    fn fill_below_hole(&mut self, top: Height, mut blocks: &[StoredBlock]) -> io::Result<()> {
+        let reader = self.reader();
+        let Ok(above) = reader.header(top).or_else(|_| reader.header(top.next())) else {
+            return Ok(());
+        };
+        // A leader holds all that its timeline has certified before. Another's may have been given up.
+        let precedes = |it: &Header| {
+            it.cluster == above.cluster
+                && it.term.timeline() == above.term.timeline()
+                && it.term <= above.term
+        };
+        while let Some(stored) = blocks.split_off_first() {
+            let certificate = stored.certificate.as_ref().filter(|_| precedes(&stored.header));
+            if let Some(block) = certificate.and_then(|it| stored.check(it.claim.header)) {
+                self.shared.catalog.write().has_unsynced_fill = true;
+                self.append_stored(stored, &block.executed)?;
+                blocks = &blocks[self.fill(blocks)?..];
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Deals with a file that a start or a repair has failed to read, if the same pages then fail twice more. It removes the
+/// index, which can be made again. If `replaces`, it also replaces the file of blocks. Says whether it did either.
+pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, replaces: bool) -> io::Result<bool> {
+    let name = serial.blocks_file();
+    let read = || {
+        Ok::<_, io::Error>((Pages::read(disk, &name)?, Pages::read(disk, &serial.index_file())?))
+    };
+    let ((blocks, index), again) = (read()?, read()?);
+    if blocks.bad != again.0.bad || index.bad != again.1.bad {
+        return Ok(false);
+    }
+    let is_device_suspect = blocks.are_all_bad() && blocks.bad.len() > 1;
+    let is_mended = match blocks.bad.is_empty() {
+        true => !index.bad.is_empty(),
+        false => replaces && !is_device_suspect && replace(disk, &name, &blocks.bytes)?,
+    };
+    if is_mended {
+        tracing::warn!(name, "this file of the history, or its index, cannot be read");
+        disk.remove(&serial.index_file())?;
+        disk.sync()?;
+    }
+    Ok(is_mended)
 }
 
 /// Puts these bytes in the place of a file, which is kept. Returns whether the disk had room for that, and for

@@ -104,6 +104,11 @@ impl ScannedLog {
         &self.0.contents
     }
 
+    /// Whether the disk shows that the log has lost records, in this life or in an earlier one.
+    pub fn shows_loss(&self, disk: &impl Disk) -> io::Result<bool> {
+        Ok(self.0.loss.is_some() || disk.read(WENT_BACK)?.is_some())
+    }
+
     /// Takes up a timeline that the disk's other files show it to have entered. The log has lost that record.
     pub fn restore_timeline(&mut self, timeline: Timeline) {
         self.0.contents.timeline = timeline;

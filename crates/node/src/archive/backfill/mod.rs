@@ -285,7 +285,7 @@ impl Backfill {
         if hopeless
             && past_retention
             && *gap.start() == reader.extent().oldest
-            && !history.keeps_unreadable_file()
+            && !history.may_regain_through(*gap.end())
         {
             history.give_up_through(*gap.end())?;
         }
@@ -308,7 +308,7 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
             }
             _ if blocks.is_empty() => {
                 let last = Some(*wanted.end())
-                    .filter(|last| history.lacks(*last) && !history.keeps_unreadable_file())?;
+                    .filter(|last| history.lacks(*last) && !history.may_regain_through(*last))?;
                 let anchor = reader.certified_below(last).ok()?;
                 return Some(
                     anchor.map_or(Note::Lacking { last }, |anchor| Note::Hole { last, anchor }),
