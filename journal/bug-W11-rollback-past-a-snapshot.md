@@ -33,7 +33,8 @@ The data directory holds one more snapshot.
 
 A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed if retention or damage has taken a block between the
 last build's first state and it. No start can do better in general, since what it would need is gone; `kestrel audit` finds it in the backups. The expected failure is
-`a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks`.
+`a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks`. Renewing `builds-snapshot` as retention advances was considered, and not built: it would cover
+the blocks since the last renewal, and still none of the earlier ones.
 
 Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
 in the blocks that a rebuilt replica fetches, whose hashes it does check.
