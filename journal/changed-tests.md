@@ -295,3 +295,5 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | Change | Was the old test wrong? | As strict? | Review |
 |---|---|---|---|
 | [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
+| `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
+| `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |

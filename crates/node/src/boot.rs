@@ -75,9 +75,12 @@ pub fn boot<D: Disk>(
     let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
+    // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
+    let replaces_bad_sectors = !scanned.shows_loss(&disk)?;
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
-        Lineage { cluster, timeline, verifier: &*config.verifier, own_height }.check(&disk)
+        let verifier = &*config.verifier;
+        Lineage { cluster, timeline, verifier, own_height, replaces_bad_sectors }.check(&disk)
     };
     let (logged, copy) = (scanned.contents(), Log::timeline(&disk, owner)?);
     match check(logged, &logged.timeline) {
@@ -96,10 +99,10 @@ pub fn boot<D: Disk>(
     // It does not go by a snapshot from the future, which wrong clocks may have left.
     let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
     let mut history = History::open_at(disk.clone(), options.history, keeper, as_of.as_ref())?;
-    history.age_until(as_of.map(|it| it.time).unwrap_or_default());
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
+    history.replace_bad_sectors_at_once(log.provenance() != Provenance::WentBack);
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     if log.provenance() == Provenance::Unknown
         && has_signed_beyond(&contents, owner, &store, &mut history)?
@@ -115,8 +118,10 @@ pub fn boot<D: Disk>(
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     start.require_rules(supported_rules)?;
-    let builds = options.build.map(|name| Builds::read(&disk, name())).transpose()?;
-    builds.iter().try_for_each(|builds| builds.check(&reader, start.height, &reporter))?;
+    let builds = options.build.map(|name| Builds::read(&disk, name()));
+    if let Some(builds) = &builds {
+        builds.check((&disk, &reader), start.height, options.ledger_at_boot, genesis, &reporter)?;
+    }
     let mut is_cut_off = begins_above(&contents, start.height);
     if is_cut_off && options.give_up_stranded {
         log.keep_copy()?;
@@ -152,6 +157,7 @@ pub fn boot<D: Disk>(
     let cut_off = contents.cut_off.last().filter(|_| !options.give_up_stranded);
     let last_block = [cut_off.map(|it| it.block.id), contents.end().filter(|_| is_cut_off)];
     let last_block = last_block.into_iter().flatten().fold(last_archived(&mut history)?, Ord::max);
+    history.withhold_unproven(&contents.timeline, final_header)?;
     let headers = tail.iter().map_while(|logged| logged.header).collect();
     let blocks = Vec::from_iter(tail.into_iter().map(|logged| logged.block));
 
@@ -175,7 +181,7 @@ pub fn boot<D: Disk>(
         log.give_up_cut_off()?;
     }
     if let Some(builds) = builds {
-        builds.record(&disk, start.height);
+        builds.record(&disk, start.height, &mut execution);
     }
     tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
 
