@@ -48,7 +48,7 @@ class Cluster:
         return self
 
     def recover(self):
-        """Runs `kestrel recover` until it advises a height, and then follows that advice."""
+        """Runs `kestrel recover` until it advises a height, follows that advice, and opens the cluster."""
         for _ in range(300):
             said = self.cli("recover", "--dir", self.dir)[1]
             if found := re.search(r"--continue-from (\d+)", said):
@@ -57,6 +57,8 @@ class Cluster:
         assert found, said
         code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1])
         assert code == 0 and self.ready(*range(self.replicas)), said
+        code, said = self.cli("open", "--dir", self.dir)
+        assert code == 0, said
 
     def library(self, name):
         library = self.home / f"{name}.so"

@@ -448,7 +448,11 @@ class Storm(Faults):
                 next(self.power_cut())
                 self.mend(REPLICAS)
                 time.sleep(2)
+            if done.returncode == 0:
+                self.open()
             return done.returncode == 0
+        if shown.returncode == 0:  # There is nothing to recover, but an interrupted run may have closed the replicas.
+            self.open()
         for replica in (disk["replica"] for disk in plan.get("disks", []) if disk["stranded"]):
             gives_up = ["--give-up-unreachable"] * (replica in about.setdefault("salvaged", []))
             about["salvaged"].append(replica)
@@ -458,6 +462,10 @@ class Storm(Faults):
             self.up(replica)
         time.sleep(1)
         return False
+
+    def open(self):
+        command = ("open", "--dir", self.cluster.directory)
+        self.wait("`kestrel open` has succeeded", lambda: self.kestrel(*command).returncode == 0)
 
     def turn_up(self, replica):
         """A disk that the recovery left out is put back, and after a while set aside again."""

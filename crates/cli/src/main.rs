@@ -59,7 +59,7 @@ enum Command {
     Salvage(salvage::Args),
     /// Go on from the best disk that is left, when a majority of the disks are lost.
     Recover(recover::Args),
-    /// Let the members into a cluster that was restored, or recovered with --closed.
+    /// Let the members into a cluster that was restored or recovered.
     Open(recover::OpenArgs),
     /// Issue TLS certificates to replicas and members, or replace the authority that signs them.
     Certificate(certificate::Args),

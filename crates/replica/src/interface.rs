@@ -255,6 +255,9 @@ pub enum Retry {
     /// The batch is final, but its caller had gone, so its repeats were not looked up.
     #[error("the batch was abandoned")]
     Abandoned,
+    /// The replica held the batch when it entered a new timeline. The kept log may still hold it.
+    #[error("the cluster is being recovered: send the same again, under the same numbers")]
+    Recovered,
 }
 
 /// Work on the log.

@@ -141,6 +141,7 @@ impl Metrics {
             Retry::Stalled => "stalled",
             Retry::NotInRules => "not_in_rules",
             Retry::Abandoned => "abandoned",
+            Retry::Recovered => "recovered",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }

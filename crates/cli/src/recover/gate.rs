@@ -36,23 +36,13 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
 }
 
 impl Replicas {
-    /// Closes every replica, and makes sure that none will pass on a member's request afterwards.
+    /// Closes every replica to all but one key of the operator's.
     pub(super) async fn close(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
         let key = read_key(key.unwrap_or(&layout.key(MemberId::OPERATOR)));
         let Identity { member, key } = key.context("name the operator's key with --key")?.identity;
         ensure!(member == MemberId::OPERATOR, "that key is not the operator's");
         let closed = self.set_closed(layout, Some(key)).await;
-        closed.context("these replicas may still be open to members, so nothing was recovered")?;
-        let disks = self.inspect().await?;
-        let busy =
-            Vec::from_iter(disks.iter().filter(|it| it.holds_requests).map(|it| it.replica.0));
-        ensure!(
-            busy.is_empty(),
-            "every replica is now closed to members, but replicas {busy:?} still hold requests \
-             that they took before. Those would settle before you could revoke a key, so nothing \
-             was recovered. Restart these replicas, which drops the requests, and run this again"
-        );
-        Ok(())
+        closed.context("these replicas may still be open to members, so nothing was recovered")
     }
 
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {

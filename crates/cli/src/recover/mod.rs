@@ -1,14 +1,14 @@
 //! `kestrel recover`: the way out when a majority of the disks are lost.
 //!
 //! It asks every replica what its disk holds, and shows that with what could be lost. Once the
-//! operator confirms, it moves them all to a new timeline, and allows them an ordinary recovery round,
-//! which copies the best log. Nothing is deleted, and a lost disk counts as lost until it has that
-//! log, so the command can be interrupted and run again.
+//! operator confirms, it closes them all to members, moves them to a new timeline, and allows them an
+//! ordinary recovery round, which copies the best log. Nothing is deleted, and a lost disk counts as
+//! lost until it has that log, so the command can be interrupted and run again.
 
 mod gate;
 mod plan;
 
-use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
+use std::{fs, mem, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
@@ -29,6 +29,8 @@ use crate::{certificate::replace, layout::Layout, member::time, output::show};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A replica whose log has not grown for this long is no longer copying one.
+const STANDSTILL: Duration = Duration::from_secs(1);
 const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
     to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
 
@@ -36,8 +38,8 @@ const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recov
 #[command(
     after_help = "Every replica must be running. For each disk that is lost, start its replica \
     with no data, on a new machine if need be, and make sure that the old machine stays off. Without \
-    --continue-from, this only shows what each disk holds and what could be lost. If it is \
-    interrupted, run it again."
+    --continue-from, this only shows what each disk holds and what could be lost. With it, the \
+    cluster serves only the operator until `kestrel open`. If it is interrupted, run it again."
 )]
 pub(crate) struct Args {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
@@ -46,11 +48,11 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
-    /// Serve only the operator until `kestrel open`, so that a lost revocation can be made again first.
-    #[arg(long)]
-    closed: bool,
-    /// The one key of the operator's that is honoured until then [default: keys/operator.key in --dir]
-    #[arg(long, value_name = "FILE", requires = "closed")]
+    /// Accepted and ignored, since every recovery closes the cluster to members.
+    #[arg(long = "closed", hide = true)]
+    _closed: bool,
+    /// The one key of the operator's that is honoured until `kestrel open` [default: keys/operator.key in --dir]
+    #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// How long to wait for the cluster to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
@@ -60,22 +62,19 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     let replicas = Replicas::of(&layout)?;
-    let disks = replicas.inspect().await?;
+    let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
+    let mut disks = replicas.inspect().await?;
+    if let Some(confirmed) = args.continue_from
+        && plan(&disks)? != Plan::Nothing
+    {
+        ensure_height(&disks, confirmed, "nothing was changed")?;
+        replicas.close(&layout, args.key.as_deref()).await?;
+        disks = replicas.inspect_at_rest(deadline).await?;
+    }
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
-    let plan = Plan::of(&disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{table}"))?;
-    let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
-    let text = match plan {
-        Plan::Nothing => {
-            // An earlier run may have been interrupted after the cluster served again.
-            let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
-            let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(&layout, it))?;
-            format!(
-                "A majority of the disks are sound, so there is nothing to recover. If transfers \
-                 do not settle, `kestrel status` says why.{}",
-                if is_news { NEW_PROFILE } else { "" }
-            )
-        }
+    let text = match plan(&disks)? {
+        Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
         Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
             summary["continue_from"] = height.0.into();
@@ -83,21 +82,46 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 let text = format!("{table}\n\n{}", proposal(&disks, best, &args));
                 return show(as_json, &summary, text).map(|_| ExitCode::FAILURE);
             };
-            ensure!(
-                confirmed == height,
-                "these disks are final up to height {height}, and not {confirmed}, so nothing was \
-                 changed. Run this again without --continue-from"
-            );
-            if args.closed {
-                replicas.close(&layout, args.key.as_deref()).await?;
+            ensure_height(&disks, confirmed, "the replicas were only closed to members")?;
+            match replicas.enter(&disks, timeline.clone(), deadline).await? {
+                Entry::Made => {
+                    replicas.note_timeline(&layout, &timeline)?;
+                    summary["recovered"] = true.into();
+                    aftermath(height, &args)
+                }
+                Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &layout)?,
             }
-            replicas.enter(&disks, timeline.clone(), deadline).await?;
-            replicas.note_timeline(&layout, &timeline)?;
-            summary["recovered"] = true.into();
-            aftermath(height, &args)
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
+}
+
+fn plan(disks: &[Disk]) -> Result<Plan> {
+    Plan::of(disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
+}
+
+fn ensure_height(disks: &[Disk], confirmed: Height, effect: &str) -> Result<()> {
+    let height = kept_for_sure(disks);
+    ensure!(
+        confirmed == height,
+        "these disks are final up to height {height}, and not {confirmed}, so {effect}. Run this \
+         command again without --continue-from"
+    );
+    Ok(())
+}
+
+/// An earlier run may have been interrupted, and its recovery have ended without it.
+fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], layout: &Layout) -> Result<String> {
+    let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
+    let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(layout, it))?;
+    Ok(format!(
+        "A majority of the disks are sound, so there is nothing to recover. If transfers do not \
+         settle, `kestrel status` says why. If this run or an earlier one has closed the replicas, \
+         make again each revocation, freeze, suspension and retirement that is lost, and then let \
+         the members in, with `kestrel open --dir {}`.{}",
+        layout.0.display(),
+        if is_news { NEW_PROFILE } else { "" }
+    ))
 }
 
 /// The best log may go on above this, but the lost disks may have settled other blocks there.
@@ -134,21 +158,17 @@ fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
          a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
          Otherwise run this. It keeps the members out until you have made again each revocation, \
          freeze, suspension and retirement that is lost:\n\n    \
-         kestrel recover --dir {} --closed --continue-from {height}",
+         kestrel recover --dir {} --continue-from {height}",
         args.dir.display()
     )
 }
 
 fn aftermath(height: Height, args: &Args) -> String {
-    let members = match args.closed {
-        true => {
-            format!("Then let the members in, with `kestrel open --dir {}`.", args.dir.display())
-        }
-        false => "Without --closed, this run has not kept the members out meanwhile.".into(),
-    };
+    let dir = args.dir.display();
     format!(
-        "The cluster serves again, and has kept all up to height {height}. First do again whatever \
-         you did after that: revoke, freeze, suspend and retire. {members} Tell every member that height. \
+        "The cluster serves again, but only the operator. It has kept all up to height {height}. \
+         First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
+         the members in, with `kestrel open --dir {dir}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \
@@ -195,6 +215,13 @@ fn condition(disk: &Disk) -> &'static str {
         Disk { disputed: Some(_), .. } => "disputed",
         _ => "kept",
     }
+}
+
+/// How an order to go on in a timeline has ended.
+enum Entry {
+    Made,
+    /// No replica took it, since an earlier recovery ended first and left these disks.
+    Needless(Vec<Disk>),
 }
 
 struct Replicas {
@@ -244,8 +271,23 @@ impl Replicas {
         answers.into_iter().collect()
     }
 
+    /// Waits while an earlier recovery is still copying. If that ended under a new order, only some
+    /// replicas would take the order, and those would be parted from the rest.
+    async fn inspect_at_rest(&self, deadline: Instant) -> Result<Vec<Disk>> {
+        let ends = |disks: &[Disk]| Vec::from_iter(disks.iter().map(|it| (it.log_end, it.is_lost)));
+        let mut disks = self.inspect().await?;
+        while disks.iter().any(Disk::is_between_timelines) && Instant::now() < deadline {
+            sleep(STANDSTILL).await;
+            let before = mem::replace(&mut disks, self.inspect().await?);
+            if ends(&before) == ends(&disks) {
+                break;
+            }
+        }
+        Ok(disks)
+    }
+
     /// Repeats the order to go on in a timeline, until the cluster serves there.
-    async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<()> {
+    async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<Entry> {
         let incarnations = disks.iter().map(|disk| disk.incarnation).collect();
         let order = RecoveryOrder { timeline: timeline.clone(), incarnations };
         loop {
@@ -253,7 +295,7 @@ impl Replicas {
             let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
             let serving = entered().filter(|disk| disk.is_serving).count();
             if entered().count() == disks.len() && serving >= quorum(disks.len()) {
-                return Ok(());
+                return Ok(Entry::Made);
             }
             // A replica that has started again may be on another disk than the one that was shown. One
             // whose log has grown since then, or that another run has moved further, refuses the order.
@@ -265,6 +307,13 @@ impl Replicas {
                         || it.timeline.first_term > timeline.first_term
                 })
             });
+            if is_void && entered().count() == 0 {
+                let disks = self.inspect_at_rest(deadline).await?;
+                let is_untold = disks.iter().all(|disk| disk.timeline != timeline);
+                if is_untold && plan(&disks)? == Plan::Nothing {
+                    return Ok(Entry::Needless(disks));
+                }
+            }
             if is_void || Instant::now() >= deadline {
                 bail!(
                     "the cluster does not serve yet, and {} of {} replicas have been told. See \
@@ -303,7 +352,6 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         replica,
         incarnation: Incarnation(response.incarnation),
         is_serving: status.serving,
-        holds_requests: status.gateway_bytes > 0,
         is_lost,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),

@@ -10,8 +10,6 @@ pub(super) struct Disk {
     pub(super) replica: ReplicaId,
     pub(super) incarnation: Incarnation,
     pub(super) is_serving: bool,
-    /// Whether it has taken requests that it has not answered.
-    pub(super) holds_requests: bool,
     /// Whether it was empty, or is known to have lost records.
     pub(super) is_lost: bool,
     /// Whether it holds no block.
@@ -33,6 +31,11 @@ impl Disk {
     /// The last block anywhere on it.
     pub(super) fn last_block(&self) -> BlockId {
         self.stranded.unwrap_or(self.log_end)
+    }
+
+    /// Whether it has entered a timeline of which it holds no block yet.
+    pub(super) fn is_between_timelines(&self) -> bool {
+        self.log_end.term < self.timeline.first_term
     }
 }
 
@@ -142,7 +145,6 @@ mod tests {
             Disk {
                 replica: ReplicaId(id),
                 is_serving: word.contains('!'),
-                holds_requests: false,
                 is_lost: word.contains(['w', 's', '-']),
                 is_blank: word == "-",
                 term_max: log_end.term.max(timeline.first_term),

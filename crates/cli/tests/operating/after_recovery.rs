@@ -5,19 +5,25 @@ use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
 use super::{
-    lost_majority::{left_open, lose_disks, recover},
+    lost_majority::{lose_disks, recover},
     *,
 };
 
 /// Recovers as advised. Returns the height that members are to be told, and the whole advice.
 async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Height, String)> {
+    let recovered = recover_unopened(cluster, lost).await?;
+    cluster.open().await?;
+    Ok(recovered)
+}
+
+async fn recover_unopened(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Height, String)> {
     lost.iter().for_each(|id| cluster.kill(*id));
     cluster.network().heal();
     lose_disks(cluster, lost).await?;
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
     let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
-    let (is_done, said) = recover(cluster, &left_open(options))?;
+    let (is_done, said) = recover(cluster, options)?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
     Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))
@@ -268,12 +274,11 @@ async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
     let revoke = Admin::RevokeKey { member: MemberId(1), key: bank.identity().key };
     _ = administer(&cluster, 1, revoke).await.unwrap();
     drop(bank);
-    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    recover_unopened(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
     (cluster, receipt)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "S3: the revoked key is honoured")]
 async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
     let (cluster, _) = recovered_without_a_payment_and_a_revocation().await;
     let read = received(&cluster, ReplicaId(2)).await;

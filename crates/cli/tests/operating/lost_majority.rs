@@ -45,7 +45,7 @@ pub(super) fn recover(cluster: &Cluster, options: &str) -> Result<(bool, String)
     Ok((output.status.success(), text(&output)))
 }
 
-/// Runs the command, salvages the disks that it names, and then runs the command that it prints.
+/// Runs the command, salvages the disks that it names, runs the command that it prints, and opens.
 pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     let (mut is_done, mut said) = recover(cluster, "")?;
     if let Some((named, _)) = said.split_once("hold blocks that no replica can reach") {
@@ -62,14 +62,9 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
     }
     ensure!(!is_done && said.contains("Nothing was changed"), "{said}");
     let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
-    let (is_done, said) = recover(cluster, &left_open(advised))?;
+    let (is_done, said) = recover(cluster, advised)?;
     ensure!(is_done && said.contains("serves again"), "{said}\n{}", cluster.logs());
-    Ok(())
-}
-
-/// The advised options, for a test in which no revocation is lost. `lost_revocations` takes them all.
-pub(super) fn left_open(advised: &str) -> String {
-    advised.replace(" --closed", "")
+    cluster.open().await
 }
 
 /// Gives one replica an order, with a signature by `signer`.

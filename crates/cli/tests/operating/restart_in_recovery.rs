@@ -2,9 +2,7 @@
 //! put any file back.
 
 use super::{
-    lost_majority::{
-        begin_to_recover, left_open, lose_disks, recover, recover_as_advised, restart,
-    },
+    lost_majority::{begin_to_recover, lose_disks, recover, recover_as_advised, restart},
     lost_majority_mishaps::pay_singly,
     *,
 };
@@ -64,7 +62,7 @@ async fn a_replica_that_is_killed_while_it_copies_the_best_log_starts_again() ->
 
     let shown = recover(&cluster, "")?.1;
     let advised = shown.trim_end().rsplit_once("kestrel ").expect("it advises").1;
-    let (dir, command) = (cluster.dir(), format!("{} --timeout 15", left_open(advised)));
+    let (dir, command) = (cluster.dir(), format!("{advised} --timeout 15"));
     let recovery = std::thread::spawn(move || kestrel(&dir, &command));
     let history = cluster.data_dir(FIRST).join("history-0000000000.blocks");
     while !recovery.is_finished() && fs::metadata(&history).map_or(0, |it| it.len()) < 1 << 20 {
@@ -79,9 +77,10 @@ async fn a_replica_that_is_killed_while_it_copies_the_best_log_starts_again() ->
     // The other empty replica still copies under the first order, and may finish at any moment.
     let (mut is_done, mut said) = recover(&cluster, "")?;
     if let Some((_, advised)) = said.trim_end().rsplit_once("kestrel recover --dir .") {
-        (is_done, said) = recover(&cluster, &left_open(advised))?;
+        (is_done, said) = recover(&cluster, advised)?;
     }
     ensure!(is_done, "{said}");
+    cluster.open().await?;
     assert_eq!(received(&cluster, FIRST).await?, paid);
     Ok(())
 }

@@ -291,6 +291,12 @@ impl Forwarder {
         self.outstanding.remove(&number).flatten()
     }
 
+    /// Lets go of every batch.
+    pub(super) fn take_batches(&mut self) -> Vec<Submission> {
+        let numbered = self.outstanding.extract_if(.., |_, batch| batch.is_some());
+        numbered.filter_map(|(_, batch)| batch).chain(self.unsealed.drain(..)).collect()
+    }
+
     /// Lets go of the barrier, if that is what became final.
     pub(super) fn pass_barrier(&mut self, number: u64) {
         if number == self.barrier {

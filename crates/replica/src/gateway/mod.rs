@@ -89,6 +89,14 @@ impl Gateway {
         self.barriers_from = self.forwarder.barrier();
     }
 
+    /// A new timeline may have forgotten that a batch's key was revoked. So no batch from before it is
+    /// passed on, and each must come in again, once the operator has opened the cluster.
+    pub(crate) fn on_new_timeline(&mut self, cx: &mut Context<'_>) {
+        for batch in self.forwarder.take_batches() {
+            cx.reply(Reply::Retry(batch.call, Retry::Recovered));
+        }
+    }
+
     pub(crate) fn on_archived(&mut self, height: Height, cx: &mut Context<'_>) {
         while self.unarchived.pop_front_if(|(waiting, _)| *waiting <= height).is_some() {}
         self.reads.on_archived(height, cx);

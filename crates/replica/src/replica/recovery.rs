@@ -141,6 +141,7 @@ impl Replica {
             Mode::CatchingUp(_) | Mode::Syncing => {}
         }
         self.shell.context().notice(Notice::EnteredTimeline(timeline.first_term));
+        self.gateway.on_new_timeline(&mut self.shell.context());
         self.log.enter(timeline.clone(), self.shell.peers.me().replica);
         self.shell.peers.enter(timeline);
         self.heartbeat_soon();

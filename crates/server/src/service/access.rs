@@ -213,6 +213,8 @@ impl Service {
         key: &MemberKey,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
+        // The replica may have been closed, and recovered, while the call waited.
+        self.gateway.gate().admit(key.identity)?;
         let (presented, budget) = (key.clone(), self.budgets.of(key.identity.member));
         let turn = budget.looks.charge(0).await;
         let seen = self.gateway.inspect(move |state, finality| {
