@@ -26,5 +26,5 @@ Both clients now ask a replica for the cursor of "now".
 ## Cost
 
 On a cluster that has been recovered, a cursor that a member makes from a height above the recovery is refused unless it has the tag, since it
-cannot be told from an old one. The error gives the index to use. Two recoveries of one cluster get the same tag once in 4,095, and cursors
-from between the two are then not refused.
+cannot be told from an old one. The error gives the index to use. A recovery draws a tag that no timeline on its disks has, but
+[may meet one that it does not know of](bug-X4-cursor-after-restore.md#still-open).

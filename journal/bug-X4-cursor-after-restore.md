@@ -1,26 +1,36 @@
-# X4: after `restore`, a cursor from above the backup skips payments in silence
+# X4: after `restore`, a cursor from above the backup skipped payments in silence
 
 ## How it showed
 
 A member kept a feed's cursor from after the backup. Once the restored cluster had passed that height, the feed went on from it with no error, and showed 33 of 50 new payments.
+A statement's cursor did the same. So did a cursor that an earlier recovery had made void, and one from a cluster that had been restored from the same backup before.
 
 ## Cause
 
-A cursor [names its timeline](bug-W7-cursors-after-recovery.md), but not its cluster. A restored cluster's first timeline has the tag zero, as the old cluster's had.
+A cursor [names its timeline](bug-W7-cursors-after-recovery.md), but did not name its cluster. A restored cluster's first timeline had the tag zero, as the old cluster's had.
 
 ## Fix
 
-None yet, and none has been tried. A restored cluster's first timeline could take a tag from its cluster id. A cursor with another tag would then be accepted only
-after a restored block. A replica must know that its cluster was restored, also once those blocks are past retention.
+A restored cluster's first timeline takes its tag from the cluster's id. That id ends in a mark, so any header shows whether its cluster was restored, also after retention or a further restore.
+
+A cursor with another tag is accepted only if the block before it is in the backup, and the tag is that of the timeline in which the backup ends, or of the one that made and certified that block.
+Any other is `invalid`, and the error gives the index with which to read again. The clients and the command line pass cursors on as they get them, and needed no change.
+
+Read tokens need no tag. One from above the backup is refused until the cluster reaches its height, and from then on only asks for a state that is at least that new.
 
 ## Test
 
-`after_restore::a_cursor_from_above_the_backup_is_refused` in `crates/cli/tests/operating` is expected to fail.
+In `crates/cli/tests/operating`: `a_cursor_from_above_the_backup_is_refused`, `a_restore_revives_no_cursor_that_a_recovery_made_void` and
+`a_cursor_outlasts_just_those_restores_that_keep_its_block`.
 
 ## Cost
 
-None so far.
+A restored cluster's id has 192 random bits, not 256. As after a recovery, a cursor that a member makes from a height above the backup needs the index that the error gives.
+So does the rare cursor at a kept block of which the backup cannot tell: one that another restore of the same backup gave out, or one at the end of a backup that holds no block.
 
 ## Still open
 
-All of it. A restore also forgets where earlier recoveries branched, so a cursor that one of those made void may be accepted again.
+The tag has 12 bits. A restore draws one that is not zero, and that no timeline of the old profile or of the backup's end has. A recovery draws one that no timeline on its
+disks has. But neither knows of every earlier timeline: not of another restore of the same backup, nor of those in the cluster from which the old one was itself restored.
+It has the tag of such a one once in 4,095, and cursors from that one are then not refused. `a_thousand_restores_of_one_backup_all_have_different_tags` is expected to fail.
+A longer tag does not fit into the two numbers that members save as a cursor.

@@ -195,3 +195,19 @@ impl fmt::Debug for Digest {
 /// Names one cluster. Every header and vote commits to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub Digest);
+
+impl ClusterId {
+    const RESTORED_SUFFIX: &[u8] = b"restored";
+
+    /// The id of a cluster that is founded on another's backup. Each of its headers then shows that,
+    /// also once its first blocks are past retention, or are part of a further backup.
+    pub fn restored(mut random: [u8; 32]) -> Self {
+        random[32 - Self::RESTORED_SUFFIX.len()..].copy_from_slice(Self::RESTORED_SUFFIX);
+        Self(Digest(random))
+    }
+
+    /// Whether it was made by [`Self::restored`].
+    pub fn is_restored(self) -> bool {
+        self.0.0.ends_with(Self::RESTORED_SUFFIX)
+    }
+}

@@ -20,9 +20,9 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Digest, Effect, FinalBlock,
-    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
-    Request, RulesSet, Seq, SigningKey, Ticket, codec, quorum,
+    Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Effect, FinalBlock, Identity,
+    Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId, Request,
+    RulesSet, Seq, SigningKey, Term, Ticket, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -52,8 +52,16 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
-    let backup = Backup::open(&args.backups, args.cluster.load()?.keys())?;
-    let (cluster, keys) = (ClusterId(Digest(rand::random())), signing_keys(&sites));
+    let old = args.cluster.load()?;
+    let backup = Backup::open(&args.backups, old.keys())?;
+    let end = backup.manifest.end.header;
+    let old_tags = Vec::from_iter(
+        old.timeline
+            .unwrap_or_default()
+            .tags(old.cluster)
+            .chain([end.term.timeline_tag(end.cluster)]),
+    );
+    let (cluster, keys) = (draw_cluster_id(&old_tags, rand::random), signing_keys(&sites));
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
     let (mut ledger, operator) = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
@@ -92,6 +100,16 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          and retirement. Then let the members in, with `kestrel open --dir {dir}`."
     );
     show(json, &summary, text)
+}
+
+/// Draws until the new cluster's cursors can be told from those with the old one's tags.
+fn draw_cluster_id(old_tags: &[u32], mut random: impl FnMut() -> [u8; 32]) -> ClusterId {
+    loop {
+        let cluster = ClusterId::restored(random());
+        if !old_tags.contains(&Term(0).timeline_tag(cluster)) {
+            return cluster;
+        }
+    }
 }
 
 /// Verifies the backup, and writes its history to a replica's disk on the way.
@@ -168,4 +186,29 @@ fn copy_files(from: &RealDisk, to: &Path) -> Result<()> {
             .with_context(|| format!("cannot write {}", copy.display()))?;
     }
     Ok(to.sync()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tag_of_restore(old_tags: &[u32], draws: &[u8]) -> u32 {
+        let mut draws = draws.iter();
+        Term(0).timeline_tag(draw_cluster_id(old_tags, || [*draws.next().unwrap(); 32]))
+    }
+
+    #[test]
+    fn a_restored_cluster_never_has_a_tag_of_the_old_one() {
+        let old = tag_of_restore(&[], &[1]);
+        assert_ne!(tag_of_restore(&[old], &[1, 2]), old);
+    }
+
+    /// Neither knows of the other, and a tag is too short for chance to keep them apart.
+    #[test]
+    #[should_panic(expected = "X4: two restored clusters accept each other's cursors")]
+    fn a_thousand_restores_of_one_backup_all_have_different_tags() {
+        let restore = |_| Term(0).timeline_tag(draw_cluster_id(&[0], rand::random));
+        let tags = std::collections::BTreeSet::from_iter((0..1000).map(restore));
+        assert_eq!(tags.len(), 1000, "X4: two restored clusters accept each other's cursors");
+    }
 }

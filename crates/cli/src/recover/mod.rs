@@ -65,7 +65,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
-        && plan(&disks)? != Plan::Nothing
+        && replicas.plan(&disks)? != Plan::Nothing
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
         replicas.close(&layout, args.key.as_deref()).await?;
@@ -73,7 +73,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     }
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
-    let text = match plan(&disks)? {
+    let text = match replicas.plan(&disks)? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
         Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
@@ -94,10 +94,6 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         }
     };
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
-}
-
-fn plan(disks: &[Disk]) -> Result<Plan> {
-    Plan::of(disks, rand::random()).map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
 }
 
 fn ensure_height(disks: &[Disk], confirmed: Height, effect: &str) -> Result<()> {
@@ -242,6 +238,11 @@ impl Replicas {
         Ok(Self { profile, certificate, keys })
     }
 
+    fn plan(&self, disks: &[Disk]) -> Result<Plan> {
+        let plan = Plan::draw(disks, self.profile.cluster, rand::random);
+        plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
+    }
+
     /// Writes the timeline that serves into the profile. Returns whether that changed it.
     fn note_timeline(&self, layout: &Layout, timeline: &Timeline) -> Result<bool> {
         if self.profile.timeline.clone().unwrap_or_default() == *timeline {
@@ -310,7 +311,7 @@ impl Replicas {
             if is_void && entered().count() == 0 {
                 let disks = self.inspect_at_rest(deadline).await?;
                 let is_untold = disks.iter().all(|disk| disk.timeline != timeline);
-                if is_untold && plan(&disks)? == Plan::Nothing {
+                if is_untold && self.plan(&disks)? == Plan::Nothing {
                     return Ok(Entry::Needless(disks));
                 }
             }

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_server::name_replicas;
-use kestrel_types::{BlockId, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum};
+use kestrel_types::{
+    BlockId, ClusterId, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum,
+};
 
 /// One replica's account of its disk.
 #[derive(Clone, Debug, Default)]
@@ -48,7 +50,23 @@ pub(super) enum Plan {
 }
 
 impl Plan {
-    pub(super) fn of(disks: &[Disk], random: u64) -> Result<Self> {
+    /// Draws until the new timeline's cursors can be told from those of all that these disks know of.
+    pub(super) fn draw(
+        disks: &[Disk],
+        cluster: ClusterId,
+        mut random: impl FnMut() -> u64,
+    ) -> Result<Self> {
+        let taken = Vec::from_iter(disks.iter().flat_map(|disk| disk.timeline.tags(cluster)));
+        loop {
+            match Self::of(disks, random())? {
+                Self::Branch { timeline, .. }
+                    if taken.contains(&timeline.first_term.timeline_tag(cluster)) => {}
+                plan => return Ok(plan),
+            }
+        }
+    }
+
+    fn of(disks: &[Disk], random: u64) -> Result<Self> {
         ensure!(
             !disks.iter().all(|disk| disk.is_blank),
             "every disk is empty, so there is nothing to go on from. If the cluster is new, run \
@@ -201,6 +219,21 @@ mod tests {
             ("5 0s - - -", "the disks of replica 1 hold blocks"),
         ] {
             assert!(plan(sketch).unwrap_err().to_string().contains(words), "{sketch}");
+        }
+    }
+
+    #[test]
+    fn a_new_timeline_never_has_the_tag_of_an_earlier_one() {
+        let cluster = ClusterId::restored([7; 32]);
+        let timeline = Timeline::default().branch(block(1), Term(1), 0).unwrap();
+        let survivor = Disk { log_end: block(7), timeline: timeline.clone(), ..Disk::default() };
+        let empty =
+            |id| Disk { replica: ReplicaId(id), is_lost: true, is_blank: true, ..Disk::default() };
+        let (disks, mut draws) = ([survivor, empty(1), empty(2)], 0..);
+        for _ in 0..5000 {
+            let plan = Plan::draw(&disks, cluster, || draws.next().unwrap()).unwrap();
+            let Plan::Branch { timeline: new, .. } = plan else { panic!("it plans nothing") };
+            assert!(timeline.tags(cluster).all(|tag| tag != new.first_term.timeline_tag(cluster)));
         }
     }
 }

@@ -22,8 +22,8 @@ async fn recover_unopened(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Heig
     lose_disks(cluster, lost).await?;
     assert_eq!(status_says(cluster, "It refuses to serve").await, Some(1));
     let shown = recover(cluster, "")?.1;
-    let options = shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1;
-    let (is_done, said) = recover(cluster, options)?;
+    let height = shown.trim_end().rsplit_once(" --continue-from ").expect(&shown).1;
+    let (is_done, said) = recover(cluster, &format!(" --continue-from {height}"))?;
     ensure!(is_done, "{said}");
     let height = said.split_once("kept all up to height ").and_then(|it| it.1.split_once('.'));
     Ok((Height(height.expect("it names a height").0.parse()?), format!("{shown}\n{said}")))
@@ -281,8 +281,10 @@ async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_keeps_a_revoked_key_out_even_if_it_is_not_told_to() {
     let (cluster, _) = recovered_without_a_payment_and_a_revocation().await;
-    let read = received(&cluster, ReplicaId(2)).await;
-    assert!(read.is_err(), "S3: the revoked key is honoured");
+    let thief = cluster.direct(ReplicaId(2), &cluster.key(MemberId(1)).unwrap()).unwrap();
+    let read = thief.balance(PAYEE, None).await;
+    let is_closed = read.is_err_and(|it| it.message().contains("not yet opened"));
+    assert!(is_closed, "S3: the revoked key is honoured");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -342,5 +344,81 @@ async fn a_recovery_after_a_restore_keeps_the_receipts_from_before_both() -> Res
 
     recover_without(&new, &[0, 1].map(ReplicaId)).await?;
     client(&new)?.receipt(place).await?;
+    Ok(())
+}
+
+/// Pays past all these cursors, and says which of them the feed and a statement accept.
+async fn accepted<const N: usize>(cluster: &Cluster, cursors: [Place; N]) -> Result<[bool; N]> {
+    let (bank, mut verdicts) = (client(cluster)?, [false; N]);
+    let (mut sender, mut last) = (bank.sender().await?, Place::default());
+    while cursors.iter().any(|cursor| last.height <= cursor.height) {
+        last = sender.number(one_cent()).send().await?.place;
+    }
+    for (cursor, verdict) in cursors.into_iter().zip(&mut verdicts) {
+        let period = Period { cursor: Some(cursor), ..Period::default() };
+        let statement = bank.statement(PAYEE, period, Freshness::Linearizable).await.map(drop);
+        match (read_feed(&bank, cursor, last).await, statement) {
+            (Ok(_), Ok(())) => *verdict = true,
+            (Err(Error::Invalid(_)), Err(Error::Invalid(_))) => {}
+            reads => anyhow::bail!("{cursor:?}: {reads:?}"),
+        }
+    }
+    Ok(verdicts)
+}
+
+/// The cursor after a new payment.
+async fn pay_and_read(cluster: &Cluster) -> Result<Place> {
+    let bank = client(cluster)?;
+    _ = bank.sender().await?.number(one_cent()).send().await?;
+    Ok(bank.feed_from_now().await?.cursor())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_revives_no_cursor_that_a_recovery_made_void() -> Result<()> {
+    let old = launch(3).await?;
+    let kept = pay_and_read(&old).await?;
+    received(&old, ReplicaId(2)).await?;
+    old.terminate(ReplicaId(2)).await?;
+    let void = pay_and_read(&old).await?;
+    recover_without(&old, &[0, 1].map(ReplicaId)).await?;
+    assert_eq!(accepted(&old, [kept, void]).await?, [true, false]);
+    // A reader that went back, and so has the new timeline's tag at a block of the first.
+    let behind = Place { height: kept.height, ..pay_and_read(&old).await? };
+
+    let new = Cluster::launch(super::after_restore::back_up(&old)?).await?;
+    assert_eq!(accepted(&new, [kept, behind, void]).await?, [true, true, false]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_outlasts_just_those_restores_that_keep_its_block() -> Result<()> {
+    let old = launch(3).await?;
+    let kept = pay_and_read(&old).await?;
+    super::after_restore::back_up(&old)?;
+    let lost = pay_and_read(&old).await?;
+    old.ids().for_each(|id| old.kill(id));
+
+    let restore = |from: &Cluster| {
+        let genesis = Genesis::Backup(vec![from.dir().join("backup")], from.dir());
+        Cluster::launch(Spec { genesis, ..spec(3) })
+    };
+    let first = restore(&old).await?;
+    let of_first = pay_and_read(&first).await?;
+    assert_eq!(accepted(&first, [kept, lost, of_first]).await?, [true, false, true]);
+    super::after_restore::back_up(&first)?;
+    let lost_by_first = pay_and_read(&first).await?;
+    first.ids().for_each(|id| first.kill(id));
+
+    let cursors = [kept, lost, of_first, lost_by_first];
+    for (from, has_first) in [(&old, false), (&first, true)] {
+        // Two clusters have the same tag once in 4,095, and then cannot tell their cursors apart.
+        let new = loop {
+            let new = restore(from).await?;
+            if pay_and_read(&new).await?.index != of_first.index {
+                break new;
+            }
+        };
+        assert_eq!(accepted(&new, cursors).await?, [true, false, has_first, false]);
+    }
     Ok(())
 }

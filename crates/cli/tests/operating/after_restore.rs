@@ -133,7 +133,6 @@ async fn a_backup_is_restored_although_the_operator_has_retired_most_of_its_clie
 
 /// The new cluster's blocks have taken the heights of those that the restore gave up.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "X4: the feed goes on")]
 async fn a_cursor_from_above_the_backup_is_refused() {
     let old = launch(3).await.unwrap();
     pay_singly(&old, 1, 1).await.unwrap();

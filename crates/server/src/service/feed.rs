@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     Service,
     access::{View, bad_key, is_recent},
-    cursor::{cursor_at, place_of},
+    cursor::place_of,
     history::{History, unavailable},
     lookout::Pass,
     retryable, turned_away,
@@ -116,7 +116,7 @@ impl Feed {
         if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
-        Ok(pb::FeedPage { entries, next: Some(cursor_at(self.next, self.timeline)) })
+        Ok(pb::FeedPage { entries, next: Some(self.service.cursor_at(self.next, self.timeline)) })
     }
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {

@@ -13,10 +13,7 @@ use kestrel_types::{
 };
 
 use super::{
-    Quota, Service,
-    access::View,
-    cursor::{cursor_at, place_of},
-    not_found, retired, retryable, turned_away,
+    Quota, Service, access::View, cursor::place_of, not_found, retired, retryable, turned_away,
 };
 
 pub(super) type History = HistoryReader<RealDisk>;
@@ -207,7 +204,7 @@ impl Service {
             opening_balance: page.opening.0,
             entries: page.entries.into_iter().map(|one| statement_entry(account.id, one)).collect(),
             closing_balance: page.closing.0,
-            next: page.next.map(|next| cursor_at(next, timeline)),
+            next: page.next.map(|next| self.cursor_at(next, timeline)),
             height: height.0,
         })
     }
