@@ -1,13 +1,22 @@
-# N3: `kestrel feed` without a cursor fails once the history's start is gone
+# N3: `kestrel feed` without a cursor failed once the history's start was gone
 
 ## How it showed
 
-After retention has dropped any block, or after a restore from a `--recent` backup, the command exits with 1 and says "too old". That is true, but it does not say where the history begins.
+After retention had dropped any block, or after a restore from a `--recent` backup, the command exited with 1 and said "too old". That was true, but it did not say where the history begins.
 
 ## Cause
 
-The command starts at the beginning of the log, and the Rust client's `Error::TooOld` drops the replica's detail, which names the height.
+The command started at the beginning of the log, and had no way to ask where the history begins.
 
-## Still open
+## Fix
 
-No fix has been tried. `--cursor` with a later height, and `--follow`, both work. `the_feed_command_starts_where_the_history_does`, in `crates/cli/tests/backup.rs`, is expected to fail.
+A feed without a cursor can ask to start at the earliest block that is retained, as a statement without bounds does. The command does that, and says so if earlier blocks are gone
+(`first_height` with `--json`). A cursor that is past retention still fails as too old, since its reader would otherwise miss payments.
+
+## Test
+
+`the_feed_command_starts_where_the_history_does`, in `crates/cli/tests/backup.rs`.
+
+## Cost
+
+`FeedRequest` has one more field, `from_earliest`, and the command makes one more call.

@@ -458,11 +458,28 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N3: the feed fails")]
 async fn the_feed_command_starts_where_the_history_does() {
     let (old, _) = used_cluster().await.unwrap();
     let new = restore(&old, back_up(&old, &["--recent"]).await.unwrap()).await.unwrap();
     let page = command(&new, &old, "feed").unwrap();
     let is_too_old = page["error"].as_str().is_some_and(|it| it.contains("too old"));
     assert!(!is_too_old, "N3: the feed fails");
+
+    // The first page says where it begins, and omits nothing from there on.
+    let first = page["first_height"].as_u64().expect("it says where the history begins");
+    let bank = new.client(BANK).unwrap();
+    let before = bank.feed(Place { height: Height(first - 1), index: 0 }).next().await;
+    assert!(matches!(before, Err(Error::TooOld)), "{before:?}");
+    // Nothing shows whether another timeline had the block before the first. Its reader is told the way on.
+    let own = bank.feed_from_now().await.unwrap().cursor().index >> 20;
+    let foreign = Place { height: Height(first), index: (own % 4095 + 1) << 20 };
+    let unknown = bank.feed(foreign).next().await;
+    assert!(matches!(unknown, Err(Error::Invalid(_))), "{unknown:?}");
+    assert_eq!(
+        command(&new, &old, "transfer --from 10 --to 20 --amount 1").unwrap()["error"],
+        Value::Null
+    );
+    let [all, from_first] = ["feed".into(), format!("feed --cursor {first}:0")]
+        .map(|words| command(&new, &old, &words).unwrap()["entries"].take());
+    assert!(all == from_first && all[0].is_object(), "{all}\n{from_first}");
 }

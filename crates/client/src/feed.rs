@@ -65,20 +65,29 @@ pub struct Feed {
 impl Client {
     /// The member's entries from `cursor` on: a saved [`Feed::cursor`], or the start of a block.
     ///
-    /// After `kestrel recover`, a cursor above the height that was kept is [`Error::Invalid`], unless a
-    /// feed has given it since.
+    /// After a recovery or a restore, a cursor above the height that was kept is [`Error::Invalid`],
+    /// unless a feed has given it since.
     pub fn feed(&self, cursor: Place) -> Feed {
         Feed { client: self.clone(), cursor, pages: None }
     }
 
     /// The member's entries that become final from now on.
     pub async fn feed_from_now(&self) -> Result<Feed, Error> {
-        // Only a replica can make a cursor that names its timeline.
-        let request = pb::FeedRequest { cursor: None, member: None };
-        let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
-        let (_, now) = decode(page)?;
+        let now = self.first_cursor(false).await?;
         self.observe(now.height.previous().0);
         Ok(self.feed(now))
+    }
+
+    /// The member's entries from the earliest block that the cluster retains.
+    pub async fn feed_from_earliest(&self) -> Result<Feed, Error> {
+        Ok(self.feed(self.first_cursor(true).await?))
+    }
+
+    /// Only a replica can make a cursor that names its timeline.
+    async fn first_cursor(&self, from_earliest: bool) -> Result<Place, Error> {
+        let request = pb::FeedRequest { from_earliest: Some(from_earliest), ..Default::default() };
+        let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
+        Ok(decode(page)?.1)
     }
 }
 
@@ -114,7 +123,7 @@ impl Feed {
     /// Opens the feed at the cursor, on the first replica that gives a page.
     async fn open(&mut self) -> Result<pb::FeedPage, Error> {
         self.pages = None;
-        let request = pb::FeedRequest { cursor: Some(self.cursor.into()), member: None };
+        let request = pb::FeedRequest { cursor: Some(self.cursor.into()), ..Default::default() };
         let opened = self.client.call_that_waits(WAIT_FOR_NEWS, request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
             Ok(Response::new((read(&mut pages).await?, pages)))

@@ -126,7 +126,7 @@ fn table(page: &Statement) -> String {
 
 #[derive(clap::Args)]
 pub(crate) struct FeedArgs {
-    /// Where to resume [default: the start of the log, or now with --follow]
+    /// Where to resume [default: the earliest block that is retained, or now with --follow]
     #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
     cursor: Option<Place>,
     /// Keep writing entries as they become final. With --json, each page is one line.
@@ -143,8 +143,11 @@ const FEED_PAGE_ENTRIES: usize = 1024;
 pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
     let now = session.wait("the feed", session.client.feed_from_now()).await?.cursor();
-    let start = if args.follow { now } else { Place::default() };
-    let mut feed = session.client.feed(args.cursor.unwrap_or(start));
+    let mut feed = match (args.cursor, args.follow) {
+        (None, false) => session.wait("the feed", session.client.feed_from_earliest()).await?,
+        (cursor, _) => session.client.feed(cursor.unwrap_or(now)),
+    };
+    let begins_at = (args.cursor.is_none() && !args.follow).then_some(feed.cursor().height);
     loop {
         let mut entries = session.wait("the feed", feed.next()).await?;
         // A replica's feed is a little behind its answers, so its page may end before the present.
@@ -158,7 +161,11 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         let (cursor, more) = (place_text(feed.cursor()), feed.cursor() < now);
         let notice = if more { "more may follow: " } else { "" };
         lines.push(format!("  {notice}resume with --cursor {cursor}"));
-        let page = json!({ "entries": entries, "next": cursor, "more": more });
+        let mut page = json!({ "entries": entries, "next": cursor, "more": more });
+        if let Some(height) = begins_at.filter(|it| *it > Height(1)) {
+            lines.insert(0, format!("  the history before height {height} is no longer kept"));
+            page["first_height"] = height.0.into();
+        }
         let code = session.show(&page, lines.join("\n"))?;
         if !args.follow {
             return Ok(code);

@@ -100,7 +100,7 @@ impl Caller {
     }
 
     pub(crate) async fn feed(&self, cursor: Option<pb::Cursor>) -> Streaming<pb::FeedPage> {
-        let request = self.sign(pb::FeedRequest { cursor, member: None });
+        let request = self.sign(pb::FeedRequest { cursor, ..Default::default() });
         self.ledger().feed(request).await.unwrap().into_inner()
     }
 

@@ -121,7 +121,7 @@ async fn a_feed_resumes_on_any_replica_with_no_gap_and_no_repeat() {
     let mut amounts = Vec::new();
     let reading = async {
         for reader in readers.iter().cycle() {
-            let request = reader.sign(pb::FeedRequest { cursor, member: None });
+            let request = reader.sign(pb::FeedRequest { cursor, ..Default::default() });
             let Ok(feed) = reader.ledger().feed(request).await else { continue };
             let Ok(Some(page)) = next(&mut feed.into_inner()).await else { continue };
             assert!(page.entries.iter().all(|entry| entry.sent.is_none()));

@@ -362,7 +362,7 @@ fn client_hello(attacker: &Attacker) -> Result<Bytes> {
 }
 
 fn feed_page(from: Place) -> Call {
-    let request = pb::FeedRequest { cursor: Some(from.into()), member: None };
+    let request = pb::FeedRequest { cursor: Some(from.into()), ..Default::default() };
     Call::ledger("ReadFeed", always(framed(&request)))
 }
 

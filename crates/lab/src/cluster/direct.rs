@@ -96,7 +96,7 @@ impl Direct {
     /// The member's feed from its beginning.
     pub async fn feed(&self) -> Result<Streaming<pb::FeedPage>, Status> {
         let cursor = Some(Place { height: Height(1), index: 0 }.into());
-        let request = self.sign(pb::FeedRequest { member: None, cursor });
+        let request = self.sign(pb::FeedRequest { cursor, ..Default::default() });
         Ok(self.ledger().feed(request).await?.into_inner())
     }
 

@@ -58,12 +58,13 @@ impl Service {
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
         let timeline = self.check_cursor(key, request.cursor).await?;
+        let earliest = request.from_earliest().then(|| self.gateway.history().oldest_in_reach());
         Ok(Feed {
             service: self.clone(),
             key: key.clone(),
             confirmed_at: None,
             member,
-            next: from.unwrap_or(Place { height: now.next(), index: 0 }),
+            next: from.unwrap_or(Place { height: earliest.unwrap_or(now.next()), index: 0 }),
             timeline,
             owes_cursor: from.is_none(),
             cleared: self.lookout.cleared(),
