@@ -12,6 +12,9 @@ The audit listed three kinds of loss that may have no fix. Five scripts in `chec
 | `recover_beside_old_disks_makes_two_ledgers.py` | A recovery runs while the old majority is only out of reach. Each side settles another payment under one number. |
 | `refused_request_settles_after_recover.py` | A recovery loses a refusal, and a copy of the request then settles. |
 
+So does one test in `crates/cli/tests/operating`, `a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle`: a recovery keeps the log of a leader that
+was cut off, and [a payment in it settles although the others had revoked its key](bug-S3-lost-revocations.md#still-open).
+
 ## Cause
 
 Each of these runs has a twin in which nothing was lost, and in which the replicas that are up hold the same bytes and get the same messages. The cluster must serve in the twin, so it serves in both.
@@ -21,6 +24,7 @@ Each of these runs has a twin in which nothing was lost, and in which the replic
 - For restored memory, it is a process that restarted at the moment of the snapshot, while the three others crashed before the payment. Any four replicas must then settle transfers.
 - For a recovery beside old disks, it is one in which those disks are destroyed.
 - For a lost refusal, it is a request that arrives for the first time.
+- For a revoked key, it is one in which the others certified and acknowledged that payment, and only their votes did not reach the leader.
 
 ## Fix
 

@@ -289,3 +289,14 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | `what_a_majority_certified…` no longer avoids a snapshot of the last block | Yes. It steered around [W11](bug-W11-rollback-past-a-snapshot.md) | Stricter. A fourth case forces that snapshot |
 | The ledger's model, the model checker, pinned formats, versions and golden files; `builds.rs` spoils from byte 16 | They follow deliberate changes to the rules, the protocol and the formats | Yes. The comparisons are still exact |
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
+
+## Recoveries, cursors, proofs and floods
+
+These have yet to be judged by someone who did not make them.
+
+| Change | Why |
+|---|---|
+| Tests of recoveries, `check/cases/cluster.py` and the storm run `kestrel open` after `kestrel recover`. `a_replica_that_is_killed_while_it_copies…` runs the advised command again | Every recovery now [closes the cluster](bug-S3-lost-revocations.md). No assertion moved |
+| `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks. The test now demands that the first run succeeds |
+| `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call in place of the client's retries | Any error used to satisfy it. Now the error must say that the replica is closed |
+| `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |

@@ -1,10 +1,9 @@
 //! A key that was revoked in the part of the history that is lost stays out until it is revoked again.
 
-use std::io::Write;
-
 use kestrel_client::Error;
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Request, Seq};
+use tokio::{io::AsyncWriteExt, net::unix::pipe};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -127,11 +126,13 @@ async fn a_run_succeeds_if_an_earlier_recovery_ends_under_it() -> Result<()> {
     lose_disks(&cluster, &[0, 1].map(ReplicaId)).await?;
     let (dir, advised) = (cluster.dir(), advice(&cluster)?);
     sh(&dir, "mkfifo pipe")?;
-    let command = format!("recover --dir .{advised} --closed --key pipe");
+    let height = advised.rsplit(' ').next().expect("it ends in a height");
+    let command = format!("recover --dir . --closed --key pipe --continue-from {height}");
     let second = std::thread::spawn(move || kestrel(&dir, &command));
-    let mut pipe = fs::File::options().write(true).open(cluster.dir().join("pipe"))?;
+    let open = || async { pipe::OpenOptions::new().open_sender(cluster.dir().join("pipe")).ok() };
+    let mut pipe = eventually(open).await.expect("the second run reads its key");
     let (is_done, said) = recover(&cluster, &advised)?;
-    pipe.write_all(&fs::read(cluster.dir().join("keys/operator.key"))?)?;
+    pipe.write_all(&fs::read(cluster.dir().join("keys/operator.key"))?).await?;
     drop(pipe);
     let second = second.join().expect("it does not panic")?;
     ensure!(is_done, "{said}");
