@@ -297,3 +297,13 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
 | `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
 | `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |
+## Recoveries, cursors, proofs and floods
+
+These have yet to be judged by someone who did not make them.
+
+| Change | Why |
+|---|---|
+| Tests of recoveries, `check/cases/cluster.py` and the storm run `kestrel open` after `kestrel recover`. `a_replica_that_is_killed_while_it_copies…` runs the advised command again | Every recovery now [closes the cluster](bug-S3-lost-revocations.md). No assertion moved |
+| `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks. The test now demands that the first run succeeds |
+| `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call in place of the client's retries | Any error used to satisfy it. Now the error must say that the replica is closed |
+| `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |
