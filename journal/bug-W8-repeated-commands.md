@@ -31,8 +31,4 @@ The four tests in `crates/cli/tests/client/repeats.rs`. No test forces a request
 Each command of several requests leaves one more range of numbers to the operator, who has no limit on them. Its client number lies between
 2^52 and 2^53, so `retire-clients` refuses that span of the operator's own clients. A review had found that retiring it broke these commands for good.
 
-## Still open
-
-`hold confirm ID` without `--amount`, under a number that once confirmed an earlier hold of that id, gets that first answer and exit code 0. The new hold stays open and unpaid.
-The command cannot tell this from a true repeat, which must get that answer, because the ledger keeps nothing of a hold that has ended. It now adds a note that says what was
-confirmed, and that the open hold is unpaid. `a_confirmation_of_a_new_hold_under_a_used_number_is_a_conflict` is expected to fail.
+[N2](bug-N2-confirmation-under-a-used-number.md) is a sibling in `hold confirm`.

@@ -217,7 +217,7 @@ async fn add_key(
             lasting @ Err(Error::NotFound(_) | Error::Forbidden(_)) => lasting,
             highest => Ok(highest?),
         };
-        let first = numbering.first_use(session).await?;
+        let first = numbering.first_use(session).await?.map(|first| first.operation);
         Ok((if first.is_some() { highest.unwrap_or_default() } else { highest? }, first))
     };
     let (highest, first) = match reads.await {

@@ -10,7 +10,7 @@
 use std::{env, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, anyhow};
-use kestrel_client::{Decision, Error, Freshness, Lease};
+use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
 use kestrel_types::{Operation, Outcome, Place, Seq};
 use serde_json::{Value, json};
 
@@ -47,10 +47,16 @@ impl Numbering {
 
     /// What the given number was used for, if the command is being repeated. Whatever a command
     /// fills in from the ledger must come from here then, since the ledger has moved on.
-    pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Operation>, Error> {
+    pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Recorded>, Error> {
         let Some((client, seq)) = self.given() else { return Ok(None) };
         let status = session.client.status(client, seq, Freshness::Linearizable);
-        Ok(session.wait("the request", status).await?.map(|first| first.operation))
+        session.wait("the request", status).await
+    }
+
+    /// Ends a command that has found its [first use](Self::first_use) to be about something else.
+    pub(super) fn report_conflict(&self, session: &Session, note: String) -> Result<ExitCode> {
+        let (client, seq) = self.given().expect("only a given number has a first use");
+        Submitted { client, seq, result: Err(Error::Conflict) }.report(session, &[("note", note)])
     }
 
     /// Ends a command that could not read what it needs for its request. If it is a repeat, its

@@ -4,16 +4,21 @@ use std::{iter, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use kestrel_client::{Error, Freshness, OpenHold, Read};
-use kestrel_types::{AccountId, Amount, Confirm, Hold, HoldId, Operation, Transfer};
+use kestrel_client::{Error, Freshness, OpenHold, Read, Recorded, Sent};
+use kestrel_types::{
+    AccountId, Amount, Confirm, Height, Hold, HoldId, Operation, Outcome, Place, Transfer,
+};
 use serde_json::json;
 
 use super::{
     history::time,
-    number::Numbering,
+    number::{Numbering, describe},
     read::describe_transfer,
     session::{Connection, FIRST_MEMBER, Session},
 };
+
+/// How much of the feed is searched for a hold that has ended. A page has up to 1,024 transfers.
+const SEARCH_PAGES_MAX: u32 = 1024;
 
 #[derive(clap::Args)]
 struct Payment {
@@ -119,18 +124,15 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             Operation::Hold(Box::new(Hold { id, transfer: payment.into(), lifetime_ms }))
         }
         HoldCommand::Confirm { id, amount, reference } => {
-            let (held, caveat) = match held(&session, &args.numbering, id).await {
-                Ok(held) => held,
-                Err(error) => return args.numbering.give_up(&session, error),
+            let numbering = &args.numbering;
+            let (held, note) = match confirming(&session, numbering, id, amount.is_none()).await {
+                Ok(Confirming::Hold(held, note)) => (held, note.map(|text| ("note", text))),
+                Ok(Confirming::Conflict(note)) => return numbering.report_conflict(&session, note),
+                Err(error) => return numbering.give_up(&session, error),
             };
             let transfer = Transfer { amount: amount.unwrap_or(held.amount), reference, ..held };
             let confirm = Operation::Confirm(Box::new(Confirm { id, transfer }));
-            let caveat = caveat.map(|text| ("note", text));
-            return args
-                .numbering
-                .submit(&session, confirm)
-                .await?
-                .report(&session, caveat.as_slice());
+            return numbering.submit(&session, confirm).await?.report(&session, note.as_slice());
         }
         HoldCommand::Release { id } => Operation::Release(id),
         HoldCommand::Show { id } => {
@@ -144,32 +146,90 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 
-/// The accounts and amount of a hold, which a repeated command may itself have ended. The number
-/// is looked up last, because the first run's request may settle between the two reads.
-///
-/// A hold's id can be used again, and then a repeat looks just like a confirmation of the new hold under
-/// an old number. So this also gives a note that says what the answer is about.
-async fn held(
+/// What a run of `hold confirm` asks for.
+enum Confirming {
+    /// The accounts, the amount for a command that names none, and a note on what the answer is about.
+    Hold(Transfer, Option<String>),
+    /// Not what its number was used for, as the note says.
+    Conflict(String),
+}
+
+/// Takes the accounts and amount from the open hold, or from the first run, which may itself have
+/// ended that hold. The number is looked up last, because the first run's request may settle between
+/// the two reads.
+async fn confirming(
     session: &Session,
     numbering: &Numbering,
     id: HoldId,
-) -> Result<(Transfer, Option<String>), Error> {
+    is_whole: bool,
+) -> Result<Confirming, Error> {
     let hold = session.client.hold(id, Freshness::Linearizable);
     let hold = match session.wait("the hold", hold).await {
         ended @ Err(Error::NotFound(_)) => ended,
         hold => Ok(hold?),
     };
-    match numbering.first_use(session).await? {
-        Some(Operation::Confirm(first)) => {
-            let earlier = describe_transfer(&first.transfer);
-            let note = hold.ok().map(|Read { value: OpenHold { from, to, amount, .. }, .. }| {
-                format!(
-                    "this number was used before, to confirm {earlier}. This run has paid nothing \
-                     of hold {id}, which has just been seen open for {amount} from {from} to {to}"
-                )
-            });
-            Ok((first.transfer, note))
-        }
-        _ => hold.map(|hold| (Transfer::new(hold.from, hold.to, hold.amount), None)),
+    let first = numbering.first_use(session).await?;
+    let Some(Recorded { operation: Operation::Confirm(first), decision }) = first else {
+        return hold.map(|it| Confirming::Hold(Transfer::new(it.from, it.to, it.amount), None));
+    };
+    if first.id != id || decision.outcome != Outcome::Settled {
+        return Ok(Confirming::Hold(first.transfer, None));
     }
+    let earlier = describe_transfer(&first.transfer);
+    let mut note =
+        format!("this number was used to confirm {earlier}, and {}", describe(decision).1);
+    // A hold's id can be used again.
+    let later = hold.ok().filter(|hold| hold.height >= decision.place.height);
+    if let Some(Read { value: OpenHold { from, to, amount, .. }, .. }) = &later {
+        note += &format!(
+            ". A later hold {id} is open for {amount} from {from} to {to}, and is unpaid: to confirm \
+             it, use a new number"
+        );
+    }
+    if is_whole {
+        // The request does not say whether it was for all of its hold, as a repeat's first run was.
+        match session.wait("the hold's amount", reserved(session, id, decision.place)).await? {
+            Some(amount) if amount == first.transfer.amount => {}
+            None if later.is_none() => return Ok(Confirming::Hold(first.transfer, Some(note))),
+            _ => return Ok(Confirming::Conflict(note)),
+        }
+    }
+    Ok(Confirming::Hold(first.transfer, later.map(|_| note)))
+}
+
+/// The amount of the hold that the request at `end` confirmed. Only the history knows it, so this
+/// reads ever longer spans of the feed, backwards. `None` if that is too far back.
+async fn reserved(session: &Session, id: HoldId, mut end: Place) -> Result<Option<Amount>, Error> {
+    // A cursor's index names its timeline.
+    let index = session.client.feed_from_now().await?.cursor().index;
+    let (mut blocks, mut pages_left) = (1, SEARCH_PAGES_MAX);
+    while end > (Place { height: Height(1), index: 0 }) {
+        let height = Height(end.height.0.saturating_sub(blocks).max(1));
+        let (mut feed, mut amount) = (session.client.feed(Place { height, index }), None);
+        let span = async {
+            while pages_left > 0 {
+                pages_left -= 1;
+                for entry in feed.next().await? {
+                    if entry.place >= end {
+                        return Ok(true);
+                    }
+                    if let Some(Sent { request, outcome: Outcome::Settled, .. }) = entry.sent
+                        && let Operation::Hold(hold) = request.operation
+                        && hold.id == id
+                    {
+                        amount = Some(hold.transfer.amount);
+                    }
+                }
+            }
+            Ok(false)
+        };
+        match span.await {
+            Ok(true) if amount.is_some() => return Ok(amount),
+            Ok(true) => (end, blocks) = (Place { height, index: 0 }, 2 * blocks),
+            Err(Error::TooOld) if blocks > 1 => blocks = blocks.div_ceil(4),
+            Ok(false) | Err(Error::TooOld) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
 }

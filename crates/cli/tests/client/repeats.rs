@@ -7,7 +7,7 @@ use kestrel_lab::cluster::Cluster;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
-use crate::{BANK, PAYER, commands::kestrel, launch};
+use crate::{BANK, PAYER, commands::kestrel, launch, pay};
 
 /// More than one request releases.
 const HOLDS: u64 = 600;
@@ -115,8 +115,37 @@ async fn a_confirmation_under_a_used_number_says_that_the_open_hold_is_unpaid() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "W8: it is told that the old confirmation settled")]
 async fn a_confirmation_of_a_new_hold_under_a_used_number_is_a_conflict() {
     let (exit, _) = confirm_a_new_hold_under_an_old_number().await;
     assert_eq!(exit, 4, "W8: it is told that the old confirmation settled");
+}
+
+/// Other requests, and other holds of the same id, lie between each hold and its confirmation.
+#[tokio::test]
+async fn all_of_a_hold_is_a_repeat_of_just_those_confirmations_that_paid_all_of_theirs() {
+    let cluster = launch(1).await;
+    let (bank, whole) = (cluster.client(BANK).unwrap(), "hold confirm 7");
+    let reserve =
+        |it| kestrel(&cluster, &format!("hold reserve 7 --from 10 --to 20 --amount {it}")).0;
+    let mut firsts = Vec::new();
+    for (client, held, confirm) in
+        [(1, 5, whole), (2, 8, "hold confirm 7 --amount 5"), (3, 9, whole)]
+    {
+        assert_eq!((reserve(held), reserve(5)), (0, 3));
+        for seq in 1..20 {
+            _ = bank.submit(client, Seq(seq), pay(1)).await.unwrap();
+        }
+        firsts.push((confirm, kestrel(&cluster, confirm).1));
+    }
+    for has_later_hold in [false, true] {
+        assert!(!has_later_hold || reserve(5) == 0);
+        for (confirm, first) in &firsts {
+            let (exit, again) = repeat(&cluster, confirm, first);
+            assert_eq!((exit, &again["height"]), (0, &first["height"]), "{again}");
+            let is_warned = again["note"].as_str().is_some_and(|it| it.contains("is unpaid"));
+            assert_eq!(is_warned, has_later_hold, "{again}");
+            assert_eq!(repeat(&cluster, whole, first).0, if *confirm == whole { 0 } else { 4 });
+        }
+    }
+    assert_eq!(kestrel(&cluster, "hold show 7").1["amount"], 5);
 }
