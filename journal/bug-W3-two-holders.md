@@ -9,6 +9,7 @@ did not know of, so after a restart the later names had other numbers, and one w
 ## Cause
 
 Every copy of a logbook made the same claim, and nothing in the ledger said which name a number stood for. Its lines had no checksum.
+A recovery could also forget which copy had won, while that copy stayed open and went on believing it.
 A lease was believed whenever the ledger agreed on its next number, which it does for every copy.
 
 ## Fix
@@ -18,22 +19,32 @@ reference of a transfer of nothing. These *bindings* count up from 2^52 under th
 recorded. Where two copies differ, the ledger records one binding and tells the other `conflict`, so only one copy ever sends under a number. Names that are
 written while a binding is on its way share the next. An opening checks the file against the ledger's last binding. The Python logbook also refuses to work after a fork.
 
+A recovery keeps a first part of the log. So while the ledger has the one of a logbook's bindings that stands last in the log, the *anchor*, it has them all. The logbook
+looks the anchor up, linearizably, before it sends a payment and again before it believes the answer. If the anchor is gone, it checks the file as an opening does, binds what is
+missing in order, and sends the payment again. The binding that is sent before the loss is noticed may stand above another copy's, so an opening checks the last two, and goes on from the first gap.
+
 | Option that lost | |
 |---|---|
 | The name's hash in the payment's reference | It is the payer's own field, and a release has none. It would not stop one name being paid under two numbers. |
+| Sending the binding again, in place of looking it up | After a recovery that records it anew, with no regard to the bindings below it. |
 | A new claim at each opening | The earlier holder goes on, with numbers that the later one gives out too. |
 
 **The lease.** Its holder makes an empty file when it ends, and writes that file's inode and change time, and the machine's boot id, beside the numbers. No program can give a copy those, so
-a copy takes a new client number. A claim in the ledger would have put a refused request before every command's own.
+a copy takes a new client number. A machine that is cloned with its memory keeps all three, and so does a file system that is rolled back without a reboot. So a holder
+that goes on first spends the next number on a transfer of nothing with a random reference. The ledger records one such claim, and any other holder takes a new client number.
 
 ## Test
 
 In `crates/cli/tests/client/numbering.rs`: `of_two_holders_of_a_logbook_only_one_pays`, `an_old_copy_of_a_logbook_takes_no_number_that_may_be_in_flight` and
-`a_copy_of_a_lease_gives_out_no_number_of_the_original`. For Python, `clients/python/tests/test_two_holders.py`.
+`a_copy_of_a_lease_gives_out_no_number_of_the_original`. For the claim, `a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_twice` and
+`of_two_equal_leases_that_are_taken_at_once_only_one_goes_on`. For a recovery, `a_logbook_that_stays_open_through_a_recovery_shares_no_number` in `crates/cli/tests/operating`.
+For Python, `test_two_holders.py` and `test_forgetting.py` in `clients/python/tests`.
 
 ## Cost
 
-- A new name takes two round trips where it took one, and three if a binding is on its way. Each has the client's whole deadline. Python's `Logbook.seq` now waits for the ledger.
+- A new name takes four round trips where it took one, and a known name three. Two of them are reads, which in Rust all waiting payments share. Each has the client's whole deadline.
+  Python's `Logbook.seq` now waits for the ledger.
+- A command without `--client` and `--seq` takes one more round trip, and leaves a refused request in the feed and the history, unless it takes a new client number. Its numbers go 1, 3, 5.
 - The member's feed and history get one more refused request for each group of names, which is one for each payment if they are sent one at a time. A logbook takes two ranges of numbers.
 - The logbook's format is version 3. A file of version 2 is refused, and left as it is.
 - A lease does not outlast a reboot, so each reboot costs a client number for each lease in use.
@@ -49,9 +60,14 @@ A review broke the first version in three ways. `clients/python/tests/test_forge
   counts as torn unless the ledger has bound it, and it is cut off only when a new name takes its place.
 - At the limit on ranges, a logbook opened and then could not pay. A new one now takes both its ranges when it opens.
 
-## Still open
+## What remains
 
-- A lease cannot tell a copy that keeps all three marks: a virtual machine that is cloned with its memory, or a file system that is rolled back to a snapshot without a reboot.
-  `a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_twice` is expected to fail. A claim in the ledger at each hand-over would close it, and has not been tried.
-- A restore or a recovery that forgets a binding forgets which copy had won. If a second copy then binds another name while the first stays open, the first may be told a false "settled".
-  `test_a_holder_that_stays_open_through_a_recovery_shares_no_number` shows it, and is expected to fail.
+The first two have no fix in a client, because nothing that is left knows of the first use.
+
+- A recovery forgets a lease's last claims, *and* the lease's machine is rolled back or cloned, with its seal, to just that point. Ledger and machine are then exactly as they were
+  before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
+- A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
+- A payment that is on its way during a recovery can be applied after the recovery has forgotten its binding. If another copy binds first, the sender is told `conflict`, which says that the payment may have
+  been made. If that copy has the same name under another number, it pays it a second time. Closing this would take a request that the ledger applies only if another is recorded, and it has none.
+  `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is expected to fail.
+- A logbook that stays open and idle from before a recovery until its anchor's number is past retention cannot compare any more, and believes that the binding is its own.

@@ -1,12 +1,13 @@
 """A logbook beside a ledger that forgets: past retention, or in a recovery."""
 
 import os
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from kestrel import Conflict, Logbook, LogbookError, TooOld, Transfer
+from kestrel import Conflict, Decision, Logbook, LogbookError, Place, Recorded, TooOld, Transfer
 from kestrel.logbook import BINDINGS
 from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
 
@@ -20,11 +21,25 @@ class Ledger:
 
     def __init__(self) -> None:
         self.requests = dict[int, Transfer | None]()
+        # What happens while the next request under a number is on its way.
+        self.before = dict[int, Callable[[], None]]()
 
-    def submit(self, client: int, seq: int, operation: Transfer) -> None:
+    def submit(self, client: int, seq: int, operation: Transfer) -> Decision:
+        self.before.pop(seq, lambda: None)()
         first = self.requests.setdefault(seq, operation)
         if first != operation:
             raise Conflict() if first else TooOld()
+        return self._decision(seq)
+
+    def status(self, client: int, seq: int, freshness: str) -> Recorded | None:
+        if seq not in self.requests:
+            return None
+        if not (first := self.requests[seq]):
+            raise TooOld()
+        return Recorded(client, seq, first, self._decision(seq))
+
+    def _decision(self, seq: int) -> Decision:
+        return Decision(Place(list(self.requests).index(seq), 0))
 
     def _used(self, client: int) -> GetClientResponse:
         return GetClientResponse(used=[SeqRange(first=it, last=it) for it in sorted(self.requests)])
@@ -73,7 +88,6 @@ def test_a_new_logbook_takes_both_its_ranges_when_it_opens(tmp_path: Path) -> No
         assert set(ledger.requests) == {0, BINDINGS}
 
 
-@pytest.mark.xfail(strict=True, reason="W3: a recovery forgets which copy had won")
 def test_a_holder_that_stays_open_through_a_recovery_shares_no_number(tmp_path: Path) -> None:
     ledger, active, standby = two_holders(tmp_path)
     with active, standby:
@@ -83,6 +97,59 @@ def test_a_holder_that_stays_open_through_a_recovery_shares_no_number(tmp_path: 
         standby.submit("b", PAY)
         with pytest.raises(LogbookError):
             active.submit("a", PAY)
+
+
+@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
+def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
+    tmp_path: Path, on_its_way: int
+) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    kept = dict(ledger.requests)
+
+    def recover() -> None:
+        ledger.requests = kept
+        standby.submit("b", PAY)
+
+    with active, standby:
+        active.submit("a", PAY)
+        ledger.before[on_its_way] = recover
+        with pytest.raises(LogbookError):
+            active.submit("c", PAY)
+    assert (2 in ledger.requests) == (on_its_way == 2)
+    with pytest.raises(LogbookError):
+        Logbook(ledger, 7, tmp_path / "active")
+
+
+@pytest.mark.xfail(strict=True, reason="W3: a payment cannot be made to depend on its binding")
+def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    kept = dict(ledger.requests)
+
+    def recover() -> None:
+        ledger.requests = kept
+        standby.submit("c", PAY)
+
+    with active, standby, pytest.raises(LogbookError):
+        active.submit("a", PAY)
+        ledger.before[2] = recover
+        active.submit("c", PAY)
+    assert list(ledger.requests.values()).count(PAY) == 1
+
+
+def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("a", PAY)
+        ledger.requests = kept
+        assert active.submit("b", PAY).settled
+        assert list(ledger.requests)[2:] == [BINDINGS + 2, BINDINGS + 1, 2]
+
+        # This one keeps the binding with the highest number, and loses the one below.
+        ledger.requests = dict(list(ledger.requests.items())[:3])
+        assert active.submit("a", PAY).settled
+        with pytest.raises(LogbookError):
+            standby.submit("c", PAY)
 
 
 def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(

@@ -2,9 +2,11 @@
 
 import os
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock, patch
 
 import pytest
+from test_forgetting import Ledger
 
 from kestrel import Client, Logbook, LogbookError
 from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse, SeqRange
@@ -20,7 +22,9 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
         synced_sizes[status.st_ino] = status.st_size
 
     monkeypatch.setattr(os, "fsync", note_sync)
-    bank = Mock(member=1, _used=lambda _: GetClientResponse(next_seq=1))
+    bank: Any = Ledger()
+    # A ledger that shows no used number cannot refuse a file that has lost a name.
+    bank._used = lambda _: GetClientResponse(next_seq=1)
     for seq, name in enumerate("abc", 1):
         with Logbook(bank, 7, path) as logbook:
             assert logbook.seq(name) == seq

@@ -3,6 +3,8 @@
 //! Two processes that went on from copies of one lease would give one number to two payments. So a
 //! holder that leaves its numbers also makes an empty file, the *seal*, and writes down what no copy
 //! of that file keeps: its inode, the time of that inode's last change, and the machine's boot.
+//! A clone of a running machine keeps even those, so [`Client::leased_sender`] also makes a claim in the
+//! ledger. The seal is for when a recovery has forgotten that claim.
 
 use std::{
     fs,

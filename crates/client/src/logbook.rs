@@ -36,16 +36,14 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_api::pb;
-use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
+use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
 
 pub(crate) use self::binder::Binder;
-use self::binder::{BINDINGS, Groups, Line, STAR};
-use crate::{Client, Error, Freshness, Numbered, locked::LockedFile};
+use self::binder::{Groups, Line, STAR};
+use crate::{Client, Error, Numbered, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
-const CLAIM: Seq = Seq(0);
 const CHECK_DIGITS: usize = 8;
 const NEW_GROUP: &str = "+ ";
 const SAME_GROUP: &str = "= ";
@@ -113,46 +111,7 @@ impl Logbook {
     ) -> Result<Self, LogbookError> {
         let owner = format!("member {} client {number}", client.identity().member);
         let names = Names::open(path.as_ref(), &owner)?;
-        let (own_names, own_groups) = (names.seqs.len() as u64, names.groups.lock().len());
-        let (is_behind, bound, is_retired) = match client.used(number).await {
-            Err(Error::Retired) if names.seqs.is_empty() => return Err(LogbookError::UnknownName),
-            // This finds most old copies, but an unused number says nothing of those after it.
-            Err(Error::Retired) => {
-                let mut is_behind = false;
-                for seq in [own_names + 1, BINDINGS + own_groups + 1] {
-                    match client.status(number, Seq(seq), Freshness::Linearizable).await {
-                        Err(Error::Retired | Error::TooOld) => {}
-                        used => is_behind |= used?.is_some(),
-                    }
-                }
-                (is_behind, own_groups, true)
-            }
-            used => {
-                let used = used?.used;
-                let bound = used.last().map_or(0, |range| range.last.saturating_sub(BINDINGS));
-                let is_unknown = |it: &pb::SeqRange| it.first < BINDINGS && it.last > own_names;
-                (bound > own_groups || used.iter().any(is_unknown), bound, false)
-            }
-        };
-        if is_behind {
-            return Err(LogbookError::Behind);
-        }
-        // The second starts the range of the bindings, so that no limit stops an open logbook.
-        for seq in [CLAIM].into_iter().chain(names.seqs.is_empty().then_some(Seq(BINDINGS))) {
-            match client.submit(number, seq, remark(format!("logbook {}", names.id))).await {
-                Ok(_) => {}
-                // The ledger no longer knows whose the claim was, but names follow only a won claim.
-                Err(Error::TooOld) if !names.seqs.is_empty() => {}
-                Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
-                Err(Error::Retired) => return Err(LogbookError::UnknownName),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        let binder =
-            match Binder::start(client, number, names.groups.clone(), bound, is_retired).await {
-                Err(Error::Conflict) => return Err(LogbookError::Behind),
-                binder => binder?,
-            };
+        let (binder, is_retired) = Binder::start(client, number, &names).await?;
         Ok(Self { client: client.clone(), number, names, binder, is_retired })
     }
 
@@ -171,12 +130,6 @@ impl Logbook {
         let (client, binder) = (self.client.clone(), Some(self.binder.clone()));
         Ok(Numbered { client, number: self.number, seq, operation, binder })
     }
-}
-
-/// A transfer of nothing, which the ledger refuses and records with this reference.
-fn remark(reference: String) -> Operation {
-    let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
-    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
 }
 
 /// The file, all of which is durable.

@@ -7,7 +7,7 @@
 
 use std::{pin::Pin, time::UNIX_EPOCH};
 
-use kestrel_types::{Operation, Seq};
+use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
 
 use crate::{Client, Decision, Error, Lease, logbook::Binder};
 
@@ -51,16 +51,32 @@ impl Client {
     /// A sender that goes on where the last holder of `lease` stopped, if the ledger agrees on
     /// where that was, and otherwise has a new client number. A ledger that is behind has a request
     /// in doubt, which would leave a gap. One that is ahead shows that the file is an old copy.
-    pub async fn leased_sender(&self, lease: Lease) -> Result<Sender, Error> {
-        let agrees = async |number, next| match self.next_seq(number).await {
-            Err(Error::Retired) => Ok(false),
-            known => known.map(|known| known == next),
-        };
+    ///
+    /// To go on, it spends the next number on a transfer of nothing, which the feed shows as refused.
+    pub async fn leased_sender(&self, mut lease: Lease) -> Result<Sender, Error> {
         let (number, next) = match lease.numbers {
-            Some((number, next)) if agrees(number, next).await? => (number, next),
+            Some((number, next)) if self.take_over(number, next).await? => {
+                *lease.numbers.insert((number, Seq(next.0 + 1)))
+            }
             _ => (self.new_client_number().await?, Seq(1)),
         };
         Ok(Sender { client: self.clone(), number, next, lease: Some(lease) })
+    }
+
+    /// Two clones of a machine have equal leases, and the ledger agrees with both. So each claims the
+    /// next number with a random reference, and the ledger records only one.
+    async fn take_over(&self, number: u64, next: Seq) -> Result<bool, Error> {
+        match self.next_seq(number).await {
+            Ok(known) if known == next => {}
+            Ok(_) | Err(Error::Retired) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        let claim = remark(format!("lease {:032x}", rand::random::<u128>()));
+        match self.submit(number, next, claim).await {
+            Err(error @ Error::Unknown(_)) => Err(error),
+            // Whatever else stands in the way, such as a suspension, the caller's request will meet.
+            claim => Ok(claim.is_ok()),
+        }
     }
 
     /// A random client number that the ledger has not seen. It starts with the day, counted from
@@ -79,6 +95,12 @@ impl Client {
             }
         }
     }
+}
+
+/// A transfer of nothing, which the ledger refuses and records with this reference.
+pub(crate) fn remark(reference: String) -> Operation {
+    let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
+    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
 }
 
 impl Sender {

@@ -19,6 +19,11 @@ the link of the group's last line, and so stands for the whole file up to there.
 sent only once the one before it is recorded. Where two copies differ, the ledger records one's
 binding and tells the other "conflict", so that one sends nothing from there on. The one that has
 won puts a star on the group's last line, for when the binding is past retention.
+
+A recovery keeps only a first part of the log, so it may forget bindings. The logbook therefore
+looks up the latest of its own, the anchor, before it sends a payment and before it believes the
+answer. If that is gone, it checks the file against the ledger as an opening does. A binding that
+was sent before that was noticed may stand above another copy's, so an opening checks the last two.
 """
 
 import contextlib
@@ -33,7 +38,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Conflict, LogbookError, Retired, TooOld
-from .model import Decision, Operation, Transfer
+from .model import Decision, Operation, Recorded, Transfer
 
 # Far above the number of any name, and exact in any JSON reader.
 BINDINGS = 1 << 52
@@ -54,6 +59,17 @@ class Line(NamedTuple):
     link: str
     star_offset: int
     has_star: bool = False
+
+
+class Known(NamedTuple):
+    """What the ledger has of the file, for as long as it has the anchor."""
+
+    # How often the file has been checked against the ledger.
+    openings: int
+    # How many groups are bound.
+    bound: int = 0
+    # Of the claim and those bindings, the one that stands last in the log.
+    anchor: Recorded | None = None
 
 
 class Logbook:
@@ -80,17 +96,13 @@ class Logbook:
         self._groups = list[Line]()
         # The last group takes more names until its binding is first sent.
         self._is_group_open = False
-        # How many groups the ledger is known to have bound.
-        self._bound = 0
+        self._known = Known(openings=0)
         # Where the next line goes. Whatever follows is torn.
         self._length = 0
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
         try:
             self._load(Path(path))
-            self._claim()
-        except Retired:
-            self._file.close()
-            raise LogbookError(UNKNOWN_NAME) from None
+            self._learn(self._known, self._open())
         except BaseException:
             self._file.close()
             raise
@@ -148,42 +160,52 @@ class Logbook:
             f"{self._number}. {FIND_THEM}"
         )
 
-    def _remark(self, seq: int, reference: str) -> None:
+    def _remark(self, known: Known, seq: int, reference: str) -> Known:
+        remark = Transfer(0, 0, 0, reference)
         try:
-            self._client.submit(self._number, seq, Transfer(0, 0, 0, reference))
+            decision = self._client.submit(self._number, seq, remark)
         except Conflict:
             raise self._behind() from None
+        if known.anchor and known.anchor.decision.place > decision.place:
+            return known
+        return known._replace(anchor=Recorded(self._number, seq, remark, decision))
 
-    def _claim(self) -> None:
+    def _open(self, openings: int = 1) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        last_bound = self._last_bound()
+        known = Known(openings)
         try:
+            last_bound = self._last_bound()
             # The second starts the range of the bindings, so that no limit stops an open logbook.
             for seq in [0] if self._seqs else [0, BINDINGS]:
-                self._remark(seq, f"logbook {self._id}")
+                known = self._remark(known, seq, f"logbook {self._id}")
+        except Retired:
+            raise LogbookError(UNKNOWN_NAME) from None
         except TooOld:
             # The ledger no longer knows whose the claim was, but names follow only a won claim.
             if not self._seqs:
                 raise self._behind() from None
+        bound = 0
         for nth in range(last_bound, 0, -1):
             try:
-                self._bind(nth)
+                known = self._bind(known, nth)
             except Retired:
                 # The client number was retired before this group was bound.
+                bound = 0
                 continue
             except TooOld:
                 # The ledger can no longer compare, so the file must know that it won.
-                if self._groups[nth - 1].has_star:
-                    self._bound = nth
-                elif self._is_retired:
+                if bound or self._groups[nth - 1].has_star:
+                    return known._replace(bound=bound or nth)
+                if self._is_retired:
                     continue
-                else:
-                    raise self._behind() from None
-            break
+                raise self._behind() from None
+            if bound:
+                break
+            bound = nth
+        return known._replace(bound=bound)
 
     def _last_bound(self) -> int:
-        """The last group that the ledger may have bound. Raises if the file lacks a used number."""
-        names, groups = len(self._seqs), len(self._groups)
+        """The last group that may be bound with no gap. Raises if the file lacks a used number."""
         try:
             used = self._client._used(self._number).used
         except Retired:
@@ -191,29 +213,65 @@ class Logbook:
                 raise
             self._is_retired = True
             # This finds most old copies, but an unused number says nothing of those after it.
-            for seq in names + 1, BINDINGS + groups + 1:
+            for seq in len(self._seqs) + 1, BINDINGS + len(self._groups) + 1:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
                         raise self._behind() from None
-            return groups
-        bound = max(used[-1].last - BINDINGS, 0) if used else 0
-        if bound > groups or any(it.first < BINDINGS and it.last > names for it in used):
-            raise self._behind()
-        return bound
+            return len(self._groups)
+        last = BINDINGS
+        for it in used:
+            if it.last > (len(self._seqs) if it.first < BINDINGS else BINDINGS + len(self._groups)):
+                raise self._behind()
+            if BINDINGS <= it.first <= last + 1:
+                last = it.last
+        return last - BINDINGS
 
-    def _bind(self, nth: int) -> None:
+    def _bind(self, known: Known, nth: int) -> Known:
         """Binds a group, counted from 1. Threads may do so at once: they send the same request."""
         with self._lock:
             if self._is_group_open and nth == len(self._groups):
                 # After a failed write, the file may have one more name in this group.
                 self._require_open()
                 self._is_group_open = False
-            last = self._groups[nth - 1]
-        self._remark(BINDINGS + nth, f"logbook names {last.link[:32]}")
-        # Unsynced: a star that is lost is written again at the next opening.
-        with self._lock, contextlib.suppress(OSError, ValueError):
-            self._bound = max(self._bound, nth)
-            os.pwrite(self._file.fileno(), STAR, last.star_offset)
+            link = self._groups[nth - 1].link
+        return self._remark(known, BINDINGS + nth, f"logbook names {link[:32]}")._replace(bound=nth)
+
+    def _is_kept(self, anchor: Recorded | None) -> bool:
+        if not anchor:
+            return True
+        try:
+            return self._client.status(self._number, anchor.seq, "linearizable") == anchor
+        except TooOld:
+            return True
+        except Retired:
+            return False
+
+    def _learn(self, before: Known, after: Known) -> None:
+        """Moves on from `before`, unless another thread has."""
+        with self._lock:
+            if self._known is not before or after is before:
+                return
+            self._known = after
+            if after.bound:
+                last = self._groups[after.bound - 1]
+                self._groups[after.bound - 1] = last._replace(has_star=True)
+                # Unsynced: a star that is lost is written again at the next opening.
+                with contextlib.suppress(OSError, ValueError):
+                    os.pwrite(self._file.fileno(), STAR, last.star_offset)
+
+    def _confirm(self, seq: int) -> int:
+        """Waits until the ledger says that the name of `seq` is bound. Returns `Known.openings`."""
+
+        def covers(known: Known) -> bool:
+            return known.bound > 0 and seq <= self._groups[known.bound - 1].seq
+
+        while True:
+            before = self._known
+            after = before if covers(before) else self._bind(before, before.bound + 1)
+            is_kept = self._is_kept(before.anchor)
+            self._learn(before, after if is_kept else self._open(before.openings + 1))
+            if is_kept and covers(after):
+                return after.openings
 
     def _require_open(self) -> None:
         if self._file.closed:
@@ -258,23 +316,32 @@ class Logbook:
     def seq(self, name: str) -> int:
         """The number of `name`, which is one line of up to 256 bytes.
 
-        A new name is first bound in the ledger, so this may raise what `Client.submit` does.
+        It asks the ledger, so it may raise what `Client.submit` does. If you send the payment
+        yourself, call this again before you believe the answer, as a recovery may come between.
         """
+        seq = self._number_of(name)
+        self._confirm(seq)
+        return seq
+
+    def _number_of(self, name: str) -> int:
         key = name.encode()
         if not 1 <= len(key) <= 256 or "\n" in name:
             raise ValueError("a payment's name is one line of 1 to 256 bytes")
         # A child shares the file and its lock, but not the memory.
         if os.getpid() != self._pid:
             raise LogbookError("a logbook cannot be used after a fork: open one in each process")
-        while True:
-            with self._lock:
-                if key not in self._seqs:
-                    self._add(key)
-                seq, bound = self._seqs[key], self._bound
-                if bound and seq <= self._groups[bound - 1].seq:
-                    return seq
-            self._bind(bound + 1)
+        with self._lock:
+            if key not in self._seqs:
+                self._add(key)
+            return self._seqs[key]
 
     def submit(self, name: str, operation: Operation) -> Decision:
         """Sends `operation` under the number of `name`. Calling it again is always safe."""
-        return self._client.submit(self._number, self.seq(name), operation)
+        seq = self._number_of(name)
+        openings = self._confirm(seq)
+        while True:
+            decision = self._client.submit(self._number, seq, operation)
+            sent_after, openings = openings, self._confirm(seq)
+            # Otherwise the recovery may have lost this answer too.
+            if openings == sent_after:
+                return decision

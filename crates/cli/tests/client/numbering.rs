@@ -36,7 +36,7 @@ async fn a_lease_hands_a_client_number_on_only_while_the_ledger_agrees() {
     let first = number().await;
     assert_eq!(first.send().await.unwrap().outcome, Outcome::Settled);
     let in_flight = number().await;
-    assert_eq!((in_flight.client_number(), in_flight.seq()), (first.client_number(), Seq(2)));
+    assert_eq!((in_flight.client_number(), in_flight.seq()), (first.client_number(), Seq(3)));
 
     let third = number().await;
     for payment in [&third, &in_flight] {
@@ -290,7 +290,6 @@ async fn a_copy_of_a_lease_gives_out_no_number_of_the_original() {
 
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
 #[tokio::test]
-#[should_panic(expected = "W3: two payments have one number")]
 async fn a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_twice() {
     let cluster = launch(1).await;
     let (bank, leases) = (cluster.client(BANK).unwrap(), cluster.dir().join("leases"));
@@ -314,4 +313,30 @@ async fn a_lease_that_is_rolled_back_with_its_file_system_gives_out_no_number_tw
     let next = number().await;
     let numbers = [in_flight, next].map(|it| (it.client_number(), it.seq()));
     assert_ne!(numbers[0], numbers[1], "W3: two payments have one number");
+}
+
+/// The ledger agrees with both, as it does with two clones of a machine that run at the same moment.
+#[tokio::test]
+async fn of_two_equal_leases_that_are_taken_at_once_only_one_goes_on() {
+    let cluster = launch(1).await;
+    let (bank, leases) = (cluster.client(BANK).unwrap(), cluster.dir().join("leases"));
+    let number = async |lease| bank.leased_sender(lease).await.unwrap().number(pay(5));
+    let take = || Lease::take(&bank, &leases).unwrap();
+    drop(take());
+    let only_entry = |dir| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
+    let file = only_entry(only_entry(only_entry(leases.clone())));
+    let twin = file.with_file_name("client-number-1");
+    for file in [&file, &twin] {
+        symlink(cluster.dir().join("seal"), file.with_extension("seal")).unwrap();
+    }
+    let first = number(take()).await;
+    assert_eq!(first.send().await.unwrap().outcome, Outcome::Settled);
+    fs::copy(&file, &twin).unwrap();
+
+    let payments = <[_; 2]>::from(tokio::join!(number(take()), number(take())));
+    for payment in &payments {
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+    }
+    assert_eq!(paid(&bank).await, 15);
+    assert!(payments.iter().any(|it| it.client_number() == first.client_number()));
 }

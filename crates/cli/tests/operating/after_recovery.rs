@@ -1,6 +1,6 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
-use kestrel_client::{Decision, Error};
+use kestrel_client::{Decision, Error, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, Place, Receipt, Seq};
 
@@ -163,6 +163,42 @@ async fn a_refused_payment_that_the_kept_log_settles_is_not_paid_twice() -> Resu
         _ = bank.submit(number, seq, operation).await?;
     }
     ensure!(!(is_paid(1).await? && is_paid(2).await?), "the invoice is paid twice, after:\n{said}");
+    Ok(())
+}
+
+async fn pay_invoice(logbook: &mut Logbook, name: &str) -> Result<Outcome, Error> {
+    Ok(logbook.number(name, one_cent()).unwrap().send().await?.outcome)
+}
+
+/// Each client number has a logbook that stays open, and a copy from before its first payment.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let (bank, path) = (client(&cluster)?, |name, it| cluster.dir().join(format!("{name}-{it}")));
+    let open = async |name, number| Logbook::open(&bank, number, path(name, number)).await;
+    let pay_and_copy = async |number| {
+        let mut active = open("active", number).await?;
+        fs::copy(path("active", number), path("copy", number))?;
+        assert_eq!(pay_invoice(&mut active, "lost").await, Ok(Outcome::Settled));
+        anyhow::Ok(active)
+    };
+    let (mut overtaken, mut first) = (pay_and_copy(7).await?, pay_and_copy(8).await?);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let mut copy = open("copy", 7).await?;
+    assert_eq!(pay_invoice(&mut copy, "other").await, Ok(Outcome::Settled));
+    for name in ["lost", "new", "lost"] {
+        assert_eq!(pay_invoice(&mut overtaken, name).await, Err(Error::Conflict), "{name}");
+    }
+    drop(overtaken);
+    assert!(matches!(open("active", 7).await, Err(LogbookError::Behind)));
+
+    let mut copy = open("copy", 8).await?;
+    for name in ["new", "lost"] {
+        assert_eq!(pay_invoice(&mut first, name).await, Ok(Outcome::Settled), "{name}");
+    }
+    assert_eq!(pay_invoice(&mut copy, "other").await, Err(Error::Conflict));
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 3);
     Ok(())
 }
 

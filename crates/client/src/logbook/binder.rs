@@ -6,18 +6,25 @@
 //! payment only once its own is. Where two copies differ, the ledger records one's binding and tells
 //! the other `conflict`, so that one sends nothing from there on. The one that has won puts a star on
 //! the group's last line, for when the binding is past retention.
+//!
+//! A recovery keeps only a first part of the log, so it may forget bindings. The binder therefore looks
+//! up the latest of its own, the *anchor*, before it sends a payment and before it believes the answer.
+//! If that is gone, it checks the file against the ledger as an opening does. A binding that was sent
+//! before that was noticed may stand above another copy's, so an opening checks the last two.
 
-use std::{fs::File, os::unix::fs::FileExt, pin::Pin, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
 
 use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::remark;
-use crate::{Client, Decision, Error};
+use super::{LogbookError, Names};
+use crate::{Client, Decision, Error, Freshness, Recorded, sender::remark};
+
+const CLAIM: Seq = Seq(0);
 
 /// Far above the number of any name, and exact in any JSON reader.
-pub(super) const BINDINGS: u64 = 1 << 52;
+const BINDINGS: u64 = 1 << 52;
 
 pub(super) const STAR: char = '*';
 
@@ -26,7 +33,6 @@ pub(super) struct Line {
     pub(super) seq: Seq,
     pub(super) link: String,
     pub(super) star_offset: u64,
-    /// Whether it had one when the file was opened.
     pub(super) has_star: bool,
 }
 
@@ -42,7 +48,7 @@ pub(super) struct Groups {
 }
 
 impl Groups {
-    pub(super) fn len(&self) -> u64 {
+    fn len(&self) -> u64 {
         self.ends.len() as u64
     }
 
@@ -66,110 +72,244 @@ impl Groups {
         self.is_open = true;
     }
 
-    /// Closes the `nth` group, counted from 1, and gives its last number and its binding.
-    fn binding(&mut self, nth: u64) -> (Seq, Operation) {
+    /// The number of the last name in the first `groups`.
+    fn last_seq(&self, groups: u64) -> Seq {
+        self.ends[..groups as usize].last().map_or(CLAIM, |line| line.seq)
+    }
+
+    /// Closes the `nth` group, counted from 1, and gives its binding.
+    fn binding(&mut self, nth: u64) -> Operation {
         self.is_open &= nth < self.len();
-        let Line { seq: last, link, .. } = &self.ends[nth as usize - 1];
-        (*last, remark(format!("logbook names {link:.32}")))
+        remark(format!("logbook names {:.32}", self.ends[nth as usize - 1].link))
     }
 
     /// Unsynced, and it may fail: a star that is lost is written again at the next opening.
-    fn star(&self, nth: u64) {
-        let offset = self.ends[nth as usize - 1].star_offset;
-        self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
+    fn star(&mut self, groups: u64) {
+        let Some(line) = self.ends[..groups as usize].last_mut() else { return };
+        if !std::mem::replace(&mut line.has_star, true) {
+            let offset = line.star_offset;
+            self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
+        }
     }
 }
 
-type Answer = Pin<Box<dyn Future<Output = Result<Decision, Error>> + Send>>;
-
-/// A payment that waits for its binding.
-struct Unsent {
+/// A payment that waits for the ledger to say that its name is bound.
+struct Payment {
     seq: Seq,
     operation: Operation,
-    sent: oneshot::Sender<Result<Answer, Error>>,
+    /// Once it has one, its answer, and [`Task::openings`] from when it was sent.
+    answer: Option<(Decision, u64)>,
+    done: oneshot::Sender<Result<Decision, Error>>,
+    /// Its way back into the queue, which keeps the task alive.
+    binder: Binder,
 }
 
 /// A handle to the task that binds a logbook's names, and sends their payments in order.
 #[derive(Clone)]
-pub(crate) struct Binder(mpsc::UnboundedSender<Unsent>);
+pub(crate) struct Binder(mpsc::UnboundedSender<Payment>);
 
 impl Binder {
-    /// Checks the file against the ledger's last binding, which is that of group `last` or an earlier one.
+    /// Checks the file against the ledger. Also says whether the client number is retired.
     pub(super) async fn start(
         client: &Client,
         number: u64,
-        groups: Arc<Mutex<Groups>>,
-        last: u64,
-        is_retired: bool,
-    ) -> Result<Self, Error> {
-        let mut task = Task { client: client.clone(), number, groups, bound: 0, through: Seq(0) };
-        for nth in (1..=last).rev() {
-            match task.bind(nth).await {
-                Ok(()) => break,
-                // The client number was retired before this group was bound.
-                Err(Error::Retired) => {}
-                // The ledger can no longer compare, so the file must know that it won.
-                Err(Error::TooOld) => {
-                    let Line { seq, has_star, .. } = task.groups.lock().ends[nth as usize - 1];
-                    if has_star {
-                        (task.bound, task.through) = (nth, seq);
-                        break;
-                    } else if !is_retired {
-                        return Err(Error::Conflict);
-                    }
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        let (queue, unsent) = mpsc::unbounded_channel();
-        tokio::spawn(task.run(unsent));
-        Ok(Self(queue))
+        names: &Names,
+    ) -> Result<(Self, bool), LogbookError> {
+        let mut task = Task {
+            client: client.clone(),
+            number,
+            claim: remark(format!("logbook {}", names.id)),
+            groups: names.groups.clone(),
+            known: Known::default(),
+            openings: 0,
+        };
+        let is_retired = task.open().await?;
+        let (queue, payments) = mpsc::unbounded_channel();
+        tokio::spawn(task.run(payments));
+        Ok((Self(queue), is_retired))
     }
 
-    /// As [`Client::submit`], once the name of `seq` is bound.
+    /// As [`Client::submit`], but only while the name of `seq` is bound.
     pub(crate) fn submit(
         &self,
         seq: Seq,
         operation: Operation,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        let (sent, answer) = oneshot::channel();
-        _ = self.0.send(Unsent { seq, operation, sent });
-        async { answer.await.expect("the client's runtime outlives its calls")?.await }
+        let (done, result) = oneshot::channel();
+        _ = self.0.send(Payment { seq, operation, answer: None, done, binder: self.clone() });
+        async { result.await.expect("the client's runtime outlives its calls") }
     }
+}
+
+/// What the ledger has of the file, for as long as it has the anchor.
+#[derive(Clone, Default)]
+struct Known {
+    /// How many groups are bound.
+    bound: u64,
+    /// Of the claim and those bindings, the one that stands last in the log.
+    anchor: Option<(Seq, Recorded)>,
 }
 
 struct Task {
     client: Client,
     number: u64,
+    claim: Operation,
     groups: Arc<Mutex<Groups>>,
-    /// How many groups the ledger is known to have bound.
-    bound: u64,
-    /// The number of the last name in those.
-    through: Seq,
+    known: Known,
+    /// How often the file has been checked against the ledger.
+    openings: u64,
 }
 
 impl Task {
-    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Unsent>) {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Payment>) {
         let mut waiting = Vec::new();
         while queue.recv_many(&mut waiting, usize::MAX).await > 0 {
-            // One failure ends all that wait, or each would wait for a deadline in turn.
-            let mut binding = Ok(());
-            for Unsent { seq, operation, sent } in waiting.drain(..) {
-                while binding.is_ok() && self.through < seq {
-                    binding = self.bind(self.bound + 1).await;
+            // All that wait share one look at the anchor. And they share a failure, or each would wait
+            // for a deadline in turn, but a name that is bound does not depend on later bindings.
+            let (mut is_confirmed, mut looking, mut binding) = (false, Ok(()), Ok(()));
+            for payment in waiting.drain(..) {
+                let result = if self.covers(payment.seq) { &mut looking } else { &mut binding };
+                while result.is_ok() && !(is_confirmed && self.covers(payment.seq)) {
+                    *result = self.advance(payment.seq).await.map(|kept| is_confirmed = kept);
                 }
-                let may_send = if seq <= self.through { Ok(()) } else { binding.clone() };
-                let send = |()| Box::pin(self.client.submit(self.number, seq, operation)) as Answer;
-                _ = sent.send(may_send.map(send));
+                match (result.clone(), payment.answer) {
+                    (Err(error), _) => _ = payment.done.send(Err(error)),
+                    (_, Some((decision, openings))) if openings == self.openings => {
+                        _ = payment.done.send(Ok(decision));
+                    }
+                    // It has no answer, or one that a recovery may have lost.
+                    _ => self.send(payment),
+                }
             }
         }
     }
 
-    async fn bind(&mut self, nth: u64) -> Result<(), Error> {
-        let (last, binding) = self.groups.lock().binding(nth);
-        _ = self.client.submit(self.number, Seq(BINDINGS + nth), binding).await?;
-        (self.bound, self.through) = (nth, last);
-        self.groups.lock().star(nth);
+    fn covers(&self, seq: Seq) -> bool {
+        seq <= self.groups.lock().last_seq(self.known.bound)
+    }
+
+    fn send(&self, payment: Payment) {
+        let answer = self.client.submit(self.number, payment.seq, payment.operation.clone());
+        let (queue, openings) = (payment.binder.0.clone(), self.openings);
+        tokio::spawn(async move {
+            match answer.await {
+                Ok(it) => _ = queue.send(Payment { answer: Some((it, openings)), ..payment }),
+                Err(error) => _ = payment.done.send(Err(error)),
+            }
+        });
+    }
+
+    /// Binds one more group if `seq` needs that, and says whether the ledger still has the anchor.
+    async fn advance(&mut self, seq: Seq) -> Result<bool, Error> {
+        let mut known = self.known.clone();
+        if !self.covers(seq) {
+            self.bind(&mut known, self.known.bound + 1).await?;
+            known.bound += 1;
+        }
+        if self.has_anchor().await? {
+            self.learn(known);
+            return Ok(true);
+        }
+        match self.open().await {
+            Ok(_) => Ok(false),
+            Err(LogbookError::Ledger(error)) => Err(error),
+            Err(_) => Err(Error::Conflict),
+        }
+    }
+
+    async fn has_anchor(&self) -> Result<bool, Error> {
+        let Some((seq, anchor)) = &self.known.anchor else { return Ok(true) };
+        match self.client.status(self.number, *seq, Freshness::Linearizable).await {
+            Err(Error::TooOld) => Ok(true),
+            Err(Error::Retired) => Ok(false),
+            found => Ok(found?.as_ref() == Some(anchor)),
+        }
+    }
+
+    fn learn(&mut self, known: Known) {
+        self.groups.lock().star(known.bound);
+        self.known = known;
+    }
+
+    /// Checks that the client number is this file's, and that the file has all that the ledger has.
+    /// Says whether the client number is retired.
+    async fn open(&mut self) -> Result<bool, LogbookError> {
+        let (last, is_retired) = self.last_bound().await?;
+        let (mut known, is_empty) = (Known::default(), self.groups.lock().len() == 0);
+        // The second starts the range of the bindings, so that no limit stops an open logbook.
+        for seq in [CLAIM].into_iter().chain(is_empty.then_some(Seq(BINDINGS))) {
+            match self.record(&mut known, seq, self.claim.clone()).await {
+                Ok(()) => {}
+                // The ledger no longer knows whose the claim was, but names follow only a won claim.
+                Err(Error::TooOld) if !is_empty => {}
+                Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+                Err(Error::Retired) => return Err(LogbookError::UnknownName),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        for nth in (1..=last).rev() {
+            match self.bind(&mut known, nth).await {
+                Ok(()) | Err(Error::TooOld) if known.bound > 0 => break,
+                Ok(()) => known.bound = nth,
+                // The client number was retired before this group was bound.
+                Err(Error::Retired) => known.bound = 0,
+                // The ledger can no longer compare, so the file must know that it won.
+                Err(Error::TooOld) if self.groups.lock().ends[nth as usize - 1].has_star => {
+                    known.bound = nth;
+                    break;
+                }
+                Err(Error::TooOld) if is_retired => {}
+                Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.learn(known);
+        self.openings += 1;
+        Ok(is_retired)
+    }
+
+    /// The last group that may be bound with no gap, and whether the client number is retired. Fails
+    /// if the file lacks a number that is used.
+    async fn last_bound(&self) -> Result<(u64, bool), LogbookError> {
+        let used = self.client.used(self.number).await;
+        let groups = self.groups.lock().len();
+        let (last_name, last_binding) = (self.groups.lock().last_seq(groups).0, BINDINGS + groups);
+        match used {
+            Err(Error::Retired) if groups == 0 => Err(LogbookError::UnknownName),
+            // This finds most old copies, but an unused number says nothing of those after it.
+            Err(Error::Retired) => {
+                for seq in [last_name + 1, last_binding + 1].map(Seq) {
+                    match self.client.status(self.number, seq, Freshness::Linearizable).await {
+                        Ok(None) | Err(Error::Retired | Error::TooOld) => {}
+                        Ok(Some(_)) => return Err(LogbookError::Behind),
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+                Ok((groups, true))
+            }
+            used => {
+                let used = used?.used;
+                let own_last = |first| if first < BINDINGS { last_name } else { last_binding };
+                if used.iter().any(|range| range.last > own_last(range.first)) {
+                    return Err(LogbookError::Behind);
+                }
+                let bindings =
+                    used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
+                Ok((bindings.map_or(0, |range| range.last - BINDINGS), false))
+            }
+        }
+    }
+
+    async fn bind(&self, known: &mut Known, nth: u64) -> Result<(), Error> {
+        let binding = self.groups.lock().binding(nth);
+        self.record(known, Seq(BINDINGS + nth), binding).await
+    }
+
+    async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
+        let decision = self.client.submit(self.number, seq, operation.clone()).await?;
+        if known.anchor.as_ref().is_none_or(|(_, it)| it.decision.place < decision.place) {
+            known.anchor = Some((seq, Recorded { operation, decision }));
+        }
         Ok(())
     }
 }
