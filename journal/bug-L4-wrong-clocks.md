@@ -14,12 +14,15 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 - A step of the wall clocks is believed only once it has lasted for as long as it is large, or for a day. Until then the replicas go on by their monotonic clocks, so
   the holds that exist keep their lifetimes, which slewing would have shortened. With three wrong clocks at most there is no contradiction, and nothing has changed.
   A replica whose own time is in doubt still follows at once: one that was suspended, or whose time lies before the last block.
+- If the ledger's time is ahead all the same, it does not stand still. Each leader carries it on from the first final block of its term, at nine tenths of the rate of its
+  monotonic clock. So no block is further ahead of the true time than the one before it, and no hold expires early. An error is made up in ten times its size at most.
 - Retention has a clock of its own. It begins at the last block's time, runs at twice the rate of the monotonic clock at most, and never passes the wall clock.
   That guards the history even if the ledger's time does jump.
 
 ## Test
 
-In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold` and
+In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold`,
+`holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks`, `a_leader_that_returns_does_not_cut_a_hold_short_while_the_time_is_ahead` and
 `retention_follows_no_jump_ahead_and_makes_up_for_a_downtime`. In `crates/node/tests/workers/boot.rs`:
 `a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later`.
 
@@ -27,6 +30,9 @@ In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_w
 
 If all replicas started with clocks that were behind, the ledger's time follows their correction only after as long as they were off, a day at most, or after a
 restart of all. A replica whose clock is behind, or that was down, keeps more history than its setting for a while.
+
+While the ledger's time is ahead, holds last a ninth longer. A new leader does not count the time since the last block, so an outage, or the idle time before an election, adds to that.
+The times that members are shown stay wrong for up to ten times as long as if the ledger's time stood still.
 
 ## Review
 
@@ -37,7 +43,8 @@ minutes can still expire early.
 
 ## Still open
 
-If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The ledger's time then jumps, and
-holds stop expiring until the true time has caught up. A replica that starts again after that, with its clock still wrong, deletes by that time.
+If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The disks, the clocks and the messages
+are the same in both cases, and after a blackout the holds must expire, so no rule can be right in both. The ledger's time then jumps, the holds that exist expire early, and the
+times that members are shown are ahead until the true time has caught up. A replica that starts again after that, with its clock still wrong, deletes by that time.
 `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and `a_second_start_with_a_clock_that_is_ahead_ages_no_history` the loss. Both are expected to fail.
 Closing the second takes a retention clock that is stored on the disk, which was not attempted.

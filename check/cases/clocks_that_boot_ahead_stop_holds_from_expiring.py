@@ -1,8 +1,8 @@
 """The machines boot together with their clocks a year ahead, as when a common time source errs. Then they are right.
 
 Promised (docs/guarantees.md): a hold expires soon after its lifetime. The page excepts a majority of wrong clocks.
-What happens: the replicas cannot tell this from a year's outage, so the ledger's time jumps. It then stands still for a
-year, and no new hold expires.
+The replicas cannot tell this from a year's outage, so the ledger's time jumps. If it then stood still for a year, no new
+hold would expire.
 """
 
 import sys
@@ -18,8 +18,13 @@ for seq, skew_s in enumerate((365 * DAY, 0), 1):
     cluster.start(*ALL, skew_s=skew_s)
     assert cluster.ready(*ALL) and cluster.pay(0, seq, 1)["verdict"] == "settled"
 transfer = {"from": "102", "to": "202", "amount": "1"}
-hold = {"seq": "1", "hold": {"id": "7", "lifetime_ms": "60000", "transfer": transfer}}
+hold = {"seq": "1", "hold": {"id": "7", "lifetime_ms": "3000", "transfer": transfer}}
+sent = time.monotonic()
 assert cluster.api(0, "/v1/batches", {"client": "2", "requests": [hold]})["answers"][0]["verdict"] == "settled"
-days = (int(cluster.api(0, "/v1/holds/7")["expires_us"]) / 1e6 - time.time()) / DAY
-print(f"BUG: a hold of a minute expires in {days:.0f} days" if days > 1 else "holds")
-sys.exit(days > 1)
+while (is_open := "expires_us" in (hold := cluster.api(0, "/v1/holds/7"))) and time.monotonic() < sent + 30:
+    time.sleep(0.1)
+assert is_open or hold["code"] == "not_found", hold
+lasted = time.monotonic() - sent
+is_wrong = is_open or lasted < 3
+print(f"{'BUG' if is_wrong else 'holds'}: a hold of 3 s is {'open' if is_open else 'gone'} after {lasted:.1f} s")
+sys.exit(is_wrong)

@@ -18,10 +18,14 @@
 //! bad time source. Ledger time never goes back, so such a step is believed only once it has lasted for
 //! as long as it is large (compare NTP's *stepout*). No fault then moves the time by more than it lasted,
 //! unless it lasts for [`STEP_WAIT_MAX`].
+//!
+//! Clocks that are ahead when a majority starts look like a long blackout, and do carry the time ahead. Once
+//! they are set right it is *slewed*: it goes on a little slower than the leader's monotonic clock, so
+//! holds still expire, and none early, while the true time catches up.
 
 use std::time::Duration;
 
-use kestrel_types::{BlockTime, ReplicaId, Timestamp, quorum};
+use kestrel_types::{BlockTime, ReplicaId, Term, Timestamp, quorum};
 use serde::{Deserialize, Serialize};
 
 /// A wall clock that is further than this from the true time counts as wrong.
@@ -35,6 +39,8 @@ const LEAD_MAX: Duration = Duration::from_millis(250);
 const STEP_WAIT_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// Until a step of more than that has lasted this long, holds are not made to outlast it.
 const GLITCH_MAX: Duration = Duration::from_secs(10 * 60);
+/// A ledger's time that is ahead loses one part in this many. That is far more than any drift.
+const SLEW_DIVISOR: u32 = 10;
 /// Retention's clock makes up for the time in which its replica was down, at this many times the true rate.
 const RETENTION_SPEED_MAX: u32 = 2;
 
@@ -69,6 +75,9 @@ pub(crate) struct LedgerClock {
     contradicted_since: Option<Duration>,
     /// The earliest that the true time could be at the start, going by the last block.
     floor: Duration,
+    /// The term of the last final block, a time that a block of that term has had, and by when it had it.
+    /// Another term's blocks may have lost more time, so only the leader of this one may go on from here.
+    reached: (Term, Timestamp, Duration),
 }
 
 impl LedgerClock {
@@ -77,7 +86,15 @@ impl LedgerClock {
         let earliest = Duration::from_micros(last.0).saturating_sub(LEAD_MAX);
         let known = TimeBounds { earliest, ..TimeBounds::UNKNOWN };
         let (walls, floor) = (vec![TimeBounds::UNKNOWN; replicas], earliest);
-        Self { me, heard: walls.clone(), walls, known, as_of: now, contradicted_since: None, floor }
+        let (heard, reached) = (walls.clone(), (Term(0), last, now));
+        Self { me, heard, walls, known, as_of: now, contradicted_since: None, floor, reached }
+    }
+
+    /// Takes note of the term and the time of the last final block.
+    pub(crate) fn on_final(&mut self, term: Term, time: Timestamp, now: Duration) {
+        if term != self.reached.0 {
+            self.reached = (term, time, now);
+        }
     }
 
     /// Reads this replica's own wall clock, and returns what to tell the peers.
@@ -109,8 +126,8 @@ impl LedgerClock {
         self.known.is_set()
     }
 
-    /// The times for a block that is cut now.
-    pub(crate) fn stamp(&mut self, wall: Timestamp, now: Duration) -> BlockTime {
+    /// The times for a block that is cut now, by the leader of `term`.
+    pub(crate) fn stamp(&mut self, term: Term, wall: Timestamp, now: Duration) -> BlockTime {
         let TimeBounds { earliest, latest } = self.report(wall, now).bounds;
         // A step ahead that is not believed yet may be right, and must not cut a hold short then.
         let stepped = self.contradicted_since.map(|since| (self.agreed().latest, now - since));
@@ -119,10 +136,15 @@ impl LedgerClock {
         };
         let latest = stepped.filter(is_likely).map_or(latest, |(to, _)| to.max(latest));
         let lead = |time: Duration| timestamp(time.saturating_add(LEAD_MAX));
-        BlockTime {
-            time: wall.clamp(timestamp(earliest), lead(earliest)),
-            holds_from: lead(latest),
+        let mut time = wall.clamp(timestamp(earliest), lead(earliest));
+        if let (reached_in, reached, at) = self.reached
+            && reached_in == term
+        {
+            let slewed = (now - at) - (now - at) / SLEW_DIVISOR;
+            time = time.max(timestamp(Duration::from_micros(reached.0) + slewed));
+            self.reached = (term, time, now);
         }
+        BlockTime { time, holds_from: lead(latest) }
     }
 
     fn advance(&mut self, now: Duration) {

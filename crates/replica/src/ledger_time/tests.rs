@@ -17,6 +17,8 @@ struct Cluster {
     errors_ms: [i64; 7],
     /// The time of the last block.
     time: Timestamp,
+    term: Term,
+    leader: Option<usize>,
 }
 
 /// A hold, with the true time at which its lifetime is over.
@@ -28,13 +30,15 @@ struct Hold {
 impl Cluster {
     fn new() -> Self {
         let (now, clocks) = (1_800_000_000 * SECOND, Default::default());
-        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time: Timestamp(0) };
+        let (time, term) = (Timestamp(0), Term(0));
+        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time, term, leader: None };
         cluster.start(0..7);
         cluster.run(1);
         cluster
     }
 
     fn start(&mut self, ids: Range<usize>) {
+        self.leader.take_if(|leader| ids.contains(leader));
         for id in ids {
             self.clocks[id] = Some(LedgerClock::new(ReplicaId(id as u8), 7, self.time, self.now));
         }
@@ -68,8 +72,14 @@ impl Cluster {
 
     fn cut(&mut self, leader: usize) -> BlockTime {
         let wall = self.wall(leader);
-        let stamp = self.clocks[leader].as_mut().unwrap().stamp(wall, self.now);
+        if self.leader.replace(leader) != Some(leader) {
+            self.term = self.term.next();
+        }
+        let stamp = self.clocks[leader].as_mut().unwrap().stamp(self.term, wall, self.now);
         self.time = self.time.max(stamp.time);
+        for clock in self.clocks.iter_mut().flatten() {
+            clock.on_final(self.term, self.time, self.now);
+        }
         stamp
     }
 
@@ -258,6 +268,52 @@ fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
         let hold = cluster.hold(0, 25);
         assert!(cluster.lateness(0, &hold) <= LATE_MAX);
     }
+}
+
+/// A cluster whose time has jumped a year ahead, and whose clocks have just been set right.
+fn a_year_ahead() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms.fill(YEAR_MS);
+    cluster.start(0..7);
+    cluster.run(1);
+    cluster.cut(0);
+    cluster.errors_ms.fill(0);
+    cluster
+}
+
+/// The right clocks are believed after a start of all, or else after a day.
+#[test]
+fn holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks() {
+    for restarts in [true, false] {
+        let mut cluster = a_year_ahead();
+        if restarts {
+            cluster.start(0..7);
+        }
+        cluster.run(if restarts { 1 } else { 86_410 });
+        let hold = cluster.hold(0, 90);
+        cluster.run(89);
+        assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
+        cluster.run(12);
+        assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
+    }
+}
+
+/// The second leader cannot know how long the ledger was idle, and the first must not make up for that.
+#[test]
+fn a_leader_that_returns_does_not_cut_a_hold_short_while_the_time_is_ahead() {
+    let mut cluster = a_year_ahead();
+    cluster.start(0..7);
+    cluster.run(1);
+    cluster.cut(0);
+    cluster.run(1000);
+    let unaware = cluster.clocks[0].take();
+    let hold = cluster.hold(1, 90);
+    cluster.clocks[0] = unaware;
+    cluster.cut(0);
+    cluster.run(89);
+    assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
+    cluster.run(12);
+    assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
 }
 
 /// To the replicas this looks like a blackout of a year.

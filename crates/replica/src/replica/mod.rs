@@ -7,7 +7,7 @@ mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, Height, ReplicaId, Term};
+use kestrel_types::{Finality, Header, Height, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -267,7 +267,8 @@ impl Replica {
         let cx = &mut self.shell.context();
         match (timer, self.mode.voter_mut()) {
             (Timer::Block, Some(voter)) => {
-                voter.cut(self.ledger_clock.stamp(wall, now), &self.entropy, &mut self.log, cx);
+                let time = self.ledger_clock.stamp(self.log.term(), wall, now);
+                voter.cut(time, &self.entropy, &mut self.log, cx);
             }
             (Timer::Block, None) => unreachable!("only a voter has this timer"),
             (Timer::Election | Timer::Pace, _) => unreachable!("it only wakes the replica"),
@@ -423,7 +424,8 @@ impl Replica {
             };
             let own = Vec::from_iter(blocks.iter().filter(|block| self.gateway.answer(block, cx)));
             // A stale leader may have cut a block of an earlier term than its certificate's.
-            let term = self.log.chain().final_header().term;
+            let Header { term, time, .. } = *self.log.chain().final_header();
+            self.ledger_clock.on_final(term, time, cx.now);
             let barrier = own.iter().map(|it| it.executed.header.id()).find(|it| it.term == term);
             match (barrier, self.mode.recovery_mut()) {
                 (None, _) => {}
