@@ -497,6 +497,30 @@ async fn strangers_that_send_long_greetings_hold_little_of_the_kernels_memory() 
     Ok(())
 }
 
+/// Each asks for a few short responses, has the replica close the connection, and reads nothing. No budget
+/// counts what a closed socket holds, or how many of them there are.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "closed sockets still hold")]
+async fn strangers_leave_nothing_with_the_kernel_in_sockets_that_are_closed() {
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let cluster = Cluster::launch(spec()).await.unwrap();
+    let (get, mut held) = ("GET /v1/nothing HTTP/1.1\r\n", Vec::new());
+    for calls in 0..100 {
+        let mut line = connect_tls(&cluster, HOME).await.unwrap();
+        let requests = format!("{get}\r\n").repeat(calls) + get + "connection: close\r\n\r\n";
+        line.write_all(requests.as_bytes()).await.unwrap();
+        held.push(line);
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let port = format!(":{:04X}", cluster.addresses(ID).clients.port());
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let sockets = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    // A socket that no process has open has no inode.
+    let closed = sockets.filter(|it| it[1].ends_with(&port) && it[9] == "0");
+    let bytes: u64 = closed.map(|it| u64::from_str_radix(&it[4][..8], 16).unwrap()).sum();
+    assert!(bytes < 1000, "closed sockets still hold {bytes} bytes");
+}
+
 /// What `h2` keeps of streams and frames after their calls have ended.
 mod leftovers {
     use super::*;

@@ -193,3 +193,55 @@ async fn a_statement_with_no_start_begins_where_the_longest_history_does() -> Re
     assert_eq!(page.value.opening_balance.0, 0);
     Ok(())
 }
+
+/// Replicas 0 to 3 have given up the first payment, and the three that keep it are dead.
+async fn with_the_keepers_dead() -> Result<Cluster> {
+    let cluster = with_one_replica_trimmed().await?;
+    for id in [1, 2, 3] {
+        trim(&cluster, ReplicaId(id)).await?;
+    }
+    [4, 5, 6].into_iter().for_each(|id| cluster.kill(ReplicaId(id)));
+    Ok(cluster)
+}
+
+/// It may fail for now. But nothing in a page tells its reader that payments were left out.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it leaves out payments that are retained")]
+async fn a_statement_with_no_start_leaves_out_nothing_in_silence_while_its_keepers_are_down() {
+    let cluster = with_the_keepers_dead().await.unwrap();
+    pay_a_while(&cluster).await.unwrap();
+    let bank = client(&cluster).unwrap();
+    if let Ok(page) = bank.statement(PAYEE, Period::default(), Freshness::Linearizable).await {
+        assert_eq!(page.value.opening_balance.0, 0, "it leaves out payments that are retained");
+    }
+}
+
+/// Replica 1 keeps more than the others that run. Which of them is asked last is up to chance.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it leaves out blocks that a running replica holds")]
+async fn a_backup_that_accepts_missing_blocks_holds_those_that_a_running_replica_keeps() {
+    let run = async || {
+        let (cluster, longer) = (with_one_replica_trimmed().await?, ReplicaId(1));
+        trim(&cluster, longer).await?;
+        cluster.set(longer, "storage.retention_mib=1000");
+        restart_in_turn(&cluster, [longer]).await?;
+        _ = client(&cluster)?.submit(8, Seq(1), one_cent()).await?;
+        let paid_by = client(&cluster)?.header(None).await?.0.height.0;
+        fill_a_segment(&cluster, 2).await?;
+        pay_a_while(&cluster).await?;
+        for id in [2, 3] {
+            trim(&cluster, ReplicaId(id)).await?;
+        }
+        [4, 5, 6].into_iter().for_each(|id| cluster.kill(ReplicaId(id)));
+        pay_a_while(&cluster).await?;
+        ensure!(remembers(&cluster, longer, 8).await?);
+        let backup = "backup --profile cluster.toml --deadline-ms 5000 --accept-missing --out";
+        for nth in 0..8 {
+            let summary = kestrel_json(&cluster.dir(), &format!("{backup} partial-{nth}"))?;
+            let is_held = summary["first_height"].as_u64() <= Some(paid_by);
+            assert!(is_held, "it leaves out blocks that a running replica holds: {summary}");
+        }
+        Ok(())
+    };
+    run().await.unwrap();
+}

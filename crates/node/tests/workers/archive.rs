@@ -434,6 +434,31 @@ fn history_is_not_given_up_on_an_old_refusal() {
     archives[0].assert_whole();
 }
 
+/// Replica 0 hears that replica 1 has given up the oldest blocks, and is then cut off. Replica 1 is rebuilt
+/// with no retention and copies them all. Then replica 2 is rebuilt, and replica 1 is silent for a while.
+#[test]
+#[should_panic(expected = "it has given up blocks that replica 1 holds")]
+fn history_is_not_given_up_on_the_word_of_a_disk_that_was_since_replaced() {
+    let mut archives = [
+        Archive::holding(78..=99),
+        Archive::above(77, options(), 78..=99),
+        Archive::holding(1..=99),
+    ];
+    let is_between_0_and = |peer, Envelope { route, .. }: &Envelope| {
+        [(0, peer), (peer, 0)].contains(&(route.from.replica.0, route.to.replica.0))
+    };
+    run(&mut archives, |flying| flying.retain(|one| !is_between_0_and(2, one)));
+    archives[1] = Archive::holding(78..=99);
+    run(&mut archives, |flying| {
+        flying.retain(|one| !is_between_0_and(1, one) && !is_between_0_and(2, one));
+    });
+    archives[1].assert_whole();
+    archives[2] = Archive::holding(78..=99);
+    run(&mut archives, |flying| flying.retain(|one| !is_to(1, one)));
+    let oldest = archives[0].reader.extent().oldest;
+    assert_eq!(oldest, Height(1), "it has given up blocks that replica 1 holds");
+}
+
 /// Block 80 is lost everywhere. Block 78 is the highest below it that has a certificate.
 #[test]
 fn the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same() {

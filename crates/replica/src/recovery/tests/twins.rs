@@ -1,6 +1,6 @@
 //! Five replicas, of which replica 2 has two processes. With five, a peer can miss a new generation.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use kestrel_types::{Provenance::*, *};
 
@@ -194,4 +194,40 @@ fn no_certificate_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
         assert_eq!(certified_after(vote), before);
     }
     assert!(certified_after(also_from(3)) > before);
+}
+
+/// Each process finds the same highest term in a recovery round, and a generation is made of that alone.
+#[test]
+#[should_panic(expected = "two blocks are final at one height")]
+fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[0, 1, 2, 3, 4], 5);
+    cluster.run(&[0, 1, 3, 4], 2);
+    cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    // Its barrier is lost, so it begins a round. It is cut off as it sends the first such message.
+    let mut run_until = |process, is_last: &dyn Fn(&Message) -> bool| {
+        let has_sent = Cell::new(false);
+        while !has_sent.get() {
+            cluster.step(&[0, 1, 3, 4, process], |it| {
+                let is_own = it.route.from.replica.index() == OLD;
+                has_sent.set(has_sent.get() || is_own && is_last(&it.message));
+                !(is_barrier_of_2(it) || is_own && has_sent.get())
+            });
+        }
+    };
+    run_until(NEW, &|it| matches!(it, Message::RollCall(RollCall::Raise { .. })));
+    run_until(OLD, &|it| {
+        matches!(it, Message::Pulse(it) if it.generations[ReplicaId(2)].term == it.term
+            && it.term > Term(0) && it.generations[ReplicaId(2)].height == Height(0))
+    });
+    cluster.run_with(&[0, 1, 3, 4, NEW], 1, |it| !is_barrier_of_2(it));
+    cluster.run(&[0, 1, 3, 4, NEW], 5);
+    assert!(cluster.status(NEW).serving);
+    cluster.run(&[0, 1, OLD, 3, 4], 5);
+    cluster.run(&[0, 1, OLD], 3);
+    cluster.read(0);
+    cluster.run(&[0, 1, OLD], 3);
+    cluster.run(&[3, 4, NEW], 10);
+    cluster.assert_one_history();
 }
