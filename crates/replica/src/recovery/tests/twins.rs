@@ -1,6 +1,9 @@
 //! Five replicas, of which replica 2 has two processes. With five, a peer can miss a new generation.
 
-use std::{cell::OnceCell, time::Duration};
+use std::{
+    cell::{Cell, OnceCell},
+    time::Duration,
+};
 
 use kestrel_types::{Provenance::*, *};
 
@@ -301,4 +304,40 @@ fn a_block_that_holds_the_barriers_of_two_processes_gives_no_generation() {
     assert_eq!(shared.body.parcels.len(), 2);
     assert!(cluster.status(NEW).serving);
     assert!(cluster.generation_of(NEW) > generation_at(shared.block.id));
+}
+
+/// Each process finds the same highest term in a recovery round, and a generation is made of that alone.
+#[test]
+#[should_panic(expected = "two blocks are final at one height")]
+fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[0, 1, 2, 3, 4], 5);
+    cluster.run(&[0, 1, 3, 4], 2);
+    cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    // Its barrier is lost, so it begins a round. It is cut off as it sends the first such message.
+    let mut run_until = |process, is_last: &dyn Fn(&Message) -> bool| {
+        let has_sent = Cell::new(false);
+        while !has_sent.get() {
+            cluster.step(&[0, 1, 3, 4, process], |it| {
+                let is_own = it.route.from.replica.index() == OLD;
+                has_sent.set(has_sent.get() || is_own && is_last(&it.message));
+                !(is_barrier_of_2(it) || is_own && has_sent.get())
+            });
+        }
+    };
+    run_until(NEW, &|it| matches!(it, Message::RollCall(RollCall::Raise { .. })));
+    run_until(OLD, &|it| {
+        matches!(it, Message::Pulse(it) if it.generations[ReplicaId(2)].term == it.term
+            && it.term > Term(0) && it.generations[ReplicaId(2)].height == Height(0))
+    });
+    cluster.run_with(&[0, 1, 3, 4, NEW], 1, |it| !is_barrier_of_2(it));
+    cluster.run(&[0, 1, 3, 4, NEW], 5);
+    assert!(cluster.status(NEW).serving);
+    cluster.run(&[0, 1, OLD, 3, 4], 5);
+    cluster.run(&[0, 1, OLD], 3);
+    cluster.read(0);
+    cluster.run(&[0, 1, OLD], 3);
+    cluster.run(&[3, 4, NEW], 10);
+    cluster.assert_one_history();
 }
