@@ -47,7 +47,7 @@ class Cluster:
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
         return self
 
-    def recover(self):
+    def recover(self, *options):
         """Runs `kestrel recover` until it advises a height, and then follows that advice."""
         for _ in range(300):
             said = self.cli("recover", "--dir", self.dir)[1]
@@ -55,8 +55,8 @@ class Cluster:
                 break
             time.sleep(0.1)
         assert found, said
-        code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1])
-        assert code == 0 and self.ready(*range(self.replicas)), said
+        code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1], *options)
+        assert code == 0 and ("--closed" in options or self.ready(*range(self.replicas))), said
 
     def library(self, name):
         library = self.home / f"{name}.so"
