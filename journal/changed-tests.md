@@ -291,3 +291,4 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
 | `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md): a lease's claim takes number 2, and a logbook looks up its binding | Yes. The client number must still be handed on, and no other assertion moved. The two expected failures of W3 and the one of N2 are ordinary tests now, unchanged |
 | The check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | Nearly. A claim must be a transfer of nothing with a reference of just that form, there may be no more of them than such commands, and its outcome is judged like any other |
+| The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved. `tls_key_alone_collects_a_python_clients_key.py` is unchanged, and must now hold |

@@ -14,6 +14,15 @@ from typing import Any
 
 import grpc
 from cluster import Dev, dev
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
 
 from kestrel import Client, Place, Transfer
 
@@ -51,13 +60,29 @@ class Proxy(grpc.GenericRpcHandler):
         return grpc.unary_unary_rpc_method_handler(read)
 
 
+def certify(cluster: Dev, name: str) -> tuple[bytes, bytes]:
+    """A new key, and its certificate from the cluster's authority."""
+    home, key = cluster.home / "kestrel-dev/authority", ec.generate_private_key(ec.SECP256R1())
+    authority = x509.load_pem_x509_certificate((home / "ca.pem").read_bytes())
+    signer: Any = load_pem_private_key((home / "ca.key").read_bytes(), None)
+    certificate = x509.CertificateBuilder(
+        issuer_name=authority.subject,
+        subject_name=x509.Name.from_rfc4514_string("CN=proxy"),
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=authority.not_valid_before_utc,
+        not_valid_after=authority.not_valid_after_utc,
+    ).add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)
+    secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return secret, certificate.sign(signer, SHA256()).public_bytes(Encoding.PEM)
+
+
 @contextmanager
 def proxy(cluster: Dev, id: int, has_history: bool) -> Iterator[str]:
     """The address of a proxy for replica `id`, which is the farther the higher its id."""
     trust = grpc.ssl_channel_credentials(cluster.profile.ca_certificate.encode())
     name = [("grpc.ssl_target_name_override", f"replica-{id}.kestrel")]
-    home = cluster.home / f"kestrel-dev/replica-{id}"
-    identity = [((home / "tls.key").read_bytes(), (home / "tls.pem").read_bytes())]
+    identity = [certify(cluster, f"replica-{id}.kestrel")]
     with grpc.secure_channel(cluster.profile.replicas[id].address, trust, name) as replica:
         server = grpc.server(ThreadPoolExecutor(32), [Proxy(replica, 0.025 * id, has_history)])
         port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials(identity))

@@ -166,7 +166,7 @@ fn renew(
     let hosts = [hosts, &[host.trim_matches(['[', ']']).into()]].concat();
     let home = layout.replica(id);
     create_private_dir(&home)?;
-    init::certify(&newest_authority(layout, profile)?, id, &hosts, days, &home)?;
+    init::certify(&newest_authority(layout, profile)?, profile, id, &hosts, days, &home)?;
     Ok(vec![home.join("tls.pem"), home.join("tls.key")])
 }
 

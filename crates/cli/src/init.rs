@@ -193,7 +193,8 @@ pub(crate) fn found(
             let (original, copy) = (first.join(GENESIS_FILE), home.join(GENESIS_FILE));
             fs::hard_link(&original, &copy).or_else(|_| fs::copy(&original, &copy).map(drop))?;
         }
-        certify(&authority, id, &[sites[id.index()].host.clone()], CERTIFICATE_DAYS, &home)?;
+        let hosts = [sites[id.index()].host.clone()];
+        certify(&authority, &profile, id, &hosts, CERTIFICATE_DAYS, &home)?;
         fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
         write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
         fs::write(layout.config(id), settings(id, &profile, sites))?;
@@ -230,6 +231,7 @@ pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String
 /// profile gives; the hosts are for others, such as `curl`.
 pub(crate) fn certify(
     authority: &Authority,
+    profile: &Profile,
     id: ReplicaId,
     hosts: &[String],
     valid_days: u32,
@@ -238,7 +240,8 @@ pub(crate) fn certify(
     let mut names =
         BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
     names.extend(hosts.iter().cloned());
-    let credentials = authority.issue(id, Vec::from_iter(names), valid_days)?;
+    let public_key = &profile.replicas[id.index()].public_key;
+    let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
     write_secret(&dir.join("tls.key"), &credentials.key)?;
     Ok(fs::write(dir.join("tls.pem"), credentials.certificate)?)
 }

@@ -83,8 +83,9 @@ struct ReplicaText {
 }
 
 impl Profile {
-    /// The name in a replica's TLS certificate. It does not depend on the address, so a replica
-    /// can be reached through a proxy or moved to another machine.
+    /// The name for a client to expect if it checks only a replica's TLS certificate. It does not
+    /// depend on the address, so a replica can be reached through a proxy or moved to another
+    /// machine.
     pub fn server_name(replica: ReplicaId) -> String {
         format!("replica-{replica}.kestrel")
     }

@@ -6,7 +6,9 @@
 use std::{error::Error as StdError, io, sync::Arc};
 
 use hyper_util::rt::TokioIo;
-use kestrel_types::{ClusterKeys, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session, SessionProof};
+use kestrel_types::{
+    ClusterKeys, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session, SessionProof, certified_name,
+};
 use rustls::{
     ClientConfig, ConfigBuilder, NamedGroup, RootCertStore,
     client::WantsClientCert,
@@ -62,7 +64,7 @@ impl Endpoint {
             .origin(format!("https://{address}").parse()?)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        let name = Profile::server_name(id).try_into()?;
+        let name = certified_name(keys.cluster, id).try_into()?;
         Ok(Self { id, keys, address: address.into(), name, tls, http })
     }
 

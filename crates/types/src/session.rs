@@ -12,6 +12,11 @@ pub const SESSION_LABEL: &[u8] = b"EXPORTER-kestrel-session";
 /// The ALPN name with which a client asks for a [`SessionProof`]. HTTP/2 follows the proof.
 pub const PROVEN_HTTP2: &[u8] = b"kestrel-h2";
 
+/// The name that every certificate of a replica has. Whoever expects it must demand the proof too.
+pub fn certified_name(cluster: ClusterId, replica: ReplicaId) -> String {
+    format!("replica-{replica}.cluster-{:.32}.kestrel", cluster.0)
+}
+
 /// A secret that both ends of one TLS session derive.
 #[derive(Clone, Copy)]
 pub struct Session(pub [u8; 32]);

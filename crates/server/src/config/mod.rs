@@ -340,7 +340,8 @@ impl Config {
             key: read_secret("tls.key", &self.tls.key)?,
         };
         let authorities = read("tls.authorities", &self.tls.authorities)?;
-        Tls::new(self.cluster, self.id, &authorities, &own, self.tls.require_member_certificates)
+        let (key, is_required) = (self.read_signing_key()?, self.tls.require_member_certificates);
+        Tls::unseal(self.cluster, self.id, &authorities, &own, &key, is_required)
     }
 }
 

@@ -87,3 +87,21 @@ fn each_mistake_names_its_key_and_its_mend() {
         assert!(error.to_string().contains(says), "{set}: {error}");
     }
 }
+
+#[test]
+fn sealed_credentials_open_only_with_the_replicas_signing_key() {
+    let (home, authority) = (home(), Authority::generate(CLUSTER).unwrap());
+    let load_with = |seed, edit: fn(String) -> String| {
+        let public_key = SigningKey::from_bytes(&[seed; 32]).verifying_key();
+        let issued = authority.issue_sealed(ReplicaId(0), &public_key, Vec::new(), 10).unwrap();
+        fs::write(home.path().join("ca.pem"), authority.credentials().unwrap().certificate)
+            .unwrap();
+        fs::write(home.path().join("tls-0.pem"), issued.certificate).unwrap();
+        fs::write(home.path().join("tls-0.key"), edit(issued.key)).unwrap();
+        load(&home, "id=0").map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!(load_with(0, |key| key), Ok(()));
+    for refused in [load_with(1, |key| key), load_with(0, |key| key[..key.len() - 201].into())] {
+        assert!(refused.unwrap_err().contains("its sealed line"));
+    }
+}

@@ -2,14 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use kestrel_types::{ClusterId, MemberId, ReplicaId};
+use kestrel_types::{ClusterId, MemberId, ReplicaId, VerifyingKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
     IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
-use super::{member_name, peer_name};
+use super::{member_name, peer_name, sealed};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -43,6 +43,21 @@ impl Authority {
     pub fn credentials(&self) -> Result<Credentials, rcgen::Error> {
         let certificate = self.own_params()?.self_signed(&self.key)?.pem();
         Ok(Credentials { certificate, key: self.key.serialize_pem() })
+    }
+
+    /// A replica's `tls.pem` and `tls.key`. By themselves they serve only where the replica also proves
+    /// its signing key. A second certificate has the `names` that other clients expect, and is sealed
+    /// for that key.
+    pub fn issue_sealed(
+        &self,
+        replica: ReplicaId,
+        public_key: &VerifyingKey,
+        names: Vec<String>,
+        valid_days: u32,
+    ) -> Result<Credentials, rcgen::Error> {
+        let mut credentials = self.issue(replica, Vec::new(), valid_days)?;
+        credentials.key += &sealed::seal(&self.issue(replica, names, valid_days)?, public_key);
+        Ok(credentials)
     }
 
     /// Certifies a fresh key as `replica`'s, for its peers and, under `names`, for its clients.

@@ -1,13 +1,16 @@
-//! TLS 1.3 for peers and for clients, from one certificate a replica.
+//! TLS 1.3 for peers and for clients.
 //!
 //! Between peers both ends show a certificate, which must name the cluster and the replica (see
 //! [`peer_name`]). No name depends on an address, so a replica can move without a new certificate.
+//!
+//! Clients are shown a second certificate, which has the names that they expect, and is [`sealed`].
 //!
 //! Members can be required to show one too, which names the cluster and the member. The same
 //! authority signs it, and only its name keeps it from passing for a replica's.
 
 mod authority;
 mod members;
+mod sealed;
 #[cfg(test)]
 mod tests;
 mod verifier;
@@ -18,7 +21,7 @@ use std::{
 };
 
 pub use authority::{Authority, Credentials};
-use kestrel_types::{ClusterId, MemberId, PROVEN_HTTP2, ReplicaId};
+use kestrel_types::{ClusterId, MemberId, PROVEN_HTTP2, ReplicaId, SigningKey, certified_name};
 use rustls::{
     CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
@@ -53,8 +56,9 @@ pub(crate) struct Tls {
 
 /// The name that proves, in a certificate, which replica of which cluster holds it.
 pub(crate) fn peer_name(cluster: ClusterId, replica: ReplicaId) -> ServerName<'static> {
-    let name = format!("replica-{replica}.cluster-{:.32}.kestrel", cluster.0);
-    name.try_into().expect("letters, digits and hyphens make a DNS name")
+    certified_name(cluster, replica)
+        .try_into()
+        .expect("letters, digits and hyphens make a DNS name")
 }
 
 /// Likewise for a member.
@@ -83,8 +87,35 @@ fn has_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
 }
 
 impl Tls {
-    /// Checks the replica's own certificate as its peers will, so that a mistake shows here and not
-    /// as a failed handshake in their logs.
+    /// From the contents of `tls.pem` and `tls.key`.
+    pub(crate) fn unseal(
+        cluster: ClusterId,
+        id: ReplicaId,
+        authorities: &str,
+        own: &Credentials,
+        signing_key: &SigningKey,
+        require_member_certificates: bool,
+    ) -> Result<Self, ConfigError> {
+        let with = |own| Self::new(cluster, id, authorities, own, require_member_certificates);
+        let for_peers = with(own)?;
+        let Some(sealed) = sealed::find(&own.key) else {
+            tracing::warn!(
+                "tls.key is not sealed, so that file alone can pose as this replica to clients: \
+                 replace the authority, as docs/operating.md describes"
+            );
+            return Ok(for_peers);
+        };
+        let opened = sealed::open(sealed, signing_key);
+        let for_clients = opened.as_ref().and_then(|it| with(it).ok()).ok_or_else(|| {
+            let problem = "its sealed line is damaged, or is not for this replica's signing key";
+            ConfigError::new("tls.key", problem, REISSUE)
+        })?;
+        let Self { accept_certified, accept_anyone, .. } = for_clients;
+        Ok(Self { accept_certified, accept_anyone, ..for_peers })
+    }
+
+    /// With one certificate for all uses. Checks it as the replica's peers will, so that a mistake
+    /// shows here and not as a failed handshake in their logs.
     pub(crate) fn new(
         cluster: ClusterId,
         id: ReplicaId,
