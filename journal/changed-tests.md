@@ -300,3 +300,4 @@ These have yet to be judged by someone who did not make them.
 | `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks. The test now demands that the first run succeeds |
 | `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call in place of the client's retries | Any error used to satisfy it. Now the error must say that the replica is closed |
 | `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |
+| `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends. The flood is the same, and the peer must now also prove its key. The test of a listed address still sends no token |

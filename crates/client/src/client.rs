@@ -61,7 +61,7 @@ impl Client {
     ///
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
-        Ok(Self::connect(profile, &key, Endpoint::all(profile, None)?, options))
+        Ok(Self::connect(profile, &key, Endpoint::all(profile, Some(&key), None)?, options))
     }
 
     /// Likewise, for a cluster that requires members' client certificates. `certificate` is the PEM
@@ -72,7 +72,12 @@ impl Client {
         certificate: &str,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self::connect(profile, &key, Endpoint::all(profile, Some(certificate))?, options))
+        Ok(Self::connect(
+            profile,
+            &key,
+            Endpoint::all(profile, Some(&key), Some(certificate))?,
+            options,
+        ))
     }
 
     fn connect(

@@ -42,7 +42,7 @@ async fn connect(
     certificate: Option<&str>,
     replica: ReplicaId,
 ) -> Result<OperatorClient<Channel>, Status> {
-    let endpoints = Endpoint::all(profile, certificate)
+    let endpoints = Endpoint::all(profile, None, certificate)
         .map_err(|it| Status::invalid_argument(it.to_string()))?;
     let endpoint = endpoints.into_iter().nth(replica.index());
     let endpoint = endpoint.ok_or_else(|| Status::invalid_argument("there is no such replica"))?;

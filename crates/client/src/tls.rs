@@ -6,7 +6,10 @@
 use std::{error::Error as StdError, io, sync::Arc};
 
 use hyper_util::rt::TokioIo;
-use kestrel_types::{ClusterKeys, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session, SessionProof};
+use kestrel_types::{
+    ClusterKeys, HelloToken, MemberKey, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session,
+    SessionProof,
+};
 use rustls::{
     ClientConfig, ConfigBuilder, NamedGroup, RootCertStore,
     client::WantsClientCert,
@@ -36,16 +39,24 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// One for each replica of `profile`, by id. `certificate` is the member's, with its key.
-    pub(crate) fn all(profile: &Profile, certificate: Option<&str>) -> Result<Vec<Self>, Error> {
+    /// One for each replica of `profile`, by id. `certificate` is the member's, with its key. With the
+    /// member's `key`, connections do not wait among strangers' when a replica is flooded.
+    pub(crate) fn all(
+        profile: &Profile,
+        key: Option<&MemberKey>,
+        certificate: Option<&str>,
+    ) -> Result<Vec<Self>, Error> {
         let invalid = |what: String, error| Error::Invalid(format!("{what}: {error}").into());
         let trusting = trust(&profile.ca_certificate)
             .map_err(|error| invalid("the profile's ca_certificate".into(), error))?;
-        let tls = connector(trusting, certificate)
+        let config = configure(trusting, certificate)
             .map_err(|error| invalid("the client certificate".into(), error))?;
         let keys = Arc::new(profile.keys());
         let all = (0..).map(ReplicaId).zip(&profile.replicas).map(|(id, replica)| {
-            Self::new(id, keys.clone(), &replica.address, tls.clone())
+            let token = key.map(|key| HelloToken::new(&key.hash().0, profile.cluster, id));
+            let mut config = config.clone();
+            config.alpn_protocols.extend(token.map(HelloToken::protocol_name));
+            Self::new(id, keys.clone(), &replica.address, Arc::new(config).into())
                 .map_err(|error| invalid(format!("the address of replica {id}"), error))
         });
         all.collect()
@@ -120,10 +131,10 @@ fn trust(authorities: &str) -> Result<Trusting, Box<dyn StdError>> {
     Ok(config.with_protocol_versions(&[&rustls::version::TLS13])?.with_root_certificates(roots))
 }
 
-fn connector(
+fn configure(
     config: Trusting,
     certificate: Option<&str>,
-) -> Result<TlsConnector, Box<dyn StdError>> {
+) -> Result<ClientConfig, Box<dyn StdError>> {
     let mut config = match certificate.map(str::as_bytes) {
         None => config.with_no_client_auth(),
         Some(pem) => {
@@ -133,5 +144,5 @@ fn connector(
         }
     };
     config.alpn_protocols = vec![PROVEN_HTTP2.to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(config)
 }

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Account, AccountId, Amount, Balance, BalanceProof, ClientId, Currency, Finality, Header,
-    HoldId, Identity, KeyId, MemberId, MemberKey, MemberLimits, Seq, Timestamp,
+    Account, AccountId, Amount, Balance, BalanceProof, ClientId, Currency, Digest, Finality,
+    Header, HoldId, Identity, KeyId, MemberId, MemberKey, MemberLimits, Seq, Timestamp,
 };
 use parking_lot::RwLockReadGuard;
 
@@ -103,6 +103,12 @@ impl<'a> FinalState<'a> {
     /// Whether a key that was once authenticated is still in force.
     pub fn is_in_force(&self, identity: Identity) -> bool {
         self.key_in_force(identity).is_some()
+    }
+
+    /// The member and the hash of every key that is in force.
+    pub fn key_hashes(&self) -> impl Iterator<Item = (MemberId, Digest)> {
+        let keys = final_rows_by_key(&self.state.keys, |_| true);
+        keys.filter(|key| !key.revoked).map(|key| (key.member, key.hash))
     }
 
     /// An account, even a closed one.

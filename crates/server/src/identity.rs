@@ -1,6 +1,8 @@
 //! What a replica needs to prove who it is in a TLS session, and to check that of its peers.
 
-use kestrel_types::{ClusterKeys, ReplicaId, SESSION_LABEL, Session, SessionProof, SigningKey};
+use kestrel_types::{
+    ClusterKeys, HelloToken, ReplicaId, SESSION_LABEL, Session, SessionProof, SigningKey,
+};
 
 pub(crate) struct Identity {
     pub(crate) id: ReplicaId,
@@ -11,6 +13,13 @@ pub(crate) struct Identity {
 impl Identity {
     pub(crate) fn prove(&self, session: &Session) -> SessionProof {
         session.prove(self.keys.cluster, self.id, &self.key)
+    }
+
+    /// The token of a link between this replica and `peer`, of which `to` is dialed. Its secret is the
+    /// Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
+    pub(crate) fn token(&self, peer: ReplicaId, to: ReplicaId) -> HelloToken {
+        let theirs = self.keys.keys[peer.index()].to_montgomery();
+        HelloToken::new(&theirs.mul_clamped(self.key.to_scalar_bytes()).0, self.keys.cluster, to)
     }
 }
 

@@ -12,6 +12,10 @@
 //! no room for there waits with the others. The [`Backlog`] deals with an address that dials faster than
 //! its connections can be evicted.
 //!
+//! A caller at any other address leaves the strangers' queue if its first bytes hold one of the
+//! [`KnownTokens`]. It then waits in a third, from which nobody is evicted. Tokens can be replayed, which
+//! is why they take no room from known addresses.
+//!
 //! A connection whose handshake has begun has a second to show who it is. Until the oldest has had
 //! that, a full port lets no other begin, so no number of addresses can turn it over any faster.
 
@@ -22,7 +26,9 @@ use std::{
     time::Duration,
 };
 
+use kestrel_types::HelloToken;
 use parking_lot::Mutex;
+use rustix::net::RecvFlags;
 use socket2::SockRef;
 use tokio::{io::Interest, net::TcpStream, sync::Semaphore};
 
@@ -55,13 +61,15 @@ const UNREAD_BUFFERS_MAX: usize = 32 << 10;
 const UNREAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// In a queue that is longer, a caller is also checked as soon as it speaks.
 const UNCHECKED_QUEUE_MAX: usize = 128;
+/// Several times the ClientHello of a caller that sends a token.
+const HELLO_BYTES_MAX: usize = 2 << 10;
 const OVERFULL: &str = "sent_too_much";
 const HUNG_UP: &str = "hung_up_early";
 
 /// A port, and what its connections may cost before they have shown who they are.
 pub(crate) struct Listener {
     pub(crate) socket: std::net::TcpListener,
-    silent_max: usize,
+    limits: Limits,
     /// It is for the port to fill these, since only it can tell when a caller is no stranger.
     pub(crate) strangers: Slots,
     /// For handshakes.
@@ -69,6 +77,25 @@ pub(crate) struct Listener {
     accepting: CpuBudget,
     pub(crate) usage: Usage,
     pub(crate) known: KnownAddresses,
+    pub(crate) tokens: KnownTokens,
+}
+
+/// The tokens of all who may use a port, and whose share of the queue each takes. Clones share the set.
+#[derive(Clone, Default)]
+pub(crate) struct KnownTokens(Arc<Mutex<HashMap<HelloToken, Party>>>);
+
+impl KnownTokens {
+    pub(crate) fn replace(&self, tokens: impl IntoIterator<Item = (HelloToken, Party)>) {
+        *self.0.lock() = tokens.into_iter().collect();
+    }
+
+    /// Whose token is in the bytes that a caller has sent. It leaves them unread.
+    fn party_of(&self, stream: &TcpStream) -> Option<Party> {
+        let mut hello = [0; HELLO_BYTES_MAX];
+        let (len, _) = rustix::net::recv(stream, &mut hello, RecvFlags::PEEK).ok()?;
+        let token = HelloToken::find(&hello[..len])?;
+        self.0.lock().get(&token).copied()
+    }
 }
 
 /// The addresses from which somebody has proved who it is, and those of the peers. Clones share the set.
@@ -137,6 +164,11 @@ impl Limits {
         }
     }
 
+    /// How many may await their handshakes, beyond the silent ones, because they have shown a token.
+    pub(crate) fn with_tokens(self) -> usize {
+        self.silent / 8
+    }
+
     /// The same, where hundreds of members may be behind one address.
     pub(crate) fn for_members(files_max: usize) -> Self {
         let public = Self::public(files_max);
@@ -156,12 +188,13 @@ impl Listener {
         let budget = || CpuBudget::new(cores, HANDSHAKE_BURST);
         Self {
             socket,
-            silent_max: limits.silent,
+            limits,
             strangers: Slots::new(limits.strangers, limits.strangers_share),
             cpu: Arc::new(budget()),
             accepting: budget(),
             usage,
             known: KnownAddresses::default(),
+            tokens: KnownTokens::default(),
         }
     }
 
@@ -170,13 +203,14 @@ impl Listener {
         self,
         serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
     ) {
-        let Self { socket, silent_max, strangers, cpu, accepting, usage, known } = self;
+        let Self { socket, limits, strangers, cpu, accepting, usage, known, tokens } = self;
         let mut backlog = Backlog::new(socket);
-        let gate = Arc::new(Gate { cpu, strangers, usage });
-        let [for_known, for_others] = [(); 2].map(|()| Arc::new(Queue::new(silent_max / 2)));
+        let for_tokens = Queue::new(limits.with_tokens());
+        let gate = Arc::new(Gate { cpu, strangers, usage, tokens, for_tokens });
+        let [for_known, for_others] = [(); 2].map(|()| Arc::new(Queue::new(limits.silent / 2)));
         let serve = Arc::new(serve);
         // An evicted connection keeps its file until its task has run, and accepting can be faster.
-        let files = Arc::new(Semaphore::new(silent_max));
+        let files = Arc::new(Semaphore::new(limits.silent + limits.with_tokens()));
         loop {
             let file = files.clone().acquire_owned().await.expect("it is never closed");
             let (stream, address) = match accepting.meter(backlog.accept()).await {
@@ -188,6 +222,7 @@ impl Listener {
                 }
             };
             let party = known.party_at(address).filter(|it| for_known.waiting.has_room_for(*it));
+            let is_known = party.is_some();
             let (queue, party) = match party {
                 Some(party) => (for_known.clone(), party),
                 None => (for_others.clone(), Party::Address(address)),
@@ -196,7 +231,7 @@ impl Listener {
             let (slot, gate, serve) = (queue.waiting.take(&occupant), gate.clone(), serve.clone());
             tokio::spawn(async move {
                 gate.usage.charge(Party::Address(address), Resource::Connections, 1);
-                let passed = gate.pass(&stream, &occupant, &queue, slot).await;
+                let passed = gate.pass(&stream, &occupant, &queue, slot, is_known).await;
                 drop(file);
                 match passed {
                     // Boxed only now, so that a silent connection does not pay for its size.
@@ -231,6 +266,8 @@ struct Gate {
     cpu: Arc<CpuBudget>,
     strangers: Slots,
     usage: Usage,
+    tokens: KnownTokens,
+    for_tokens: Queue,
 }
 
 impl Gate {
@@ -241,7 +278,8 @@ impl Gate {
         stream: &TcpStream,
         occupant: &Occupant,
         queue: &Queue,
-        slot: Slot,
+        mut slot: Slot,
+        is_known: bool,
     ) -> Result<(), &'static str> {
         let reach_head = async {
             occupant.is_silent.store(true, Relaxed);
@@ -249,6 +287,14 @@ impl Gate {
             occupant.is_silent.store(false, Relaxed);
             if queue.waiting.len() > UNCHECKED_QUEUE_MAX && is_overfull(stream) {
                 return Err(OVERFULL);
+            }
+            let mut queue = queue;
+            if !is_known
+                && let Some(party) = self.tokens.party_of(stream)
+                && let Some(better) =
+                    self.for_tokens.waiting.try_take(&Occupant::counted_as(party, occupant.address))
+            {
+                (queue, slot) = (&self.for_tokens, better);
             }
             queue.places.acquire().await.map_err(|_| HUNG_UP)
         };
@@ -285,7 +331,7 @@ fn is_overfull(stream: &TcpStream) -> bool {
 mod tests {
     use std::net::SocketAddr;
 
-    use kestrel_types::MemberId;
+    use kestrel_types::{MemberId, ReplicaId};
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpSocket,
@@ -306,10 +352,14 @@ mod tests {
     }
 
     async fn speak(from: IpAddr, to: SocketAddr, byte: u8) -> TcpStream {
+        say(from, to, &[byte]).await
+    }
+
+    async fn say(from: IpAddr, to: SocketAddr, bytes: &[u8]) -> TcpStream {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((from, 0).into()).unwrap();
         let mut stream = socket.connect(to).await.unwrap();
-        stream.write_u8(byte).await.unwrap();
+        stream.write_all(bytes).await.unwrap();
         stream
     }
 
@@ -356,8 +406,36 @@ mod tests {
         assert!(names.iter().all(|name| name % 2 == 1), "{names:?}");
     }
 
-    /// Until a handshake is done, only its address tells a member from a stranger, and after a restart
-    /// every address is new.
+    /// Strangers make up tokens, and replay one of another member's. Each flood has more addresses than
+    /// any queue has room.
+    #[tokio::test]
+    async fn a_member_with_a_token_keeps_its_place_at_a_new_address_in_a_flood_of_handshakes() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        rustix::net::listen(&socket, 1024).unwrap();
+        let (port, limits) =
+            (socket.local_addr().unwrap(), Limits { silent: 96, strangers: 0, strangers_share: 0 });
+        let listener = Listener::new(socket, limits, 1.0, Usage::default());
+        let token = |id: u8| HelloToken::new(&[id; 32], Default::default(), ReplicaId(0));
+        listener.tokens.replace([1, 66].map(|id| (token(id), member(id.into()).party)));
+        let cpu = listener.cpu.clone();
+        let busy = cpu.exclusive_turn().await;
+        tokio::spawn(listener.run(|mut stream, _| async move {
+            _ = (stream.read(&mut [0; 100]).await, stream.write_u8(1).await);
+        }));
+        let mut streams = Vec::new();
+        for nth in 0..400 {
+            let id = if nth == 200 { 1 } else { [66, 99][nth as usize % 2] };
+            streams.push(say(host(nth), port, &token(id).protocol_name()).await);
+        }
+        let [member, stranger] = streams.get_disjoint_mut([200, 201]).unwrap();
+        _ = timeout(PATIENCE, stranger.read_u8()).await.expect("the queue overflows");
+        drop(busy);
+        let answer = timeout(PATIENCE, member.read_u8()).await.expect("it is served or evicted");
+        assert!(answer.is_ok(), "the flood has evicted the member");
+    }
+
+    /// A member whose TLS library sends no token looks just like a stranger until its handshake is done,
+    /// and after a restart every address is new.
     #[tokio::test]
     #[should_panic(expected = "S6: the flood has evicted the member")]
     async fn a_member_at_a_new_address_keeps_its_place_in_a_flood_of_handshakes() {

@@ -4,6 +4,7 @@ mod answers;
 mod commands;
 mod endings;
 mod failover;
+mod flood;
 mod impostor;
 mod missing_history;
 mod numbering;

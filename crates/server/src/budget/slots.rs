@@ -168,6 +168,11 @@ impl Slots {
         taken.by_arrival.len() < self.max / 2 || own < self.share
     }
 
+    /// Takes a slot only if that evicts nobody, and its party [has room](Self::has_room_for).
+    pub(crate) fn try_take(&self, occupant: &Arc<Occupant>) -> Option<Slot> {
+        (self.len() < self.max && self.has_room_for(occupant.origin)).then(|| self.take(occupant))
+    }
+
     pub(crate) fn take(&self, occupant: &Arc<Occupant>) -> Slot {
         let taken = &mut *self.taken.lock();
         taken.insert(occupant.clone());

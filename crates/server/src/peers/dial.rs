@@ -113,13 +113,14 @@ impl Peers {
         })
     }
 
-    async fn shake_hands(
+    pub(super) async fn shake_hands(
         &self,
         stream: TcpStream,
         id: ReplicaId,
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let mut stream = self.tls.dial_peer.connect(peer_name(self.cluster, id), stream).await?;
+        let tls = self.tls.dial_peer.with_alpn(vec![self.identity.token(id, id).protocol_name()]);
+        let mut stream = tls.connect(peer_name(self.cluster, id), stream).await?;
         let (session, greeting) =
             (session(stream.get_ref().1), Greeting { replica: self.id, lane });
         let opening = [&greeting.encode()[..], &self.identity.prove(&session)].concat();

@@ -47,6 +47,7 @@ use self::{
 };
 use crate::{
     Report, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls,
+    usage::Party,
 };
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
@@ -153,6 +154,11 @@ impl Peers {
                 tracing::warn!(%local, %why, "cannot listen for UDP: packet loss will hurt")
             }
         }
+        // Each peer counts as an address from which nobody can dial.
+        let party = |peer: ReplicaId| Party::Address([0, 0, 0, peer.0].into());
+        listener
+            .tokens
+            .replace(self.others().map(|it| (self.identity.token(it, self.id), party(it))));
         for peer in self.others() {
             for lane in Lane::ALL {
                 tokio::spawn(self.clone().keep_dialing(peer, lane));

@@ -385,16 +385,23 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
 /// no CPU. Once that queue overflows it evicts its oldest, and a stranger in the peer's place is lost.
 #[tokio::test]
 async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_queue() {
-    dial_in_a_flood([127, 0, 0, 1]).await;
+    let without_token = async |peer: Arc<Peers>, stream| {
+        Ok(peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream).await?)
+    };
+    dial_in_a_flood([127, 0, 0, 1], without_token).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "S8: the peer has lost its place")]
 async fn a_peer_that_dials_from_an_unlisted_address_keeps_its_place_in_a_flood_from_many() {
-    dial_in_a_flood([127, 77, 0, 1]).await;
+    let as_in_a_dial =
+        async |peer: Arc<Peers>, stream| peer.shake_hands(stream, ReplicaId(0), Lane::Urgent).await;
+    dial_in_a_flood([127, 77, 0, 1], as_in_a_dial).await;
 }
 
-async fn dial_in_a_flood(from: [u8; 4]) {
+async fn dial_in_a_flood<F>(from: [u8; 4], shake_hands: impl FnOnce(Arc<Peers>, TcpStream) -> F)
+where
+    F: Future<Output = Result<tokio_rustls::client::TlsStream<TcpStream>, Broken>> + Send + 'static,
+{
     let rig = Rig::new();
     let (socket, limits) = (rig.listeners[0].try_clone().unwrap(), Limits::public(600));
     let port = socket.local_addr().unwrap();
@@ -420,9 +427,7 @@ async fn dial_in_a_flood(from: [u8; 4]) {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind((from, 0).into()).unwrap();
     let stream = socket.connect(port).await.unwrap();
-    let peer = rig.replica(1, 1, &rig.authority);
-    let handshake =
-        tokio::spawn(peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream));
+    let handshake = tokio::spawn(shake_hands(rig.replica(1, 1, &rig.authority), stream));
     let mut after = flood(2).await;
     assert!(after[0].read_u8().await.is_err(), "all strangers that came before it are evicted too");
     drop((busy, after));

@@ -70,9 +70,10 @@ pub(crate) struct ClientPort {
 
 /// What the port's budgets allow, in a process that may have this many files open.
 pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
-    let Limits { silent, strangers, .. } = Limits::public(files_max);
-    // The peer port has as many of both.
-    let for_others = FILES_RESERVED.min(files_max / 4) + 2 * (silent + strangers);
+    let limits = Limits::public(files_max);
+    // The peer port has as many of each.
+    let for_others = FILES_RESERVED.min(files_max / 4)
+        + 2 * (limits.silent + limits.with_tokens() + limits.strangers);
     let members_connections = files_max - for_others;
     Capacity { members_connections, settling_threads }
 }
@@ -82,6 +83,7 @@ impl ClientPort {
     pub(crate) async fn serve(self, listener: Listener) {
         crate::tcp::limit_unsent(&listener.socket);
         let api = Arc::new(Api::new(self.routes.clone(), self.runtimes.clone(), Handle::current()));
+        tokio::spawn(self.service.clone().keep_tokens(self.identity.id, listener.tokens.clone()));
         let port = Arc::new(self);
         listener.run(move |stream, occupant| port.clone().open(api.clone(), stream, occupant)).await
     }

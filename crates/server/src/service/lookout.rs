@@ -9,15 +9,17 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use kestrel_api::Problem;
 use kestrel_ledger::FinalState;
-use kestrel_types::{Digest, Height, Identity, MemberKey};
+use kestrel_types::{Digest, Height, HelloToken, Identity, MemberKey, ReplicaId};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use super::{Quota, Service};
-use crate::{Gateway, admission::Permit};
+use crate::{Gateway, admission::Permit, listener::KnownTokens, usage::Party};
 
 /// The least time between ticks: how late a feed's page or a stream's revocation can be.
 const TICK: Duration = Duration::from_millis(100);
+/// How late a new key's token can become known, or a revoked one's be forgotten.
+const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Lookout {
     serving: watch::Receiver<bool>,
@@ -81,6 +83,24 @@ impl Service {
         let quota = self.gateway.open(key.identity.member, Quota::Stream)?;
         self.authenticate(key).await?;
         Ok(Pass { revoked, _quota: quota })
+    }
+
+    /// Keeps `tokens` to those that the keys in force show to replica `own`.
+    pub(crate) async fn keep_tokens(self: Arc<Self>, own: ReplicaId, tokens: KnownTokens) {
+        let (cluster, mut archived) = (self.gateway.keys().cluster, self.gateway.archived());
+        let mut known = Vec::new();
+        while let Ok(keys) = self.gateway.inspect(|it, _| Vec::from_iter(it.key_hashes())).await {
+            if keys != known {
+                tokens.replace(keys.iter().map(|(member, hash)| {
+                    (HelloToken::new(&hash.0, cluster, own), Party::Member(*member))
+                }));
+                known = keys;
+            }
+            tokio::time::sleep(TOKENS_INTERVAL).await;
+            if archived.changed().await.is_err() {
+                return;
+            }
+        }
     }
 }
 
