@@ -32,10 +32,29 @@ Where `tuning.link_mbit` is set and the leader's link is the bottleneck, the pea
 a transfer took 2.7 s behind another member's file of 300,000. A batch that is lost on a link that stays up is sent again one round trip
 later than before. The leader's heartbeats have one more number.
 
-## Still open
+## Without a configured rate
 
-The two cases with `tuning.link_mbit` set now hold. Without it the links can still choke: `one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_not_configured` shows that, and is
-expected to fail. So did the audit's case of many faults on a lossy network, in one run on a very busy machine.
+That left the links whose rate is not configured, and lossy ones that carry much less than it. There a new leader queued all its inherited blocks and all that the gateways
+had sent it, many seconds' worth, lost the lead behind that queue, and the next did the same. The gateways also kept sending the copies that clients had left behind when
+they moved. A longer wait between resends did not cure it. Now:
 
-Messages of an old term that are already queued are still sent. Without `tuning.link_mbit`, each new leader is sent a gateway's whole backlog at once. A replica that catches up asks
-again after a second, and bulk is paced to no less than 50 Mbit/s, whatever the link.
+- Each link has a [window](../crates/replica/src/uplink.rs), which is clocked by what the peer says has arrived and which outlives terms. What has no room stays in Raft's log or
+  at the gateway, and is not sent if the term ends first. So at most one window of an old term is still delivered.
+- When a site's heartbeats are held up too, it measures its link's rate from the backlog, and paces itself to that for up to a minute.
+- A block is no larger than 64 KiB or half of what a link has lately delivered. One of a megabyte unseated every leader that inherited it.
+- A gateway does not send a batch whose stream has been cancelled.
+- A replica that catches up waits for an answer for twice as long as the last one took, and a second more. Bulk takes half of `tuning.link_mbit` however small that is, and the
+  wait for a snapshot's chunks grows to match.
+
+The tests are `one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_not_configured`, `a_backlog_drains_at_half_of_a_thin_links_rate_or_better_across_an_election`,
+`a_gateway_that_was_cut_off_does_not_send_the_batches_that_its_members_abandoned`, `a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one` and
+`bulk_takes_half_of_a_thin_link_too`. In the simulator, a file of 300,000 transfers now drains in about 20 s across an election at 10 Mbit/s, whether or not the rate is configured.
+
+It costs a new wire version, 3, which does not speak 2: a heartbeat has one more number, and a small message follows every 16 KiB. A link that was idle takes 512 KiB in its
+first round trip, so a burst beyond that waits a round trip or two. A machine that stalls for long under load may take that for a thin link, and then needs up to half a minute to return to its
+peak rate.
+
+## Limits
+
+A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and up to ten elections, and happens again after a quiet minute.
+The first pull of a catch-up may still be put to a second peer while its answer is on its way.

@@ -8,19 +8,24 @@
 //! this replica signed. So a fetch begins only after the archive has been given all that the log
 //! holds above the final height, and nothing more is signed until it ends.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kestrel_types::{Block, Finality, Height, ReplicaId};
 
 use crate::{
     certify::Certifier,
     context::Context,
+    flow::time_for,
     interface::{ArchiveJob, Command, ExecutionJob, Notice, SnapshotJob},
     log::Log,
     message::{FinalBlocks, Message},
+    uplink::RATE_MIN,
 };
 
-/// A peer that does not answer a pull in this time is passed over.
+/// A peer that does not answer a pull in this time and twice that of the last answer is passed over.
 const PULL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time between two attempts to get a snapshot.
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
@@ -39,8 +44,34 @@ pub(crate) struct CatchUp {
     waiting: Option<Waiting>,
     /// Peers that had nothing, or did not answer, since the last success.
     failed: BTreeSet<ReplicaId>,
+    pulls: Pulls,
     snapshot_tried_at: Option<Duration>,
     gap: Gap,
+}
+
+/// Judges how long an answer may take. Asking the next peer sooner would only put a second copy on a
+/// thin link.
+#[derive(Default)]
+struct Pulls {
+    /// What each peer was last asked for, and when.
+    asked: BTreeMap<ReplicaId, (Height, Duration)>,
+    /// How long the last answer took, as far as its size explains that.
+    answer_time: Duration,
+}
+
+impl Pulls {
+    /// Returns when to give up on the answer.
+    fn ask(&mut self, peer: ReplicaId, after: Height, now: Duration) -> Duration {
+        self.asked.insert(peer, (after, now));
+        now + PULL_TIMEOUT + 2 * self.answer_time
+    }
+
+    /// An answer counts even if it comes too late to be of use.
+    fn on_answer(&mut self, peer: ReplicaId, after: Height, bytes: usize, now: Duration) {
+        if let Some((_, at)) = self.asked.get(&peer).filter(|(asked, _)| *asked == after) {
+            self.answer_time = (now - *at).min(time_for(bytes as u64, RATE_MIN));
+        }
+    }
 }
 
 /// Judges whether a snapshot would shorten the way to the tip.
@@ -115,7 +146,8 @@ impl CatchUp {
                 cx.command(Command::Snapshot(SnapshotJob::Fetch(self.pulled, timeline)));
             }
             Some(from) => {
-                self.waiting = Some(Waiting::Blocks { from, until: now + PULL_TIMEOUT });
+                let until = self.pulls.ask(from, self.pulled, now);
+                self.waiting = Some(Waiting::Blocks { from, until });
                 cx.send(from, Message::Pull(self.pulled));
             }
             // Nobody can help for now, and the others may need this replica's vote.
@@ -140,6 +172,8 @@ impl CatchUp {
         certifier: &mut Certifier,
         cx: &mut Context<'_>,
     ) {
+        let bytes = run.blocks.iter().map(|it| it.bytes.len()).sum::<usize>();
+        self.pulls.on_answer(from, run.after, bytes, cx.now);
         let Some(Waiting::Blocks { from: asked, .. }) = self.waiting else { return };
         if run.after != self.pulled || (run.blocks.is_empty() && from != asked) {
             return;
@@ -156,8 +190,7 @@ impl CatchUp {
         }
         self.pulled = last.height;
         self.blocks_pulled += run.blocks.len() as u64;
-        self.block_bytes =
-            run.blocks.iter().map(|it| it.bytes.len()).sum::<usize>() / run.blocks.len();
+        self.block_bytes = bytes / run.blocks.len();
         self.failed.clear();
         log.adopt(run.blocks, cx);
         for certificate in run.certificates {
@@ -199,7 +232,17 @@ impl CatchUp {
 
 #[cfg(test)]
 mod tests {
-    use super::Gap;
+    use super::*;
+
+    #[test]
+    fn a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one() {
+        let (mut pulls, peer, second) = (Pulls::default(), ReplicaId(1), Duration::from_secs(1));
+        assert_eq!(pulls.ask(peer, Height(1), second), 2 * second);
+        pulls.on_answer(peer, Height(1), 1 << 20, 4 * second);
+        assert_eq!(pulls.ask(peer, Height(9), 4 * second), 11 * second);
+        pulls.on_answer(peer, Height(9), 0, 10 * second);
+        assert_eq!(pulls.ask(peer, Height(9), 10 * second), 11 * second);
+    }
 
     #[test]
     fn the_gap_that_a_fetch_left_is_no_reason_for_another() {

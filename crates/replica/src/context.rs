@@ -9,6 +9,7 @@ use crate::{
     interface::{Command, Notice, Reply},
     message::Message,
     peers::Peers,
+    uplink::Uplink,
 };
 
 /// A stage may read the time, the settings and what is known of the peers, and may add commands.
@@ -18,6 +19,7 @@ pub(crate) struct Context<'a> {
     pub(crate) now: Duration,
     pub(crate) tuning: &'a Tuning,
     pub(crate) peers: &'a Peers,
+    pub(crate) uplink: &'a mut Uplink,
     pub(crate) commands: &'a mut Vec<Command>,
 }
 
@@ -36,7 +38,15 @@ impl Context<'_> {
 
     /// Nothing is sent to a peer whose incarnation is not known yet.
     pub(crate) fn send(&mut self, to: ReplicaId, message: Message) {
-        self.commands.extend(self.peers.route(to).map(|route| Command::Send(route.carry(message))));
+        let Some(route) = self.peers.route(to) else { return };
+        let mark = self.uplink.on_sent(to, message.payload_bytes(), self.now);
+        let messages = [message].into_iter().chain(mark.map(Message::Mark));
+        self.commands.extend(messages.map(|message| Command::Send(route.carry(message))));
+    }
+
+    /// Whether the link to a peer can take more blocks or batches now.
+    pub(crate) fn has_room(&self, to: ReplicaId) -> bool {
+        self.uplink.has_room(to, self.now)
     }
 
     pub(crate) fn reply(&mut self, reply: Reply) {

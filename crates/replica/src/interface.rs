@@ -35,8 +35,8 @@ pub struct CallId(pub u64);
 #[derive(Debug, Default)]
 pub struct Listener(Arc<()>);
 
-/// Shows whether the [`Listener`] of a batch is still there. By default it always is. Only the
-/// resolver looks, so the replica remains a function of its events.
+/// Shows whether the [`Listener`] of a batch is still there. By default it always is. The
+/// gateway looks before it sends a batch to a leader, and the resolver before it looks up repeats.
 #[derive(Clone, Debug, Default)]
 pub struct Interest(Option<Weak<()>>);
 
@@ -252,7 +252,7 @@ pub enum Retry {
         "the rules in force here lack an operation of this batch: newer ones must be activated"
     )]
     NotInRules,
-    /// The batch is final, but its caller had gone, so its repeats were not looked up.
+    /// The batch's caller had gone, so it was not sent again, or its repeats were not looked up. It may be final.
     #[error("the batch was abandoned")]
     Abandoned,
 }

@@ -33,6 +33,8 @@ mod status;
 // What the stages share.
 mod peers;
 
+mod uplink;
+
 mod context;
 mod placement;
 

@@ -89,6 +89,8 @@ pub enum Message {
     Archive(Bytes),
     /// Between snapshot workers.
     Snapshot(Bytes),
+    /// How many bytes of blocks and batches have been sent to the receiver before this.
+    Mark(u64),
 }
 
 impl Message {
@@ -107,6 +109,17 @@ impl Message {
     /// Whether it counts towards a majority.
     pub(crate) fn is_vote(&self) -> bool {
         matches!(self, Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }))
+    }
+
+    /// The bytes of the blocks or batches that it brings for ordering.
+    pub(crate) fn payload_bytes(&self) -> u64 {
+        match self {
+            Self::Forward(batches) | Self::Relay(batches) => batches.bytes.len() as u64,
+            Self::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }) => {
+                blocks.iter().map(|block| block.bytes.len() as u64).sum()
+            }
+            _ => 0,
+        }
     }
 
     /// Whether the message may be large and can wait, and so must not delay those that cannot.
@@ -149,6 +162,8 @@ pub struct Pulse {
     pub echo: Option<Duration>,
     /// That `sent` alone. It shows what this pulse was sent after, however either clock runs.
     pub answers: Option<Duration>,
+    /// The last [`Message::Mark`] that has come from the receiver.
+    pub mark: u64,
     /// What the sender can do.
     pub standing: Standing,
     /// The rules that it can run.

@@ -11,7 +11,7 @@ use std::{
 
 use axum::Router;
 use kestrel_admission::AdmissionControl;
-use kestrel_node::{Node, Options, Schedule};
+use kestrel_node::{Node, Options, Schedule, SnapshotOptions};
 use kestrel_replica::Event;
 use kestrel_store::{HistoryOptions, RealDisk, Retention, Salt};
 use kestrel_types::{Incarnation, SigningKey};
@@ -271,6 +271,9 @@ fn node_options(config: &Config) -> Options {
     if let Some(mib) = storage.retention_mib {
         history = history.keeping_bytes(mib.get().saturating_mul(1 << 20));
     }
+    // On a thinner link than this, a window of chunks would be given up and asked for again before it had come.
+    let mut snapshots = SnapshotOptions::default();
+    snapshots.patience *= 100u32.div_ceil(config.link_mbit().max(1));
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
@@ -280,6 +283,7 @@ fn node_options(config: &Config) -> Options {
         ledger_at_boot: kestrel_ledger::Options { threads: threads_at_boot },
         slowdown: Duration::from_nanos(execution.slowdown_ns),
         schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
+        snapshots,
         history,
         ..Options::default()
     }

@@ -196,6 +196,10 @@ impl FlowController {
         }
     }
 
+    pub(crate) fn set_link_rate(&mut self, rate: Option<u64>) {
+        self.limits.link_rate = rate;
+    }
+
     /// Takes in the latest reports of the live replicas, the leader's included.
     pub(crate) fn update(&mut self, reports: &[Report], quorum: usize) {
         let voters = || reports.iter().filter_map(|it| Some((it.capacity, it.vote_time?)));

@@ -8,7 +8,8 @@
 //!
 //! Copies must not pile up on a link that is full. So after a timeout the gateway first sends a barrier
 //! as a *probe*. The link keeps the order, so once the leader has that, whatever it lacks was lost and is
-//! not still queued. And if the link's rate is known, messages are paced, so that heartbeats get through.
+//! not still queued. Messages go only while the [link](Uplink) has room. If its rate is configured or has been
+//! measured, they are paced too, so that heartbeats get through.
 
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
@@ -16,9 +17,11 @@ use kestrel_types::{ReplicaId, Term, Ticket};
 
 use crate::{
     config::Tuning,
+    context::Context,
     flow::{amount_in, time_for},
-    interface::Submission,
+    interface::{Reply, Retry, Submission},
     message::{Endpoint, Forward, Forwarded, Received},
+    uplink::Uplink,
 };
 
 /// What is not acknowledged is sent again once the acknowledgements have stood still for this long.
@@ -179,7 +182,7 @@ impl Forwarder {
     }
 
     /// Runs at every heartbeat. Returns how much is to be sent again.
-    pub(crate) fn review(&mut self, now: Duration) -> usize {
+    pub(crate) fn review(&mut self, uplink: &Uplink, now: Duration) -> usize {
         let moved_below = self.replaced.last().map_or(0, |range| range.end + length(range));
         if self.outstanding.range(..moved_below).next().is_none() {
             self.replaced.clear();
@@ -189,7 +192,13 @@ impl Forwarder {
         match self.target {
             _ if !is_overdue || !self.is_waiting() => 0,
             // A leader that it cannot reach acknowledges nothing, and so no probe either.
-            Some(Target { relays: true, .. }) => self.go_back(now),
+            Some(Target { relays: true, replica, .. }) => {
+                if uplink.is_drained(replica) {
+                    self.go_back(now)
+                } else {
+                    0
+                }
+            }
             _ => {
                 let probe = self.barrier();
                 (self.probe, self.resent_at) = (self.probe.or(Some(probe)), now);
@@ -199,19 +208,25 @@ impl Forwarder {
     }
 
     /// The next message to send. Its batches have consecutive numbers.
-    pub(crate) fn next_message(&mut self, now: Duration) -> Option<(Target, Forward)> {
-        let target = self.target?;
-        let rate = self.rate.filter(|_| target.replica != self.me.replica);
-        if rate.is_some() && now < self.paced_until {
+    pub(crate) fn next_message(&mut self, cx: &mut Context<'_>) -> Option<(Target, Forward)> {
+        let (target, now) = (self.target?, cx.now);
+        let is_remote = target.replica != self.me.replica;
+        let rate = self.rate.into_iter().chain(cx.uplink.rate(now)).min().filter(|_| is_remote);
+        if (is_remote && !cx.has_room(target.replica)) || (rate.is_some() && now < self.paced_until)
+        {
             return None;
         }
         let fits = rate.map_or(u64::MAX, |rate| amount_in(MESSAGE_TIME_MAX, rate).max(1));
         let bytes_max = fits.min(MESSAGE_BYTES_MAX as u64) as usize;
+        self.drop_abandoned(cx);
         let unsent = self.outstanding.range(self.sent..);
         let first = *unsent.clone().next()?.0;
         let (mut batches, mut bytes) = (Vec::new(), Vec::new());
         for ((number, batch), expected) in unsent.zip(first..) {
-            if *number != expected || bytes.len() >= bytes_max {
+            if *number != expected
+                || bytes.len() >= bytes_max
+                || (*number > first && is_abandoned(batch))
+            {
                 break;
             }
             batches.push(batch.as_ref().map(|batch| {
@@ -225,6 +240,17 @@ impl Forwarder {
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
         Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))
+    }
+
+    /// Lets go of the next batches to be sent, if their callers have gone. A client that has moved to
+    /// another gateway has sent them there too, and each new leader would be sent all the copies.
+    fn drop_abandoned(&mut self, cx: &mut Context<'_>) {
+        while let Some((&number, batch)) = self.outstanding.range(self.sent..).next()
+            && is_abandoned(batch)
+            && let Some(Some(batch)) = self.outstanding.remove(&number)
+        {
+            cx.reply(Reply::Retry(batch.call, Retry::Abandoned));
+        }
     }
 
     /// Sends all that is not final once more, under new numbers. The leader may have ordered it in a
@@ -317,6 +343,10 @@ impl Forwarder {
     }
 }
 
+fn is_abandoned(batch: &Option<Submission>) -> bool {
+    batch.as_ref().is_some_and(|it| it.interest.is_gone())
+}
+
 fn length(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
@@ -354,7 +384,7 @@ mod tests {
             forwarder.finish(outstanding(&forwarder)[round as usize].0);
             forwarder.renumber(NOW);
             forwarder.seal(NOW);
-            forwarder.review(NOW);
+            forwarder.review(&Uplink::new(1, &Tuning::default()), NOW);
         }
         tickets.extend(outstanding(&forwarder));
         (forwarder, tickets)
@@ -377,7 +407,7 @@ mod tests {
         tickets.into_iter().for_each(|(number, _)| drop(forwarder.finish(number)));
         forwarder.pass_barrier(forwarder.barrier);
         send(&mut forwarder, 99);
-        forwarder.review(NOW);
+        forwarder.review(&Uplink::new(1, &Tuning::default()), NOW);
         assert_eq!(forwarder.replaced, []);
     }
 }

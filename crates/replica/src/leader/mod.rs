@@ -17,11 +17,11 @@ pub(crate) use self::{
     intake::Intake,
 };
 use crate::{
-    config::{Pipeline, Tuning},
+    config::Pipeline,
     context::Context,
     flow::{Admission, Budget, Contents, FlowController, Limits, Report},
     log::Log,
-    message::Forward,
+    message::{Forward, Pulse, Standing},
     placement::Map,
 };
 
@@ -58,7 +58,7 @@ impl Leader {
     pub(crate) fn new(intake: Intake, log: &Log, cx: &Context<'_>) -> Self {
         let mut leader = Self {
             intake,
-            flow: FlowController::new(limits(cx.tuning, cx.peers.replicas())),
+            flow: FlowController::new(limits(cx)),
             handover: Handover::default(),
             farthest: None,
             heard: Heard::NotLately,
@@ -96,6 +96,7 @@ impl Leader {
             vote_time: Some(Duration::ZERO),
             is_source: false,
         };
+        self.flow.set_link_rate(link_rate(cx));
         self.flow.update(&Vec::from_iter(theirs.chain([own])), cx.quorum());
         self.farthest = map.farthest_gateway(cx.id()).map(|(gateway, _)| gateway);
     }
@@ -108,12 +109,12 @@ impl Leader {
     ///
     /// A new leader's empty block comes from Raft itself, and so passes a full window: one that is
     /// full of inherited blocks becomes final only through it.
-    pub(crate) fn block_due(&self, log: &Log, tuning: &Tuning) -> Option<Duration> {
-        if self.intake.is_empty() || !log.has_room(tuning) {
+    pub(crate) fn block_due(&self, log: &Log, cx: &Context<'_>) -> Option<Duration> {
+        if self.intake.is_empty() || !log.has_room(cx.tuning) || are_links_full(cx) {
             return None;
         }
         self.flow.budget(&log.chain().executor())?;
-        let (usual, leeway) = (self.flow.batch_due(), tuning.block_interval / 2);
+        let (usual, leeway) = (self.flow.batch_due(), cx.tuning.block_interval / 2);
         let due = match self.heard {
             _ if self.was_full => Duration::ZERO,
             Heard::Now => usual.saturating_sub(leeway),
@@ -133,7 +134,7 @@ impl Leader {
     ) -> Bytes {
         let chain = log.chain();
         let budget = self.flow.budget(&chain.executor()).expect("a block is due");
-        let bytes = budget.bytes.min(cx.tuning.block_bytes_max);
+        let bytes = budget.bytes.min(cx.tuning.block_bytes_max).min(cx.uplink.block_bytes_max());
         let (parcels, taken) = self.intake.take(Budget { bytes, ..budget });
         self.was_full = !self.intake.is_empty();
         let height = chain.end().height.next();
@@ -152,18 +153,30 @@ impl Leader {
     }
 }
 
-fn limits(tuning: &Tuning, replicas: usize) -> Limits {
+fn limits(cx: &Context<'_>) -> Limits {
     // With one block at a time nothing can queue behind it, so it should hold all that there is.
-    let quantum = match tuning.pipeline {
-        Pipeline::Speculative | Pipeline::Ordered => tuning.block_work_max,
-        Pipeline::Serial => tuning.election_timeout,
+    let quantum = match cx.tuning.pipeline {
+        Pipeline::Speculative | Pipeline::Ordered => cx.tuning.block_work_max,
+        Pipeline::Serial => cx.tuning.election_timeout,
     };
-    let followers = replicas as u64 - 1;
-    let share = tuning.link_bytes_per_second.and_then(|rate| rate.checked_div(followers));
+    Limits { interval: cx.tuning.block_interval, quantum, link_rate: link_rate(cx) }
+}
+
+/// The bytes of blocks a second that can go to every follower, if that is configured or measured.
+fn link_rate(cx: &Context<'_>) -> Option<u64> {
+    let share = |rate: Option<u64>| rate?.checked_div(cx.peers.replicas() as u64 - 1);
     // A link that is quite full delays the heartbeats until the followers elect another leader.
-    let link_rate =
-        share.map(|it| (it * LINK_PERCENT / 100).saturating_sub(HEARTBEAT_RATE).max(it / 4));
-    Limits { interval: tuning.block_interval, quantum, link_rate }
+    let configured = share(cx.tuning.link_bytes_per_second)
+        .map(|it| (it * LINK_PERCENT / 100).saturating_sub(HEARTBEAT_RATE).max(it / 4));
+    configured.into_iter().chain(share(cx.uplink.rate(cx.now))).min()
+}
+
+/// Whether a block could reach a majority only through links that have no room for it.
+fn are_links_full(cx: &Context<'_>) -> bool {
+    let votes = |it: &Pulse| matches!(it.standing, Standing::Active | Standing::Draining);
+    let voters = || cx.peers.live(cx.now).filter(|(_, it)| votes(it));
+    let full = voters().filter(|(id, _)| !cx.has_room(*id)).count();
+    full > 0 && voters().count() - full + 1 < cx.quorum()
 }
 
 /// Which rules the replicas can run. That takes room in a block only during an upgrade.

@@ -11,7 +11,7 @@ mod early;
 mod entries;
 mod wire;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_types::{BlockId, Height, Promise, ReplicaId, Term};
@@ -43,6 +43,8 @@ pub(crate) struct Order {
     early: Early,
     /// By follower, the term and the parent of the last probe that carried a block.
     probed: BTreeMap<u64, (u64, u64)>,
+    /// The followers that are sent no blocks until their links have room.
+    paused: BTreeSet<ReplicaId>,
 }
 
 /// Raft's role.
@@ -70,7 +72,8 @@ impl Order {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        Self { node, unsynced: VecDeque::new(), early: Early::default(), probed: BTreeMap::new() }
+        let (unsynced, early, probed, paused) = Default::default();
+        Self { node, unsynced, early, probed, paused }
     }
 
     /// Takes a peer's message.
@@ -86,6 +89,10 @@ impl Order {
 
     /// Writes what Raft has decided to the log, and sends its messages.
     pub(crate) fn flush(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        for follower in Vec::from_iter(self.paused.extract_if(.., |it| cx.has_room(*it))) {
+            self.node.raft.adjust_max_inflight_msgs(raft_id(follower), APPENDS_IN_FLIGHT_MAX);
+            self.send_rest(follower);
+        }
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             // A leader's messages may overtake its own disk. Anybody else's speak for what is on it.
@@ -105,8 +112,10 @@ impl Order {
             let mut messages = Vec::from_iter(messages.filter_map(wire::from_raft));
             // raft-rs walks its followers in the order of a hash table; a seeded run must repeat.
             messages.sort_by_key(|(to, _)| *to);
-            for (to, message) in messages {
-                send(to, message, if after_sync { write } else { WriteId::default() }, log, cx);
+            for (to, mut message) in messages {
+                if self.fit_to_link(to, &mut message, cx) {
+                    send(to, message, if after_sync { write } else { WriteId::default() }, log, cx);
+                }
             }
             self.unsynced.push_back((write, number));
             self.on_synced(log.writer.synced());
@@ -241,16 +250,48 @@ impl Order {
     /// Sends `follower` all that follows `parent`, in place of a new leader's probe. A wrong guess
     /// costs only a rejection.
     pub(crate) fn stream_after(&mut self, follower: ReplicaId, parent: Height) {
-        let (to, last) = (raft_id(follower), self.end().height.0);
+        let to = raft_id(follower);
         let next = parent.max(self.node.store().base().height).next();
         let raft = &mut self.node.raft;
         raft.msgs.retain(|sent| (sent.to, sent.msg_type) != (to, MessageType::MsgAppend));
         let progress = raft.mut_prs().get_mut(to).expect("every replica is a voter");
         progress.become_replicate();
         progress.next_idx = next.0;
-        while raft.prs().get(to).is_some_and(|it| it.next_idx <= last && !it.is_paused()) {
+        self.send_rest(follower);
+    }
+
+    fn send_rest(&mut self, follower: ReplicaId) {
+        let (to, last, raft) = (raft_id(follower), self.end().height.0, &mut self.node.raft);
+        while raft.state == StateRole::Leader
+            && raft.prs().get(to).is_some_and(|it| it.next_idx <= last && !it.is_paused())
+        {
+            let before = raft.msgs.len();
             raft.send_append(to);
+            // The follower may need blocks that are no longer held.
+            if raft.msgs.len() == before {
+                break;
+            }
         }
+    }
+
+    /// Takes back blocks for which the link has no room, as if they had not been sent. Returns whether
+    /// anything of the message is left to send.
+    fn fit_to_link(&mut self, to: ReplicaId, message: &mut RaftMessage, cx: &Context<'_>) -> bool {
+        let RaftKind::Append { parent, blocks, .. } = &mut message.kind else { return true };
+        let is_paused = self.paused.contains(&to);
+        if !is_paused && (blocks.is_empty() || cx.has_room(to)) {
+            return true;
+        }
+        let progress = self.node.raft.mut_prs().get_mut(raft_id(to));
+        let Some(progress) = progress.filter(|it| it.state == ProgressState::Replicate) else {
+            blocks.clear();
+            return true;
+        };
+        progress.next_idx = progress.next_idx.min(parent.height.0.max(progress.matched) + 1);
+        progress.ins.reset();
+        progress.ins.set_cap(0);
+        self.paused.insert(to);
+        false
     }
 
     /// raft-rs expects that a follower never loses an entry, and that a snapshot helps one that is

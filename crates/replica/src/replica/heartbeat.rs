@@ -10,7 +10,7 @@ use crate::{
     flow::Admission,
     interface::{ArchiveJob, Command, Notice},
     leader::Leader,
-    message::{Leading, PreVote, Pulse},
+    message::{Endpoint, Leading, Message, PreVote, Pulse},
     mode::Mode,
     placement::Map,
     voter::Voter,
@@ -41,6 +41,9 @@ impl Replica {
     /// Has every stage review its situation, and sends the heartbeats.
     pub(super) fn on_heartbeat_timer(&mut self) {
         let cx = &mut self.shell.context();
+        for (peer, mark) in cx.uplink.review(cx.peers, cx.now) {
+            cx.send(peer, Message::Mark(mark));
+        }
         let (now, certified) = (cx.now, self.certifier.certified());
         let lateness =
             now - std::mem::replace(&mut self.heartbeat_due, now + cx.tuning.pulse_interval);
@@ -60,7 +63,7 @@ impl Replica {
             }
         }
         self.gateway.review(cx);
-        report_resent(self.gateway.forwarder.review(now), cx);
+        report_resent(self.gateway.forwarder.review(cx.uplink, now), cx);
         self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
         self.review_floors(&map);
         self.review_kept_elsewhere();
@@ -85,6 +88,7 @@ impl Replica {
                 report_resent(resent, &mut self.shell.context());
             }
         }
+        self.shell.uplink.on_heartbeat(from, heartbeat.mark);
         let time = heartbeat.time;
         let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };
         if let Some(age) = news.round_trip {
@@ -159,6 +163,7 @@ impl Replica {
             time: self.ledger_clock.report(clock.wall, now),
             echo: None,
             answers: None,
+            mark: 0,
             standing: self.standing(),
             is_serving: self.is_serving(now),
             provenance: self.disks.provenance(),
@@ -189,8 +194,11 @@ impl Replica {
             admission: leader.admission(&self.log),
             acknowledged: leader.intake().acknowledged(gateway),
         };
-        let address =
-            |to| Pulse { leads: leader.as_ref().map(|it| leading(it, to)), ..heartbeat.clone() };
+        let address = |to: Endpoint| Pulse {
+            leads: leader.as_ref().map(|it| leading(it, to)),
+            mark: self.shell.uplink.received(to.replica),
+            ..heartbeat.clone()
+        };
         self.shell.peers.send_heartbeats(now, address, &mut self.shell.commands);
     }
 }

@@ -27,6 +27,7 @@ use crate::{
     recency::Recency,
     recovery::{Disks, Recovery, protocol::Local},
     timer::Timer,
+    uplink::Uplink,
     voter::Voter,
 };
 
@@ -74,13 +75,14 @@ struct Shell {
     clock: Clock,
     tuning: Tuning,
     peers: Peers,
+    uplink: Uplink,
     commands: Vec<Command>,
 }
 
 impl Shell {
     fn context(&mut self) -> Context<'_> {
-        let Self { clock, tuning, peers, commands } = self;
-        Context { now: clock.monotonic, tuning, peers, commands }
+        let Self { clock, tuning, peers, uplink, commands } = self;
+        Context { now: clock.monotonic, tuning, peers, uplink, commands }
     }
 }
 
@@ -123,6 +125,7 @@ impl Replica {
             shell: Shell {
                 clock,
                 peers: Peers::new((me, timeline), replicas, generations, supported_rules, &tuning),
+                uplink: Uplink::new(replicas, &tuning),
                 tuning,
                 commands: Vec::new(),
             },
@@ -250,7 +253,7 @@ impl Replica {
             Timer::Block => {
                 let leader =
                     self.mode.voter()?.as_leader().filter(|_| self.ledger_clock.is_set())?;
-                leader.block_due(&self.log, cx.tuning)
+                leader.block_due(&self.log, cx)
             }
             Timer::Heartbeat => Some(self.heartbeat_due),
             // It goes with a heartbeat, and so costs no wake-up of its own.
@@ -309,7 +312,9 @@ impl Replica {
             Message::Pulse(heartbeat) => self.on_heartbeat(from, *heartbeat),
             Message::Forward(batches) => self.on_forward(batches),
             Message::Relay(batches) => {
-                if let Some(leader) = self.leader_in_touch() {
+                if let Some(leader) = self.leader_in_touch()
+                    && self.shell.context().has_room(leader)
+                {
                     self.shell.context().send(leader, Message::Forward(batches));
                 }
             }
@@ -318,6 +323,7 @@ impl Replica {
                     voter.on_raft(from, message, &mut self.log, cx);
                 }
             }
+            Message::Mark(mark) => self.shell.uplink.on_mark(from, mark),
             Message::Vote(vote) => self.certifier.count(from, vote),
             Message::FinalBlocks(run) => {
                 if let Some(catch_up) = self.mode.catch_up_mut() {
@@ -336,6 +342,7 @@ impl Replica {
     }
 
     fn on_new_incarnation(&mut self, peer: ReplicaId) {
+        self.shell.uplink.forget(peer);
         match &mut self.mode {
             Mode::Recovering(recovery, _) => {
                 recovery.on_restart(
@@ -372,7 +379,7 @@ impl Replica {
             report_resent(self.gateway.forwarder.follow(target, cx.now), cx);
         }
         while let Some((Target { replica, relays, .. }, batches)) =
-            self.gateway.forwarder.next_message(self.shell.clock.monotonic)
+            self.gateway.forwarder.next_message(&mut self.shell.context())
         {
             let cx = &mut self.shell.context();
             match (relays, replica == cx.id()) {

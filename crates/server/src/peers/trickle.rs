@@ -14,8 +14,6 @@ use tokio::{
 
 use super::wire;
 
-/// Any slower, and a peer would give up on a pull or a window of chunks before it had come.
-const BYTES_PER_MS_MIN: usize = 6250;
 /// Timers are this coarse, so a slice may go this much sooner to make up for the last.
 const SLACK: Duration = Duration::from_millis(2);
 
@@ -27,7 +25,7 @@ pub(super) struct Trickle {
 
 impl Trickle {
     pub(super) fn new(link_mbit: u32) -> Self {
-        let bytes_per_ms = (link_mbit as usize * 1000 / 8 / 2).max(BYTES_PER_MS_MIN);
+        let bytes_per_ms = link_mbit.max(1) as usize * 1000 / 8 / 2;
         let rate = 1000.0 * bytes_per_ms as f64;
         let bytes = Mutex::new(TokenBucket::new(rate, rate * SLACK.as_secs_f64()));
         Self { bytes_per_ms, epoch: Instant::now(), bytes }
@@ -61,6 +59,13 @@ impl Trickle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bulk_takes_half_of_a_thin_link_too() {
+        let (trickle, now) = (Trickle::new(10), Instant::now() + Duration::from_secs(1));
+        let last = (0..=1000).map(|_| trickle.take_turn(now, 625)).last();
+        assert_eq!(last, Some(now + Duration::from_secs(1) - SLACK));
+    }
 
     #[test]
     fn bulk_takes_half_of_the_link_and_saves_nothing_up() {

@@ -67,7 +67,6 @@ fn one_file_and_one_election_do_not_choke_thin_links() {
 }
 
 #[test]
-#[should_panic(expected = "H7: the links are choked")]
 fn one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_not_configured() {
     lose_the_leader_on_thin_links(300_000, false);
 }
@@ -91,4 +90,38 @@ fn a_long_file_does_not_fill_the_leaders_link_until_it_is_unseated() {
 #[test]
 fn an_election_alone_does_not_choke_thin_links() {
     lose_the_leader_on_thin_links(0, true);
+}
+
+/// The leader's link carries about 16,000 of these transfers a second to six followers, so the file takes 19 s.
+#[test]
+fn a_backlog_drains_at_half_of_a_thin_links_rate_or_better_across_an_election() {
+    const LINK: u64 = 10_000_000 / 8;
+    for is_told in [true, false] {
+        let tuning = Tuning { link_bytes_per_second: is_told.then_some(LINK), ..Tuning::default() };
+        let uplink_bytes_per_second = if is_told { LINK } else { 100 * LINK };
+        let packets = Packets { loss: Loss::default(), has_udp: true, uplink_bytes_per_second };
+        let setup = Setup { tuning, packets: Some(packets), members: 20, ..seed::setup() };
+        let mut cluster = Cluster::with(setup);
+        cluster.sites.iter_mut().for_each(|site| site.uplink = Some(LINK));
+        cluster.pay(6, 300_000);
+        cluster.run(2000 * MS, |it| it.offer(200));
+        cluster.kill(LEADER);
+        cluster.run(36_000 * MS, |it| it.offer(200));
+        assert!(cluster.unanswered() < 200, "{} are left, told: {is_told}", cluster.unanswered());
+    }
+}
+
+/// The client has sent them again through another gateway by then.
+#[test]
+fn a_gateway_that_was_cut_off_does_not_send_the_batches_that_its_members_abandoned() {
+    let mut cluster = Cluster::with(Setup { members: 1, ..seed::setup() });
+    let gateway = cluster.site_of(1);
+    cluster.sites[gateway].cut_off = true;
+    cluster.pay(1, 5000);
+    cluster.run(3000 * MS, |_| {});
+    cluster.sites[gateway].cut_off = false;
+    cluster.run(3000 * MS, |_| {});
+    assert_eq!((cluster.unanswered(), cluster.failovers()), (0, 1));
+    assert!(!cluster.status(gateway).holds_batches);
+    assert_eq!(cluster.status(gateway).final_header.requests_total, 5000);
 }

@@ -1,0 +1,205 @@
+//! Congestion control for the blocks and batches that a replica sends, whatever the term and the role.
+//!
+//! A link takes all that it is given and queues it, and each new leader is owed everything again. So the
+//! sender puts a *mark* after every few KiB of blocks and batches, and the receiver's heartbeats name the last
+//! one that has come. The link keeps the order, so all before that mark has left the queue. Then:
+//!
+//! - a link is given only a *window* more than it has delivered, which grows as in TCP's slow start;
+//! - one on which a mark is overdue is given nothing until it is empty;
+//! - and if the heartbeats to every peer are overdue too, the queue is at this site's own end, and the marks
+//!   show its rate. Sending is then paced to a little less, and probes for more ever faster, as in CUBIC.
+//!
+//! What has no room stays with its sender, in Raft's log or at the gateway. So it is not sent at all if
+//! the term ends first.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::ReplicaId;
+
+use crate::{config::Tuning, flow::time_for, peers::Peers};
+
+/// A mark follows once this much has been sent since the last.
+const MARK_BYTES: u64 = 16 << 10;
+/// What a link that has been idle may be given at once. A leader's six take 2.5 s at 10 Mbit/s.
+const WINDOW_MIN: u64 = 512 << 10;
+/// The window grows by this many times what has lately been delivered.
+const WINDOW_GAIN: u64 = 3;
+/// A block may always be this large. It takes 50 ms at 10 Mbit/s.
+const BLOCK_BYTES_MIN: u64 = 64 << 10;
+/// A mark is overdue after this long and two round trips, one of which is for the repair of a loss.
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(300);
+/// A longer round trip is taken for a queue.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(350);
+/// A backlog that drains faster than this shows no rate: the link may only have been interrupted.
+const SAMPLE_TIME_MIN: Duration = Duration::from_millis(200);
+/// The part of the measured rate that is used at first.
+const RATE_PART: f64 = 0.85;
+/// It has doubled after this long, and has grown sixteenfold after twice that.
+const DOUBLED_AFTER: Duration = Duration::from_secs(15);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// In bytes a second. A link that is slower cannot carry the heartbeats either.
+pub(crate) const RATE_MIN: u64 = 128_000;
+/// How far sending may be ahead of its pace. The next heartbeat comes before the link runs dry.
+const BURST_TIME: Duration = Duration::from_millis(60);
+
+pub(crate) struct Uplink {
+    /// By peer.
+    links: Vec<Link>,
+    /// The bytes that all links have delivered, and that count at the last review.
+    delivered: u64,
+    reviewed: u64,
+    /// While a backlog drains: when the first of it was seen to arrive, and `delivered` then.
+    draining_since: Option<(Duration, u64)>,
+    /// The bytes a second at which the last backlog drained, and when.
+    measured: Option<(f64, Duration)>,
+    configured: Option<u64>,
+    /// When all that was sent will have left, at the rate that is measured or configured.
+    busy_until: Duration,
+}
+
+/// A mark is the count of the bytes that were sent before it.
+#[derive(Default)]
+struct Link {
+    sent: u64,
+    marked: u64,
+    acknowledged: u64,
+    /// The marks that are not yet old enough to be overdue, oldest first.
+    marks: VecDeque<Mark>,
+    /// Whether a mark has been overdue since the link was last empty.
+    is_late: bool,
+    /// The peer's last mark.
+    received: u64,
+}
+
+struct Mark {
+    /// The bytes from the mark before it up to itself.
+    from: u64,
+    to: u64,
+    sent_at: Duration,
+}
+
+impl Uplink {
+    pub(crate) fn new(replicas: usize, tuning: &Tuning) -> Self {
+        Self {
+            links: (0..replicas).map(|_| Link::default()).collect(),
+            delivered: 0,
+            reviewed: 0,
+            draining_since: None,
+            measured: None,
+            configured: tuning.link_bytes_per_second,
+            busy_until: Duration::ZERO,
+        }
+    }
+
+    /// Whether one more message of blocks or batches may be sent to `peer` now.
+    pub(crate) fn has_room(&self, peer: ReplicaId, now: Duration) -> bool {
+        let link = &self.links[peer.index()];
+        !link.is_late
+            && link.sent - link.acknowledged < WINDOW_MIN + WINDOW_GAIN * link.lately()
+            && self.busy_until <= now + BURST_TIME
+    }
+
+    /// How large a block may be. Heartbeats cannot pass one that is on its way, so on a thin link a
+    /// large one would unseat each leader that inherits it.
+    pub(crate) fn block_bytes_max(&self) -> usize {
+        let lately = self.links.iter().map(Link::lately).max().unwrap_or_default();
+        if self.links.len() == 1 { usize::MAX } else { BLOCK_BYTES_MIN.max(lately / 2) as usize }
+    }
+
+    /// Whether all but the last few KiB that were sent to `peer` have left the link.
+    pub(crate) fn is_drained(&self, peer: ReplicaId) -> bool {
+        self.links[peer.index()].is_drained()
+    }
+
+    /// The bytes of blocks and batches a second to keep to, if the site's link has lately been full.
+    pub(crate) fn rate(&self, now: Duration) -> Option<u64> {
+        let (rate, at) = self.measured.filter(|(_, at)| now - *at < FORGOTTEN_AFTER)?;
+        let age = (now - at).div_duration_f64(DOUBLED_AFTER);
+        Some((rate.max(RATE_MIN as f64) * RATE_PART * (age * age).exp2()) as u64)
+    }
+
+    /// Counts bytes that are sent to `peer`. Returns the mark that must follow them, if one is due.
+    pub(crate) fn on_sent(&mut self, peer: ReplicaId, bytes: u64, now: Duration) -> Option<u64> {
+        if let Some(rate) = self.rate(now).into_iter().chain(self.configured).min() {
+            self.busy_until = self.busy_until.max(now) + time_for(bytes, rate);
+        }
+        let link = &mut self.links[peer.index()];
+        link.sent += bytes;
+        (link.sent - link.marked >= MARK_BYTES).then(|| {
+            link.marks.push_back(Mark { from: link.marked, to: link.sent, sent_at: now });
+            link.marked = link.sent;
+            link.marked
+        })
+    }
+
+    pub(crate) fn on_mark(&mut self, peer: ReplicaId, mark: u64) {
+        let link = &mut self.links[peer.index()];
+        link.received = link.received.max(mark);
+    }
+
+    /// The last mark that has come from `peer`.
+    pub(crate) fn received(&self, peer: ReplicaId) -> u64 {
+        self.links[peer.index()].received
+    }
+
+    /// Takes a peer's word for the last mark that it has got.
+    pub(crate) fn on_heartbeat(&mut self, peer: ReplicaId, mark: u64) {
+        let link = &mut self.links[peer.index()];
+        let news = mark.min(link.marked).saturating_sub(link.acknowledged);
+        link.acknowledged += news;
+        link.is_late &= !link.is_drained();
+        self.delivered += news;
+    }
+
+    /// The peer has started again, on new links.
+    pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        let sent = self.links[peer.index()].sent;
+        self.links[peer.index()] =
+            Link { sent, marked: sent, acknowledged: sent, ..Link::default() };
+    }
+
+    /// Runs at every heartbeat. Returns the marks to send again, since they may have been lost.
+    pub(crate) fn review(&mut self, peers: &Peers, now: Duration) -> Vec<(ReplicaId, u64)> {
+        let (mut repeats, mut do_heartbeats_pass) = (Vec::new(), false);
+        for (peer, link) in peers.all().zip(&mut self.links) {
+            let round_trip = peers.round_trip_or_far(peer).min(ROUND_TRIP_MAX);
+            let is_old = |mark: &Mark| now - mark.sent_at > QUEUE_TIME_MAX + 2 * round_trip;
+            while let Some(mark) = link.marks.pop_front_if(|mark| is_old(mark)) {
+                link.is_late |= mark.to > link.acknowledged;
+            }
+            let Some(heartbeat) = peers.live_heartbeat(peer, now) else { continue };
+            do_heartbeats_pass |= heartbeat.answers.is_some_and(|at| now <= at + QUEUE_TIME_MAX);
+            if !link.is_drained()
+                && link.marks.back().is_none_or(|mark| now - mark.sent_at > round_trip)
+            {
+                repeats.push((peer, link.marked));
+            }
+        }
+        self.measure(!do_heartbeats_pass && self.links.iter().any(|it| it.is_late), now);
+        repeats
+    }
+
+    fn measure(&mut self, is_backlogged: bool, now: Duration) {
+        let has_moved = std::mem::replace(&mut self.reviewed, self.delivered) < self.delivered;
+        if !is_backlogged {
+            self.draining_since = None;
+        } else if has_moved {
+            let (since, before) = *self.draining_since.get_or_insert((now, self.delivered));
+            if now - since >= SAMPLE_TIME_MIN {
+                let rate = (self.delivered - before) as f64 / (now - since).as_secs_f64();
+                self.measured = Some((rate, now));
+            }
+        }
+    }
+}
+
+impl Link {
+    /// The bytes that were sent and delivered in the last half second or so.
+    fn lately(&self) -> u64 {
+        self.marks.front().map_or(0, |it| self.acknowledged.saturating_sub(it.from))
+    }
+
+    fn is_drained(&self) -> bool {
+        self.acknowledged == self.marked
+    }
+}
