@@ -21,7 +21,18 @@ The record is also cleared when the heartbeat's timer is half a second late. The
 
 None.
 
-## Still open
+## Overloads that drained late
 
-The overloads that drain late or order much twice, such as seeds 302 and 953, still fail. The fault seeds in which a client starves under tiny bounds are not fixed. In one such run, blocks of 512 bytes
-became final at a steady rate, but a request waited for over 15 s behind its own member's retries.
+Seeds 302, 953, 1186, 1280 and 1302 all have gateways on which a message costs three times the usual. A gateway worked out its send interval from the requests that it had read, and
+these could not read enough to reach the threshold. So they asked for no interval, and thousands of tiny messages piled up unread. A client that then moved left those behind, to be ordered
+and looked up one by one.
+
+Now the interval is no less than the time by which most members' keep-alives are late. The tests are `every_overload_drains_in_time_and_with_little_waste` and
+`a_gateway_that_is_late_for_most_members_asks_for_a_pause_but_not_for_one_member`. All 33 seeds below 1,600 that combine such gateways, two cores, 900 flooding members and a fault pass. The other
+seeds were not all run again. The cost is that a gateway which has stalled may ask for up to 30 ms until its next review, 50 ms later.
+
+## A millisecond over the limit with three replicas down
+
+The gateways that were left had a few dozen busy members each, and asked them for about twice the interval that would have kept them within the free rate of messages. A gateway now asks for no more than that
+takes, down to half of what it asked before. `with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor` passes, and its worst set went from 11.3 to 9.0 ms. Such a gateway reads up to
+twice as many messages as before.

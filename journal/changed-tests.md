@@ -291,3 +291,4 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
 | `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
 | The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
+| `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |

@@ -249,10 +249,8 @@ fn a_bare_majority_with_one_very_slow_disk_elects_a_leader_and_settles() {
     assert!(cluster.calls[call].latency().is_some());
 }
 
-/// The lead may take 13 s to move for the least gain that it moves for. Some sets of three miss the
-/// limit by about a millisecond, since the gateways that are left ask for a longer send interval.
+/// The lead may take 13 s to move for the least gain that it moves for.
 #[test]
-#[should_panic(expected = "H11: the worst site is too far above its floor")]
 fn with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor() {
     let excess = |down: &u32| {
         let (delays, mut cluster) = (Delays::reference(), warm(Delays::reference()));
