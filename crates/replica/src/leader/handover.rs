@@ -29,6 +29,10 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// be only slow, so the wait doubles with each leader that has lately given up for this reason.
 const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 8;
+/// A single gateway may as well be at fault itself, so its word takes this many times as long.
+const ONE_GATEWAY_WAITS: u32 = 4;
+/// A message that is larger than this does not fit one packet.
+const PACKET_BYTES: usize = 1500;
 
 /// What the leader should do.
 pub(crate) enum Verdict {
@@ -46,6 +50,10 @@ pub(crate) struct Handover {
     undelivered_since: Option<(BlockId, Duration)>,
     /// Since when several gateways' batches have not arrived.
     unreached_since: Option<Duration>,
+    /// Since when one gateway's have not, and no large message has come from any other.
+    doubted_since: Option<Duration>,
+    /// Where the log ended, and since when batches have waited for a block with none in flight.
+    uncut_since: Option<(Height, Duration)>,
     /// For how long a better leader has been known, less the time since in which none was. Noise that
     /// hides the gain for a moment so delays the move only by as much.
     misplaced_for: Duration,
@@ -60,6 +68,17 @@ impl Handover {
     /// Whether every live peer has been measured, and none would make a better leader.
     pub(crate) fn is_placed(&self) -> bool {
         self.is_placed
+    }
+
+    /// This many bytes of batches have come from another replica in one message.
+    pub(super) fn on_batches(&mut self, bytes: usize) {
+        self.doubted_since.take_if(|_| bytes > PACKET_BYTES);
+    }
+
+    /// Runs at every heartbeat, with the end of the log if a block should follow it.
+    pub(super) fn on_uncut(&mut self, end: Option<Height>, now: Duration) {
+        self.uncut_since.take_if(|(height, _)| Some(*height) != end);
+        self.uncut_since = self.uncut_since.or(end.map(|it| (it, now)));
     }
 
     /// Runs at every heartbeat. `keeps_up` says whether a follower has been sent the whole log, and
@@ -139,7 +158,7 @@ impl Handover {
     }
 
     /// Whether large messages have stopped passing from or to this leader, as when its site drops large
-    /// packets. Its heartbeats still pass, so the others would never elect another.
+    /// packets, or it has stopped cutting blocks. Its heartbeats still pass, so the others would never elect another.
     fn is_blocked(
         &mut self,
         chain: &Chain,
@@ -166,11 +185,15 @@ impl Handover {
         let only_here = followers.iter().filter(|it| it.unheard_by == 1).count();
         let is_unreached = !is_full && (2 * unheard > followers.len() || only_here >= 2);
         self.unreached_since = is_unreached.then(|| self.unreached_since.unwrap_or(now));
+        let is_doubted = !is_full && only_here > 0;
+        self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or(now));
 
         let given_up = live().map(|it| it.times_blocked).chain([health.times_blocked(now)]);
         let wait = BLOCKED_AFTER * (1 << given_up.map(u32::from).sum::<u32>().min(DOUBLINGS_MAX));
         let undelivered_since = self.undelivered_since.map(|(_, since)| since);
         undelivered_since.into_iter().chain(self.unreached_since).any(|since| now - since >= wait)
+            || self.uncut_since.is_some_and(|(_, since)| now - since >= wait)
+            || self.doubted_since.is_some_and(|since| now - since >= wait * ONE_GATEWAY_WAITS)
     }
 
     /// Whether this leader should let another try. A majority that answers its heartbeats, and so

@@ -72,7 +72,10 @@ impl Leader {
         &self.intake
     }
 
-    pub(crate) fn receive(&mut self, message: Forward) {
+    pub(crate) fn receive(&mut self, message: Forward, cx: &Context<'_>) {
+        if message.first.replica != cx.id() {
+            self.handover.on_batches(message.bytes.len());
+        }
         if Some(message.first.replica) == self.farthest {
             self.heard = Heard::Now;
         }
@@ -96,6 +99,9 @@ impl Leader {
             vote_time: Some(Duration::ZERO),
             is_source: false,
         };
+        let is_owed =
+            !self.intake.is_empty() && log.chain().blocks() == 0 && log.has_room(cx.tuning);
+        self.handover.on_uncut(is_owed.then(|| log.chain().end().height), cx.now);
         self.flow.set_link_rate(link_rate(cx));
         self.flow.update(&Vec::from_iter(theirs.chain([own])), cx.quorum());
         self.farthest = map.farthest_gateway(cx.id()).map(|(gateway, _)| gateway);

@@ -109,7 +109,7 @@ impl Voter {
     pub(crate) fn on_forward(&mut self, message: Forward, cx: &Context<'_>) {
         let may_lead = self.may_lead(message.term);
         match &mut self.role {
-            Role::Leader(leader) => leader.receive(message),
+            Role::Leader(leader) => leader.receive(message, cx),
             Role::FollowerOrCandidate(intake) if may_lead => {
                 intake.take_if(|it| it.term() < message.term);
                 intake.get_or_insert_with(|| new_intake(message.term, cx)).receive(message);

@@ -382,3 +382,40 @@ fn two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_on
     cluster.run(60_000 * MS, |_| {});
     assert!(cluster.status(1).term <= term.next(), "{}", cluster.status(1).term);
 }
+
+/// Its members may have no other gateway. If it is at fault itself, that costs one election, or none
+/// while another gateway shows that large messages reach the leader.
+#[test]
+fn one_gateway_unseats_a_leader_that_no_large_message_reaches_in_the_end() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_only_signals = true;
+    let call = cluster.submit(0, 1, 1);
+    cluster.run(24_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+
+    for is_busy in [false, true] {
+        let mut cluster = launch(&Tuning::default());
+        let term = cluster.status(0).term;
+        cluster.sites[0].sends_only_signals = true;
+        cluster.submit(0, 1, 1);
+        for _ in 0..90 {
+            if is_busy {
+                cluster.submit(1, 2, 500);
+            }
+            cluster.run(1000 * MS, |_| {});
+        }
+        assert!(cluster.status(1).term.0 <= term.0 + u64::from(!is_busy));
+    }
+}
+
+/// Here it is a bad setting that keeps it from cutting, and its successor has the same.
+#[test]
+fn a_leader_that_cuts_no_block_makes_way() {
+    let mut cluster = launch(&Tuning { block_interval: 600_000 * MS, ..Tuning::default() });
+    let leader = cluster.leader(0).unwrap();
+    cluster.submit(leader, 1, 1);
+    cluster.run(1000 * MS, |_| {});
+    let call = cluster.submit(leader, 1, 1);
+    cluster.run(15_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
+}

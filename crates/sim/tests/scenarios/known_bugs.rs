@@ -39,6 +39,19 @@ fn four_that_all_reach_one_of_them_elect_a_leader_whichever_has_the_best_log() {
     assert!(cluster.calls[call].latency().is_some(), "H4: the transfer has no answer");
 }
 
+/// Every block must reach all four, and nothing cuts one into packets that are small enough.
+#[test]
+#[should_panic(expected = "H1: the transfer has no answer")]
+fn four_settle_although_large_packets_do_not_reach_one_of_them() {
+    let mut cluster = launch(&Tuning::default());
+    (0..3).for_each(|site| cluster.kill(site));
+    cluster.run(8000 * MS, |_| {});
+    (cluster.sites[6].hears_only_signals, cluster.sites[6].sends_only_signals) = (true, true);
+    let call = cluster.submit(4, 1, 1);
+    cluster.run(4 * STALL_MAX, |_| {});
+    assert!(cluster.calls[call].latency().is_some(), "H1: the transfer has no answer");
+}
+
 /// Each site has 10 Mbit/s, and the replicas may be told so. The members send 200 transfers a second,
 /// and one of them a file too. Then the leader dies. At least half of that rate must still be answered.
 fn lose_the_leader_on_thin_links(file: u64, is_told: bool) {
