@@ -291,3 +291,5 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
 | `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
 | `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |
+| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
