@@ -314,3 +314,5 @@ These have yet to be judged by someone who did not make them.
 | `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
 | The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
 | `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
+| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
