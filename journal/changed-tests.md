@@ -289,6 +289,24 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | `what_a_majority_certified…` no longer avoids a snapshot of the last block | Yes. It steered around [W11](bug-W11-rollback-past-a-snapshot.md) | Stricter. A fourth case forces that snapshot |
 | The ledger's model, the model checker, pinned formats, versions and golden files; `builds.rs` spoils from byte 16 | They follow deliberate changes to the rules, the protocol and the formats | Yes. The comparisons are still exact |
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
+
+## Since 47b0503
+
+| Change | Was the old test wrong? | As strict? | Review |
+|---|---|---|---|
+| [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
+| `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
+| `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |
+## Recoveries, cursors, proofs and floods
+
+These have yet to be judged by someone who did not make them.
+
+| Change | Why |
+|---|---|
+| Tests of recoveries, `check/cases/cluster.py` and the storm run `kestrel open` after `kestrel recover`. `a_replica_that_is_killed_while_it_copies…` runs the advised command again | Every recovery now [closes the cluster](bug-S3-lost-revocations.md). No assertion moved |
+| `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks. The test now demands that the first run succeeds |
+| `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call in place of the client's retries | Any error used to satisfy it. Now the error must say that the replica is closed |
+| `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |
 | `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md): a lease's claim takes number 2, and a logbook looks up its binding | Yes. The client number must still be handed on, and no other assertion moved. The two expected failures of W3 and the one of N2 are ordinary tests now, unchanged |
 | The check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | Nearly. A claim must be a transfer of nothing with a reference of just that form, there may be no more of them than such commands, and its outcome is judged like any other |
 | The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved. `tls_key_alone_collects_a_python_clients_key.py` is unchanged, and must now hold |

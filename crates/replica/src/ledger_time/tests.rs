@@ -17,6 +17,8 @@ struct Cluster {
     errors_ms: [i64; 7],
     /// The time of the last block.
     time: Timestamp,
+    term: Term,
+    leader: Option<usize>,
 }
 
 /// A hold, with the true time at which its lifetime is over.
@@ -28,13 +30,15 @@ struct Hold {
 impl Cluster {
     fn new() -> Self {
         let (now, clocks) = (1_800_000_000 * SECOND, Default::default());
-        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time: Timestamp(0) };
+        let (time, term) = (Timestamp(0), Term(0));
+        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time, term, leader: None };
         cluster.start(0..7);
         cluster.run(1);
         cluster
     }
 
     fn start(&mut self, ids: Range<usize>) {
+        self.leader.take_if(|leader| ids.contains(leader));
         for id in ids {
             self.clocks[id] = Some(LedgerClock::new(ReplicaId(id as u8), 7, self.time, self.now));
         }
@@ -68,8 +72,14 @@ impl Cluster {
 
     fn cut(&mut self, leader: usize) -> BlockTime {
         let wall = self.wall(leader);
-        let stamp = self.clocks[leader].as_mut().unwrap().stamp(wall, self.now);
+        if self.leader.replace(leader) != Some(leader) {
+            self.term = self.term.next();
+        }
+        let stamp = self.clocks[leader].as_mut().unwrap().stamp(self.term, wall, self.now);
         self.time = self.time.max(stamp.time);
+        for clock in self.clocks.iter_mut().flatten() {
+            clock.on_final(self.term, self.time, self.now);
+        }
         stamp
     }
 
@@ -236,17 +246,6 @@ fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
 }
 
 #[test]
-fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
-    let at = |seconds: u32| timestamp(1_800_000_000 * SECOND + seconds * SECOND);
-    let (mut clock, year) = (RetentionClock::default(), 365 * 86_400);
-    assert_eq!(clock.read(at(0), at(100), Duration::ZERO), at(0));
-    assert_eq!(clock.read(at(0), at(200), 100 * SECOND), at(200));
-    assert_eq!(clock.read(at(year), at(year), 105 * SECOND), at(210));
-    assert_eq!(clock.read(at(year), at(220), 120 * SECOND), at(220));
-    assert_eq!(RetentionClock::default().read(at(year), at(230), Duration::ZERO), at(230));
-}
-
-#[test]
 fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
     for (behind_ms, set_for_s) in [(20_000, 15), (48 * HOUR_MS, 86_395)] {
         let mut cluster = Cluster::new();
@@ -260,6 +259,52 @@ fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
     }
 }
 
+/// A cluster whose time has jumped a year ahead, and whose clocks have just been set right.
+fn a_year_ahead() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms.fill(YEAR_MS);
+    cluster.start(0..7);
+    cluster.run(1);
+    cluster.cut(0);
+    cluster.errors_ms.fill(0);
+    cluster
+}
+
+/// The right clocks are believed after a start of all, or else after a day.
+#[test]
+fn holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks() {
+    for restarts in [true, false] {
+        let mut cluster = a_year_ahead();
+        if restarts {
+            cluster.start(0..7);
+        }
+        cluster.run(if restarts { 1 } else { 86_410 });
+        let hold = cluster.hold(0, 90);
+        cluster.run(89);
+        assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
+        cluster.run(12);
+        assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
+    }
+}
+
+/// The second leader cannot know how long the ledger was idle, and the first must not make up for that.
+#[test]
+fn a_leader_that_returns_does_not_cut_a_hold_short_while_the_time_is_ahead() {
+    let mut cluster = a_year_ahead();
+    cluster.start(0..7);
+    cluster.run(1);
+    cluster.cut(0);
+    cluster.run(1000);
+    let unaware = cluster.clocks[0].take();
+    let hold = cluster.hold(1, 90);
+    cluster.clocks[0] = unaware;
+    cluster.cut(0);
+    cluster.run(89);
+    assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
+    cluster.run(12);
+    assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
+}
+
 /// To the replicas this looks like a blackout of a year.
 #[test]
 #[should_panic(expected = "L4: the ledger's time has jumped")]
@@ -271,14 +316,4 @@ fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
     cluster.run(1);
     let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
     assert!(is_right, "L4: the ledger's time has jumped");
-}
-
-/// The ledger's time has jumped as above, and the replica starts once more before its clock is set right.
-#[test]
-#[should_panic(expected = "L4: retention has aged the history")]
-fn a_second_start_with_a_clock_that_is_ahead_ages_no_history() {
-    let now = 1_800_000_000 * SECOND;
-    let ahead = timestamp(now + 365 * 86_400 * SECOND);
-    let time = RetentionClock::default().read(ahead, ahead, Duration::ZERO);
-    assert!(time <= timestamp(now), "L4: retention has aged the history");
 }
