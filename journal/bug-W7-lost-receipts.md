@@ -34,3 +34,6 @@ A review found that a recovery after a restore refused the restored receipts, wh
 
 A verifier that keeps a profile from before the recovery still takes a lost payment's receipt. That has no fix: it works offline, and neither of its inputs has changed.
 `a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment` is expected to fail.
+
+The calls that ask the cluster do not have this fault, whatever their profile. None of them takes a receipt: they fetch one by its place, and a replica answers only while it is in touch with a
+majority. `no_replica_gives_the_receipt_of_a_lost_payment_again` shows that, also for a replica that comes back with its disk from before the recovery. It needed no change.

@@ -330,6 +330,36 @@ async fn a_profile_from_before_a_recovery_refuses_the_receipt_of_a_lost_payment(
     assert!(receipt.verify(&cluster.profile().keys()).is_err(), "W7: the receipt verifies");
 }
 
+/// The client has the profile from before the recovery, which takes that receipt offline.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_replica_gives_the_receipt_of_a_lost_payment_again() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let (bank, returning) = (client(&cluster)?, ReplicaId(0));
+    let lost = bank.submit(1, Seq(1), one_cent()).await?.place;
+    let (_, void) = bank.pinned(returning).receipt(lost).await?;
+    recover_without(&cluster, &[returning, ReplicaId(1)]).await?;
+    let mut seq = Seq(1);
+    while bank.submit(2, seq, one_cent()).await?.place <= lost {
+        seq.0 += 1;
+    }
+    for id in cluster.ids() {
+        match bank.pinned(id).receipt(lost).await {
+            Ok((_, receipt)) => assert_ne!(receipt.finality.header, void.finality.header),
+            Err(error) => assert!(matches!(error, Error::NotFound(_)), "{error}"),
+        }
+    }
+
+    // Its old disk has the payment. It may refuse to start, so it may never answer.
+    cluster.kill(returning);
+    cluster.wipe(returning)?;
+    fs::rename(cluster.replica_dir(returning).join("data.lost"), cluster.data_dir(returning))?;
+    cluster.start(returning)?;
+    let bank = client(&cluster)?.pinned(returning);
+    let fetched = tokio::time::timeout(Duration::from_secs(3), bank.receipt(lost)).await;
+    assert!(!matches!(fetched, Ok(Ok((_, it))) if it.finality.header == void.finality.header));
+    Ok(())
+}
+
 /// A replica that catches up is sent only some of the certificates.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuilt_replica_accepts_a_cursor_that_the_recovery_kept() -> Result<()> {
