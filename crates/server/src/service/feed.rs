@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     Service,
     access::{View, bad_key, is_recent},
-    cursor::{cursor_at, place_of},
+    cursor::place_of,
     history::{History, unavailable},
     lookout::Pass,
     retryable, turned_away,
@@ -58,12 +58,13 @@ impl Service {
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
         let timeline = self.check_cursor(key, request.cursor).await?;
+        let earliest = request.from_earliest().then(|| self.gateway.history().oldest_in_reach());
         Ok(Feed {
             service: self.clone(),
             key: key.clone(),
             confirmed_at: None,
             member,
-            next: from.unwrap_or(Place { height: now.next(), index: 0 }),
+            next: from.unwrap_or(Place { height: earliest.unwrap_or(now.next()), index: 0 }),
             timeline,
             owes_cursor: from.is_none(),
             cleared: self.lookout.cleared(),
@@ -116,7 +117,7 @@ impl Feed {
         if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
-        Ok(pb::FeedPage { entries, next: Some(cursor_at(self.next, self.timeline)) })
+        Ok(pb::FeedPage { entries, next: Some(self.service.cursor_at(self.next, self.timeline)) })
     }
 
     async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {
