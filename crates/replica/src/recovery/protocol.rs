@@ -246,7 +246,8 @@ impl Protocol {
         }
     }
 
-    /// A peer has started again, perhaps on another disk. A round that still needs it is over.
+    /// A peer has started again, perhaps on another disk, or may have answered another process of this
+    /// replica. A round that still needs it is over.
     pub fn on_restart(&mut self, peer: ReplicaId, local: &Local) {
         let is_needed = match self.stage {
             Stage::Asking { .. } => true,

@@ -287,6 +287,9 @@ impl Replica {
     }
 
     fn on_message(&mut self, envelope: Envelope) {
+        if matches!(envelope.message, Message::Hello(_)) {
+            self.on_challenge(envelope.route.from.replica);
+        }
         let Envelope { route, message, .. } =
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),

@@ -62,6 +62,16 @@ impl Replica {
         }
     }
 
+    /// A peer that challenges this process may have believed another of the same replica since it last
+    /// answered. That one's round may have found the same highest term, and so made the same generation.
+    /// So a round must ask and raise each peer with no challenge in between, as with no restart.
+    pub(super) fn on_challenge(&mut self, from: ReplicaId) {
+        let is_peer = self.shell.peers.others().any(|id| id == from);
+        if let Some(recovery) = self.mode.recovery_mut().filter(|_| is_peer) {
+            recovery.on_restart(from, &mut self.disks, &mut self.log, &mut self.shell.context());
+        }
+    }
+
     pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
         let (cx, term) = (&mut self.shell.context(), self.log.term());
         recovery::answer(from, &step, &mut self.log, cx);

@@ -308,7 +308,6 @@ fn a_block_that_holds_the_barriers_of_two_processes_gives_no_generation() {
 
 /// Each process finds the same highest term in a recovery round, and a generation is made of that alone.
 #[test]
-#[should_panic(expected = "two blocks are final at one height")]
 fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
     let mut cluster = Cluster::new();
     cluster.run(&[0, 1, 2, 3, 4], 5);
