@@ -437,7 +437,6 @@ fn history_is_not_given_up_on_an_old_refusal() {
 /// Replica 0 hears that replica 1 has given up the oldest blocks, and is then cut off. Replica 1 is rebuilt
 /// with no retention and copies them all. Then replica 2 is rebuilt, and replica 1 is silent for a while.
 #[test]
-#[should_panic(expected = "it has given up blocks that replica 1 holds")]
 fn history_is_not_given_up_on_the_word_of_a_disk_that_was_since_replaced() {
     let mut archives = [
         Archive::holding(78..=99),

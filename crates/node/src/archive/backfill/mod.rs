@@ -45,6 +45,9 @@ const BURST: Duration = Duration::from_millis(10);
 /// While lower gaps are being filled, one that no peer could fill is tried again this often.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A peer's refusal counts for this long, since its disk may be replaced. One that is in touch is asked again sooner.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
+
 /// What archive workers say to each other.
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -82,10 +85,10 @@ pub(super) struct Backfill {
     /// In seconds of copying at the rate that is allowed.
     pace: TokenBucket,
     meter: Meter,
-    /// The oldest height that each peer said it keeps.
-    peers_oldest: BTreeMap<ReplicaId, Height>,
-    /// The last top of a gap that each peer said it lacks.
-    peers_lacking: BTreeMap<ReplicaId, Height>,
+    /// The oldest height that each peer said it keeps, and when.
+    peers_oldest: BTreeMap<ReplicaId, (Height, Duration)>,
+    /// The last top of a gap that each peer said it lacks, and when.
+    peers_lacking: BTreeMap<ReplicaId, (Height, Duration)>,
     /// The highest anchor that a peer has offered, in case none has the top of the gap.
     offered_anchor: Option<(Height, Route)>,
     /// The anchor that was last asked for.
@@ -156,6 +159,9 @@ impl Backfill {
         out: &mut dyn FnMut(Work),
     ) -> io::Result<()> {
         let peer = route.to.replica;
+        for said in [&mut self.peers_oldest, &mut self.peers_lacking] {
+            said.retain(|_, (_, at)| now < *at + REFUSAL_LIFETIME);
+        }
         let refused = match codec::decode(bytes) {
             Ok(Note::Ask { first, last }) => {
                 answer(history, first..=last).into_iter().for_each(|note| out(note.send(route)));
@@ -180,8 +186,8 @@ impl Backfill {
             }
             Ok(Note::Expired { oldest }) => {
                 // Until now this peer may have supplied the others, so they must be asked again.
-                let before = self.peers_oldest.insert(peer, oldest).unwrap_or_default();
-                self.peers_lacking.retain(|_, last| !(before..oldest).contains(last));
+                let (before, _) = self.peers_oldest.insert(peer, (oldest, now)).unwrap_or_default();
+                self.peers_lacking.retain(|_, (last, _)| !(before..oldest).contains(last));
                 self.sources.on_refusal(peer, |asked| asked < oldest)
             }
             Ok(Note::Hole { last, anchor }) if history.lacks(anchor) => {
@@ -197,7 +203,7 @@ impl Backfill {
         refused.iter().for_each(|last| window.on_failure(peer, *last));
         match window.range().filter(|gap| refused.contains(gap.end())) {
             Some(gap) if *gap.start() == history.reader().extent().oldest => {
-                self.peers_lacking.insert(peer, *gap.end());
+                self.peers_lacking.insert(peer, (*gap.end(), now));
                 self.concede(history)
             }
             _ => Ok(()),
@@ -276,8 +282,11 @@ impl Backfill {
         history.fill_from_tails()?;
         let reader = history.reader();
         let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
-        let expired = |peer: &ReplicaId| self.peers_oldest.get(peer) > Some(gap.end());
-        let useless = |peer: &_| expired(peer) || self.peers_lacking.get(peer) == Some(gap.end());
+        let expired =
+            |peer: &ReplicaId| self.peers_oldest.get(peer).is_some_and(|it| it.0 > *gap.end());
+        let useless = |peer: &_| {
+            expired(peer) || self.peers_lacking.get(peer).is_some_and(|it| it.0 == *gap.end())
+        };
         let replicas = self.verifier.replicas();
         let peers = || (0..replicas as u8).map(ReplicaId);
         let hopeless = peers().filter(useless).count() + 1 >= replicas;
