@@ -218,7 +218,6 @@ async fn a_statement_with_no_start_leaves_out_nothing_in_silence_while_its_keepe
 
 /// Replica 1 keeps more than the others that run. Which of them is asked last is up to chance.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it leaves out blocks that a running replica holds")]
 async fn a_backup_that_accepts_missing_blocks_holds_those_that_a_running_replica_keeps() {
     let run = async || {
         let (cluster, longer) = (with_one_replica_trimmed().await?, ReplicaId(1));
