@@ -99,7 +99,11 @@ impl Profile {
     /// Parses a profile.
     pub fn from_toml(text: &str) -> Result<Self, ProfileError> {
         let invalid = ProfileError::Invalid;
-        let text: ProfileText = toml::from_str(text).map_err(|error| invalid(error.to_string()))?;
+        let text: ProfileText = toml::from_str(text).map_err(|error| {
+            // The parser's own text quotes the line, which is a secret if a key's file was named.
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            invalid(format!("line {}: {}", before.matches('\n').count() + 1, error.message()))
+        })?;
         if text.version != VERSION {
             return Err(invalid(format!("its version is {}, not {VERSION}", text.version)));
         }
@@ -161,6 +165,12 @@ mod tests {
     #[test]
     fn a_profile_survives_its_file() {
         assert_eq!(Profile::from_toml(&profile().to_toml()).unwrap(), profile());
+    }
+
+    #[test]
+    fn a_key_that_is_taken_for_a_profile_is_not_quoted() {
+        let error = Profile::from_toml("\n0123secret\n").unwrap_err().to_string();
+        assert!(error.contains("line 2") && !error.contains("secret"), "{error}");
     }
 
     #[test]

@@ -265,7 +265,7 @@ fn node_options(config: &Config) -> Options {
             .map(|days| Duration::from_secs(days.get().saturating_mul(86_400))),
     };
     // As at the senders, bulk gets half of the link.
-    let copy_bytes_per_second = u64::from(config.link_mbit().max(1)) * 1_000_000 / 8 / 2;
+    let copy_bytes_per_second = u64::from(config.link_mbit()) * 1_000_000 / 8 / 2;
     let mut history =
         HistoryOptions { retention, copy_bytes_per_second, ..HistoryOptions::default() };
     if let Some(mib) = storage.retention_mib {

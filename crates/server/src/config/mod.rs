@@ -9,7 +9,7 @@ use std::{
     fmt::Display,
     fs,
     net::SocketAddr,
-    num::{NonZeroU64, NonZeroUsize},
+    num::{NonZeroU32, NonZeroU64, NonZeroUsize},
     os::unix::fs::PermissionsExt,
     path::{self, Path, PathBuf},
     str::FromStr,
@@ -146,7 +146,7 @@ struct Timers {
     election_timeout_ms: Option<u32>,
     place_leader: Option<bool>,
     client_threads: Option<NonZeroUsize>,
-    link_mbit: Option<u32>,
+    link_mbit: Option<NonZeroU32>,
     memory_mib: Option<NonZeroUsize>,
 }
 
@@ -204,8 +204,11 @@ impl Config {
     /// Reads and checks a file. The files that it names are read only when the replica starts.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
         let text = read("--config", path)?;
-        let mut table: Table = text.parse().map_err(|error| {
-            let problem = format!("{}: {error}", path.display());
+        let mut table: Table = text.parse().map_err(|error: toml::de::Error| {
+            // The parser's own text quotes the line, which is a secret if a key's file was named.
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let line = before.matches('\n').count() + 1;
+            let problem = format!("{}, line {line}: {}", path.display(), error.message());
             ConfigError::new("--config", problem.trim_end(), "correct the TOML")
         })?;
         overrides.iter().try_for_each(|one| one.apply(&mut table))?;
@@ -255,6 +258,18 @@ impl Config {
             let mend = format!("give at least {}", 3 * tuning.pulse_interval.as_millis());
             return fail("tuning.election_timeout_ms", problem, &mend);
         }
+        // One replica's setting holds up the whole cluster once it leads.
+        for (key, value, max) in [
+            ("tuning.parcel_interval_us", self.tuning.parcel_interval_us, 100_000),
+            ("tuning.block_interval_us", self.tuning.block_interval_us, 100_000),
+            ("tuning.block_work_max_us", self.tuning.block_work_max_us, 100_000),
+            ("tuning.election_timeout_ms", self.tuning.election_timeout_ms, 10_000),
+        ] {
+            if value.is_some_and(|it| it > max) {
+                let problem = "transfers could wait until they time out".into();
+                return fail(key, problem, &format!("give at most {max}"));
+            }
+        }
         Ok(())
     }
 
@@ -284,7 +299,7 @@ impl Config {
     }
 
     pub(crate) fn link_mbit(&self) -> u32 {
-        self.tuning.link_mbit.unwrap_or(1000)
+        self.tuning.link_mbit.map_or(1000, NonZeroU32::get)
     }
 
     /// The rules that the replica runs.
@@ -304,7 +319,9 @@ impl Config {
             block_work_max: micros(timers.block_work_max_us).unwrap_or(default.block_work_max),
             election_timeout: election_timeout.unwrap_or(default.election_timeout),
             place_leader: timers.place_leader.unwrap_or(default.place_leader),
-            link_bytes_per_second: timers.link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
+            link_bytes_per_second: timers
+                .link_mbit
+                .map(|mbit| u64::from(mbit.get()) * 1_000_000 / 8),
             ..default
         }
     }

@@ -60,6 +60,12 @@ fn a_sound_file_loads_with_its_overrides() {
 }
 
 #[test]
+fn a_key_that_is_taken_for_the_settings_is_not_quoted() {
+    let error = Config::load(&home().path().join("signing-1.key"), &[]).unwrap_err().to_string();
+    assert!(error.contains("line 1") && !error.contains("01010101"), "{error}");
+}
+
+#[test]
 fn each_mistake_names_its_key_and_its_mend() {
     let home = home();
     for (set, key, says) in [
@@ -73,6 +79,11 @@ fn each_mistake_names_its_key_and_its_mend() {
         ("execution.threads=0", "execution.threads", "nonzero"),
         ("tuning.pipeline=fast", "tuning.pipeline", "`speculative`"),
         ("tuning.election_timeout_ms=1", "tuning.election_timeout_ms", "give at least"),
+        ("tuning.election_timeout_ms=4294967295", "tuning.election_timeout_ms", "give at most"),
+        ("tuning.block_interval_us=20000000", "tuning.block_interval_us", "give at most"),
+        ("tuning.parcel_interval_us=20000000", "tuning.parcel_interval_us", "give at most"),
+        ("tuning.block_work_max_us=20000000", "tuning.block_work_max_us", "give at most"),
+        ("tuning.link_mbit=0", "tuning.link_mbit", "nonzero"),
         ("witness_dir=data/witness", "witness_dir", "/run"),
         ("signing_key=missing.key", "signing_key", "cannot read"),
         ("signing_key=signing-1.key", "signing_key", "in replica-0"),
