@@ -2,6 +2,10 @@
 //! that a replica which finds them exits with 78.
 
 use futures_util::future::join_all;
+use kestrel_store::{
+    RealDisk,
+    backup::{BlockWriter, Hole, Manifest},
+};
 use kestrel_types::{Incarnation, RecoveryOrder, Seq};
 
 use super::{
@@ -126,4 +130,40 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
     let status = text(&kestrel(&cluster.dir(), "status --dir .")?);
     ensure!(told.0 == told.1, "a statement's sum and one outcome are {told:?}:\n{status}");
     Ok(())
+}
+
+/// Whoever takes the backups has one from before the recovery. Its blocks are put below a hole in a later one.
+#[tokio::test]
+#[should_panic(expected = "V2: payments that a recovery gave up pass the audit")]
+async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
+    let cluster =
+        Cluster::launch(spec(3).set("storage.snapshot_interval_blocks=10")).await.unwrap();
+    let run =
+        |words: &str| kestrel_json(&cluster.dir(), &format!("{words} --profile cluster.toml"));
+    let (lost, survivor) = ([FIRST, ReplicaId(1)], ReplicaId(2));
+    let paid = pay_singly(&cluster, 5, 1).await.unwrap();
+    assert_eq!(received(&cluster, survivor).await.unwrap(), paid);
+    cluster.terminate(survivor).await.unwrap();
+    pay_singly(&cluster, 20, 1000).await.unwrap();
+    run("backup --out before").unwrap();
+    lost.iter().for_each(|id| cluster.kill(*id));
+    lose_disks(&cluster, &lost).await.unwrap();
+    recover_as_advised(&cluster).await.unwrap();
+    pay_singly(&cluster, 100, 7).await.unwrap();
+    run("backup --out after").unwrap();
+    run("audit before after").unwrap_err();
+
+    let [before, after] =
+        ["before", "after"].map(|it| RealDisk::new(cluster.dir().join(it)).unwrap());
+    let [mut blocks, later] = [&before, &after].map(|disk| {
+        Vec::from_iter(Manifest::read(disk).unwrap().blocks(disk).unwrap().map(Result::unwrap))
+    });
+    blocks.truncate(blocks.iter().rposition(|it| it.certificate.is_some()).unwrap() + 1);
+    let hole = blocks.last().unwrap().header.height.next();
+    blocks.extend(later.into_iter().filter(|it| it.header.height > hole));
+    let mut writer = BlockWriter::create(&after).unwrap();
+    writer.append(&blocks).unwrap();
+    writer.finish(&after, &[Hole { unproven_from: hole, missing: hole..=hole }]).unwrap();
+    let audit = run("audit after");
+    assert!(audit.is_err(), "V2: payments that a recovery gave up pass the audit: {audit:?}");
 }

@@ -85,3 +85,26 @@ fn the_replica_tells_the_archive_the_time() {
     });
     assert!(commands.any(|it| matches!(it, Command::Archive(ArchiveJob::AgeUntil(Timestamp(7))))));
 }
+
+/// No replica has a clock yet, as after a restore or an upgrade, and none has the first block.
+#[test]
+#[should_panic(expected = "V5: retention by age never begins")]
+fn a_hole_at_the_oldest_block_does_not_stop_retention() {
+    let host = host();
+    host.files("history-0000000000").iter().for_each(|name| host.disk.remove(name).unwrap());
+    assert!(oldest_after(&host, 300) > 50, "V5: retention by age never begins");
+}
+
+/// The history spans 99 s and the wall clock is right. The operator follows "A full or failing disk".
+#[test]
+#[should_panic(expected = "V6: retention_days frees nothing on a full disk")]
+fn a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade() {
+    let host = Host { wall: header(99).time, ..host() };
+    oldest_after(&host, 4);
+    host.disk.limit_capacity(host.disk.used_bytes());
+    let oldest = host.try_boot().map(|rig| rig.node.history.extent().oldest);
+    assert!(
+        oldest.is_ok_and(|it| it > Height(1)),
+        "V6: retention_days frees nothing on a full disk"
+    );
+}

@@ -146,3 +146,42 @@ fn a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_block
     let is_refused = on(&host, || "2".into()).try_boot().is_err();
     assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
 }
+
+/// Each file fails to be read during one start of release 1, and is sound again at the next.
+#[test]
+#[should_panic(expected = "V3: a read error that has passed hides a wrong verdict for good")]
+fn a_read_error_during_the_check_does_not_excuse_a_wrong_verdict() {
+    let faulty = upgraded(Effect::OverBound);
+    let hides = |name: &String| {
+        let host = on(&faulty.fork(), || "1".into());
+        host.disk.fail_reads_of(name, 0..512);
+        drop(host.try_boot());
+        host.files("").iter().for_each(|name| host.disk.fail_reads_of(name, 0..0));
+        host.try_boot().is_ok()
+    };
+    let names = [faulty.files("builds"), faulty.files("history-0")].concat();
+    let hidden = Vec::from_iter(names.into_iter().filter(hides));
+    assert_eq!(hidden, [""; 0], "V3: a read error that has passed hides a wrong verdict for good");
+}
+
+/// One bit of a request was wrong before the checksum was computed. The header, and every peer's copy, are right.
+#[test]
+#[should_panic(expected = "V4: one replica's bad copy of a block stops a sound release")]
+fn a_bad_copy_of_an_old_block_does_not_stop_an_upgrade() {
+    let host = on(&Host::new(0), || "1".into());
+    host.trusted().settle(1..=48).unwrap();
+    host.files("history-0").iter().for_each(|name| host.disk.remove(name).unwrap());
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    for at in 1..=48 {
+        let (mut executed, certificate) = ((*chain(at).executed).clone(), &chain(at).certificate);
+        if at == 5 {
+            executed.block.bytes = block(3, at).bytes;
+        }
+        let certificate = certificate.clone();
+        history.append(&FinalBlock { executed: executed.into(), certificate }).unwrap();
+    }
+    history.sync().unwrap();
+    host.boot();
+    let error = on(&host, || "2".into()).try_boot().err();
+    assert!(error.is_none(), "V4: one replica's bad copy of a block stops a sound release");
+}
