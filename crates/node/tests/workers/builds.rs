@@ -164,7 +164,7 @@ fn a_read_error_during_the_check_does_not_excuse_a_wrong_verdict() {
     assert_eq!(hidden, [""; 0], "V3: a read error that has passed hides a wrong verdict for good");
 }
 
-/// One bit of a request was wrong before the checksum was computed. The header, and every peer's copy, are right.
+/// A request of block 5 was altered before the checksum was computed. The header, and every peer's copy, are right.
 #[test]
 #[should_panic(expected = "V4: one replica's bad copy of a block stops a sound release")]
 fn a_bad_copy_of_an_old_block_does_not_stop_an_upgrade() {
