@@ -13,6 +13,7 @@ the backup had the command's default of 10 s. Here the outage ended within a sec
 
 Raising the deadline alone would let a backup hang for two minutes beside a sound cluster. So the test now keeps the clock itself. The backup has 10 s as before,
 but only the time in which four replicas say that they serve counts. That is for the whole backup, where it was for each call. The faults and the load are the same.
+No outage during a backup may last 10 s either, as the old deadline also demanded. In four runs on a busy machine the longest lasted 0.7 s.
 
 ## Test
 

@@ -10,16 +10,20 @@ use super::{uneven_retention::fill_a_segment, *};
 const DEADLINE: Duration = Duration::from_secs(10);
 
 /// Waits for a backup, all of which must be done within [`DEADLINE`]. Only the time in which a
-/// majority serves counts, since nothing is promised an answer without one.
+/// majority serves counts, since nothing is promised an answer without one. No outage may last
+/// that long either, as the faults take about two seconds.
 async fn finishes_in_time(cluster: &Cluster, backup: JoinHandle<Result<Value>>) -> Result<()> {
-    let mut served = Duration::ZERO;
+    let (mut served, mut outage) = (Duration::ZERO, Duration::ZERO);
     while !backup.is_finished() {
         ensure!(served < DEADLINE, "a majority has served for {served:?}, and the backup goes on");
+        ensure!(outage < DEADLINE, "no majority has served for {outage:?}");
         let began = Instant::now();
         sleep(Duration::from_millis(50)).await;
         let serving = cluster.statuses().await.iter().filter(|it| it.replica.serving).count();
         if serving >= quorum(cluster.ids().len()) {
-            served += began.elapsed();
+            (served, outage) = (served + began.elapsed(), Duration::ZERO);
+        } else {
+            outage += began.elapsed();
         }
     }
     backup.await?.map(drop)
