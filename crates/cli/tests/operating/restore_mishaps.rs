@@ -97,6 +97,9 @@ async fn naming_an_older_backup_too_does_not_drop_the_history_of_a_whole_one() -
     let old = Cluster::launch(small()).await?;
     let first = client(&old)?.submit(77, Seq(1), one_cent()).await?;
     pay_singly(&old, 70, 1).await?;
+    // Snapshots are saved in the background. Until one is, a recent backup begins at the genesis.
+    let all_saved = || old.ids().all(|id| old.log(id).contains("saved a snapshot"));
+    eventually(|| async { all_saved().then_some(()) }).await.expect("each saves a snapshot");
     assert!(run(&old, "backup --recent --out recent")?["first_height"].as_u64() > Some(1));
     pay_singly(&old, 5, 1).await?;
     assert_eq!(run(&old, "backup --out whole")?["first_height"], 1);
