@@ -294,6 +294,13 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 
 | Change | Was the old test wrong? | As strict? | Review |
 |---|---|---|---|
+| [T3](bug-T3-backup-without-a-majority.md): an outage during a backup fails the test after 10 s again | It had become looser | Stricter | Not yet reviewed |
+| H11: the search of overloads 40 to 1,599 for a high p99 was repeated, on 47b0503 | It had been left out | None showed one. Seeds 302, 953, 1186 and 1302 drained late or ordered much twice. CI does not repeat the search, which takes over an hour of CPU time, and the old test did not either while its seeds failed | Not yet reviewed |
+| `longest-log` is also planted in the round alone, and in the announcement alone | It had become looser | A unit test catches each half. The model checker cannot, since each half makes up for the other | Not yet reviewed |
+| `naming_an_older_backup_too_…` waits until each replica has saved a snapshot | Yes. [It raced the first one](bug-T4-starved-tests.md#two-more-tests-that-failed-once-under-load) | Yes. No assertion moved | Not yet reviewed |
+| `old_logbook_hides_payment` is back in `check/cases`, and waits until its replica has really stopped | Yes. The payment could slip through before the signal took effect | Yes. It fails with the client of 34ee6a8, and held in 90 runs of 90 | Not yet reviewed |
+| `tls_key_alone_issues_money` is back, and speaks the present wire | Yes. It could no longer fail | Yes. It issues money once the proof of the signing key goes unchecked. It also demands that this proof is why it is turned away | Not yet reviewed |
+| `healthy_while_copies_rot` and `one_lost_block_strands_all_older_ones` are back | No | The second makes its blocks by transfers, since reads are now paced, and omits backups that it only printed. The case of S4 stays out: it held, but took 393 s | Not yet reviewed |
 | [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
 | `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
 | `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |
