@@ -316,3 +316,10 @@ These have yet to be judged by someone who did not make them.
 | `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |
 | `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md): a lease's claim takes number 2, and a logbook looks up its binding | Yes. The client number must still be handed on, and no other assertion moved. The two expected failures of W3 and the one of N2 are ordinary tests now, unchanged |
 | The check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | Nearly. A claim must be a transfer of nothing with a reference of just that form, there may be no more of them than such commands, and its outcome is judged like any other |
+| The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved. `tls_key_alone_collects_a_python_clients_key.py` is unchanged, and must now hold |
+| `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends. The flood is the same, and the peer must now also prove its key. The test of a listed address still sends no token |
+| `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
+| The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
+| `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
+| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |

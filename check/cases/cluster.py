@@ -47,18 +47,19 @@ class Cluster:
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
         return self
 
-    def recover(self):
-        """Runs `kestrel recover` until it advises a height, follows that advice, and opens the cluster."""
+    def recover(self, *options):
+        """Runs `kestrel recover` until it advises a height, and follows that advice. Without `--closed` it then opens the cluster."""
         for _ in range(300):
             said = self.cli("recover", "--dir", self.dir)[1]
             if found := re.search(r"--continue-from (\d+)", said):
                 break
             time.sleep(0.1)
         assert found, said
-        code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1])
-        assert code == 0 and self.ready(*range(self.replicas)), said
-        code, said = self.cli("open", "--dir", self.dir)
-        assert code == 0, said
+        code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1], *options)
+        assert code == 0 and ("--closed" in options or self.ready(*range(self.replicas))), said
+        if "--closed" not in options:
+            code, said = self.cli("open", "--dir", self.dir)
+            assert code == 0, said
 
     def library(self, name):
         library = self.home / f"{name}.so"
