@@ -7,7 +7,17 @@ from typing import Any
 
 import pytest
 
-from kestrel import Conflict, Decision, Logbook, LogbookError, Place, Recorded, TooOld, Transfer
+from kestrel import (
+    Conflict,
+    Decision,
+    Logbook,
+    LogbookError,
+    Place,
+    Recorded,
+    TooOld,
+    Transfer,
+    Unknown,
+)
 from kestrel.logbook import BINDINGS
 from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
 
@@ -134,6 +144,60 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(tmp_pat
         ledger.before[2] = recover
         active.submit("c", PAY)
     assert list(ledger.requests.values()).count(PAY) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=LogbookError, reason="U1: the loser binds before it looks")
+def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("a", PAY)
+        ledger.requests = kept
+        standby.submit("b", PAY)
+        with pytest.raises(LogbookError):
+            active.submit("c", PAY)
+        assert standby.submit("d", PAY).settled
+    Logbook(ledger, 7, tmp_path / "standby").close()
+
+
+@pytest.mark.xfail(strict=True, reason="U2: two stray bindings hide the other copy's below them")
+def test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries(
+    tmp_path: Path,
+) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    kept = dict(ledger.requests)
+
+    def fail() -> None:
+        raise Unknown
+
+    with active, standby:
+        active.submit("a", PAY)
+        active.submit("b", PAY)
+        ledger.requests = dict(kept)
+        # It binds the third group, finds the loss, binds the first, and is cut off.
+        ledger.before[BINDINGS + 2] = fail
+        with pytest.raises(Unknown):
+            active.submit("c", PAY)
+        ledger.requests = dict(list(ledger.requests.items())[: len(kept) + 1])
+        standby.submit("x", PAY)
+        with pytest.raises(LogbookError):
+            active.submit("c", PAY)
+            active.submit("a", PAY)
+
+
+@pytest.mark.xfail(strict=True, reason="U3: a star stays when its binding is found to be lost")
+def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("a", PAY)
+        ledger.requests = kept
+        standby.submit("b", PAY)
+        with pytest.raises(LogbookError):
+            active.submit("a", PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    with pytest.raises(LogbookError), Logbook(ledger, 7, tmp_path / "active") as loser:
+        assert not loser.submit("b", PAY).settled, "it is paid twice"
 
 
 def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:

@@ -208,6 +208,24 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     Ok(())
 }
 
+/// The standby has taken over, and the old primary comes back with one more invoice.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "U1: the copy that lost has stopped the one that won")]
+async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
+    let cluster = with_a_survivor_behind().await.unwrap();
+    let (bank, path) = (client(&cluster).unwrap(), |name| cluster.dir().join(name));
+    let mut loser = Logbook::open(&bank, 7, path("loser")).await.unwrap();
+    fs::copy(path("loser"), path("winner")).unwrap();
+    assert_eq!(pay_invoice(&mut loser, "lost").await, Ok(Outcome::Settled));
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+
+    let mut winner = Logbook::open(&bank, 7, path("winner")).await.unwrap();
+    assert_eq!(pay_invoice(&mut winner, "first").await, Ok(Outcome::Settled));
+    assert_eq!(pay_invoice(&mut loser, "new").await, Err(Error::Conflict));
+    let second = pay_invoice(&mut winner, "second").await;
+    assert_eq!(second, Ok(Outcome::Settled), "U1: the copy that lost has stopped the one that won");
+}
+
 /// The places of the entries from `cursor` on, up to that of the request at `last`.
 async fn read_feed(bank: &Client, cursor: Place, last: Place) -> Result<Vec<Place>, Error> {
     let (mut feed, mut places) = (bank.feed(cursor), Vec::new());
