@@ -12,12 +12,13 @@ blocks that are ordered and do not become final, and not a leader that orders no
 
 ## Fix
 
-None yet. A start could refuse such values.
+A start refuses a `link_mbit` of zero, an election timeout of over ten seconds, and a parcel interval, block interval or block work of over 100 ms. It exits with 78 and names the key.
+Three replicas with all five at their limits settled transfers. A leader that cuts no block is the matter of [H1](bug-H1-leader-behind-a-black-hole.md).
 
 ## Test
 
-`a_link_of_zero_settles_nothing.py` in `check/cases` is expected to fail.
+`each_mistake_names_its_key_and_its_mend`, and `a_link_of_zero_settles_nothing.py` in `check/cases`.
 
-## Still open
+## Cost
 
-All of it.
+A replica with such a setting no longer starts.

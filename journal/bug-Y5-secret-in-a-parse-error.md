@@ -10,12 +10,12 @@ The TOML parser's error quotes the line that it could not read.
 
 ## Fix
 
-None yet. The error could give the line's number without its text.
+The error gives the line's number and what was wrong, without its text. The Python client's parser never quoted it.
 
 ## Test
 
-`a_secret_given_as_settings_is_logged.py` in `check/cases` is expected to fail.
+`a_key_that_is_taken_for_the_settings_is_not_quoted`, `a_key_that_is_taken_for_a_profile_is_not_quoted`, and `a_secret_given_as_settings_is_logged.py` in `check/cases`.
 
-## Still open
+## Cost
 
-All of it.
+None.
