@@ -46,3 +46,6 @@ blocks takes a little over a day, and decay can go unseen for that long. Pages t
 
 A start still exits with 74 in three cases, on purpose, and changes no file of blocks: if no page of a longer file can be read, if the disk has no room for the copy, or if the log has lost records too. In the last the history
 may hold the only copy of the newest blocks, and to start without them would let a recovery give them up (`a_disk_that_has_lost_its_log_gives_up_no_block_for_a_bad_sector`).
+
+For the same reason it exits if the machine has rebooted and the bad sector is at the very end of an unsealed file, where it could hide blocks beyond the log's end. At first it went on there, and a review
+showed that a log which was cut short then lost its newest blocks (V1, `a_log_that_is_cut_short_gives_up_no_block_for_a_read_error_that_passes`).

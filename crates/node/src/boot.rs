@@ -76,11 +76,15 @@ pub fn boot<D: Disk>(
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
     // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
-    let replaces_bad_sectors = !scanned.shows_loss(&disk)?;
+    let replaces_through = match scanned.provenance(&disk, &witness, &life)? {
+        Provenance::Witnessed => Height(u64::MAX),
+        Provenance::Unknown => scanned.contents().end().unwrap_or_default().height,
+        Provenance::WentBack => Height(0),
+    };
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
         let verifier = &*config.verifier;
-        Lineage { cluster, timeline, verifier, own_height, replaces_bad_sectors }.check(&disk)
+        Lineage { cluster, timeline, verifier, own_height, replaces_through }.check(&disk)
     };
     let (logged, copy) = (scanned.contents(), Log::timeline(&disk, owner)?);
     match check(logged, &logged.timeline) {
@@ -102,7 +106,7 @@ pub fn boot<D: Disk>(
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 
-    history.replace_bad_sectors_at_once(log.provenance() != Provenance::WentBack);
+    history.replace_bad_sectors_through(replaces_through);
     let (verifier, reader) = (config.verifier.clone(), history.reader());
     if log.provenance() == Provenance::Unknown
         && has_signed_beyond(&contents, owner, &store, &mut history)?
@@ -179,6 +183,9 @@ pub fn boot<D: Disk>(
     if log.provenance() == Provenance::Witnessed { log.trust() } else { log.sync() }?;
     if options.give_up_stranded {
         log.give_up_cut_off()?;
+    }
+    if provenance != Provenance::WentBack {
+        history.replace_bad_sectors_through(Height(u64::MAX));
     }
     if let Some(builds) = builds {
         builds.record(&disk, start.height, &mut execution);

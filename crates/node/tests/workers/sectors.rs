@@ -197,11 +197,29 @@ fn a_kept_file_counts_only_for_the_heights_that_it_may_hold() {
 #[test]
 fn a_bad_sector_does_not_stop_the_repair_of_other_damage_in_its_file() {
     let (disk, mut history) = with_bad_bytes(12288..12800);
-    history.replace_bad_sectors_at_once(true);
+    history.replace_bad_sectors_through(Height(90));
     disk.flip_bit(LONG, 8 * 200);
     assert!(history.reader().block(Height(1)).is_err());
     history.repair().unwrap();
     disk.fail_reads_of(&format!("unreadable-{LONG}"), 0..0);
     scrub(&mut history, 0..100).unwrap();
     assert_eq!(held(&history), 98);
+}
+
+/// With no boot marker the log may have been cut short, so only the last page could hide a block beyond its end.
+#[test]
+fn after_a_reboot_only_a_bad_sector_among_the_newest_blocks_stops_a_start() {
+    let mut sound = Host::new(0);
+    sound.options.history.segment_blocks_max = 90;
+    sound.trusted().settle(1..=48).unwrap();
+    sound.boot();
+    sound.lose_power(0);
+    let name = sound.files("history-0").pop().unwrap();
+    let size = sound.disk.read(&name).unwrap().unwrap().len() as u64;
+    let starts = [0, 4096, size - 1].map(|at| {
+        let host = sound.fork();
+        host.disk.fail_reads_of(&name, at..at + 1);
+        host.try_boot().is_ok()
+    });
+    assert_eq!(starts, [true, true, false]);
 }

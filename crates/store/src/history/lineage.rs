@@ -34,8 +34,8 @@ pub struct Lineage<'a> {
     pub verifier: &'a dyn Verifier,
     /// The height of any state of this cluster, such as a snapshot or the genesis.
     pub own_height: Option<Height>,
-    /// Whether the blocks in a bad sector count as missing. Otherwise the check fails on them.
-    pub replaces_bad_sectors: bool,
+    /// A bad sector's blocks count as missing if their file can hold none above this. Otherwise the check fails.
+    pub replaces_through: Height,
 }
 
 /// Who made one block of a file.
@@ -145,7 +145,7 @@ impl Lineage<'_> {
         match read() {
             Err(error)
                 if error.kind() != io::ErrorKind::Unsupported
-                    && mend_at_once(disk, serial, self.replaces_bad_sectors)? =>
+                    && mend_at_once(disk, serial, self.replaces_through)? =>
             {
                 read()
             }

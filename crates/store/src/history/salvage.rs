@@ -25,7 +25,7 @@ impl<D: Disk> History<D> {
         let (disk, serial, name) =
             (self.shared.disk.clone(), self.take_serial(), old.blocks_file());
         let bytes = match disk.read(&name) {
-            Err(_) if mend_at_once(&disk, old, self.scrub.replaces_at_once)? => disk.read(&name),
+            Err(_) if mend_at_once(&disk, old, self.scrub.replaces_through)? => disk.read(&name),
             result => result,
         };
         let bytes = bytes?.unwrap_or_default();

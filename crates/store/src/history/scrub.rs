@@ -18,7 +18,13 @@ use std::{
 
 use kestrel_types::{Header, Height};
 
-use super::{Extent, History, StoredBlock, files::Serial, segment::Scan};
+use super::{
+    Extent, History, StoredBlock,
+    files::{IndexFile, Serial},
+    index::Head,
+    manifest::Manifest,
+    segment::Scan,
+};
 use crate::{Disk, File, log::unused_name};
 
 /// How much is reread between two looks at the writer's queue.
@@ -50,14 +56,14 @@ pub(super) struct Scrub {
     revisit_at: Duration,
     /// The heights that each file which was replaced may hold, once that is known.
     spans: BTreeMap<String, RangeInclusive<Height>>,
-    /// See [`History::replace_bad_sectors_at_once`].
-    pub(super) replaces_at_once: bool,
+    /// See [`History::replace_bad_sectors_through`].
+    pub(super) replaces_through: Height,
 }
 
 impl Scrub {
     pub(super) fn new(random: u64) -> Self {
         let (heights, due_at, retries, revisit_at, spans) = Default::default();
-        Self { heights, due_at, random, retries, revisit_at, spans, replaces_at_once: false }
+        Self { heights, due_at, random, retries, revisit_at, spans, replaces_through: Height(0) }
     }
 
     /// Whether this is a file that was replaced, and may hold a block of one of these gaps.
@@ -139,9 +145,9 @@ impl<D: Disk> History<D> {
     }
 
     /// Has [`History::read_mending`] and repairs, which cannot wait, take the blocks in a bad sector for
-    /// missing. Otherwise they fail on them.
-    pub fn replace_bad_sectors_at_once(&mut self, replaces: bool) {
-        self.scrub.replaces_at_once = replaces;
+    /// missing, if their file can hold none above this height. Otherwise they fail on them.
+    pub fn replace_bad_sectors_through(&mut self, height: Height) {
+        self.scrub.replaces_through = height;
     }
 
     /// Has the next repair take up the files whose reads keep failing. Says whether there was one.
@@ -149,7 +155,7 @@ impl<D: Disk> History<D> {
         let mut has_mended = false;
         let serials = self.shared.unreadable.lock().clone();
         for serial in serials {
-            if mend_at_once(&self.shared.disk, serial, self.scrub.replaces_at_once)? {
+            if mend_at_once(&self.shared.disk, serial, self.scrub.replaces_through)? {
                 self.shared.damaged.lock().insert(serial);
                 self.shared.unreadable.lock().remove(&serial);
                 has_mended = true;
@@ -269,8 +275,9 @@ impl<D: Disk> History<D> {
 }
 
 /// Deals with a file that a start or a repair has failed to read, if the same pages then fail twice more. It removes the
-/// index, which can be made again. If `replaces`, it also replaces the file of blocks. Says whether it did either.
-pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, replaces: bool) -> io::Result<bool> {
+/// index, which can be made again. It also replaces the file of blocks, if that can hold none above `through`.
+/// Says whether it did either.
+pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: Height) -> io::Result<bool> {
     let name = serial.blocks_file();
     let read = || {
         Ok::<_, io::Error>((Pages::read(disk, &name)?, Pages::read(disk, &serial.index_file())?))
@@ -282,7 +289,11 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, replaces: bool) -> 
     let is_device_suspect = blocks.are_all_bad() && blocks.bad.len() > 1;
     let is_mended = match blocks.bad.is_empty() {
         true => !index.bad.is_empty(),
-        false => replaces && !is_device_suspect && replace(disk, &name, &blocks.bytes)?,
+        false => {
+            highest(disk, serial, &blocks) <= through
+                && !is_device_suspect
+                && replace(disk, &name, &blocks.bytes)?
+        }
     };
     if is_mended {
         tracing::warn!(name, "this file of the history, or its index, cannot be read");
@@ -290,6 +301,21 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, replaces: bool) -> 
         disk.sync()?;
     }
     Ok(is_mended)
+}
+
+/// The highest block that a file may hold. Higher blocks are written later, so it is the highest that can be read,
+/// unless a bad page follows that.
+fn highest(disk: &impl Disk, serial: Serial, pages: &Pages) -> Height {
+    if let Ok(Head::Segment(summary, _)) = IndexFile::open(disk, serial).and_then(|it| it.head())
+        && summary.bytes as usize == pages.bytes.len()
+    {
+        return summary.last;
+    }
+    let scan = Scan::of(&serial.blocks_file(), &pages.bytes, Manifest::salt(disk).ok().flatten());
+    let blocks = scan.iter().flat_map(|scan| scan.blocks().flatten());
+    let top = blocks.map(|(block, at)| (block.header.height, u64::from(at.offset))).max();
+    let top = top.filter(|(_, offset)| pages.bad.range(offset..).next().is_none());
+    top.map_or(Height(u64::MAX), |(height, _)| height)
 }
 
 /// Puts these bytes in the place of a file, which is kept. Returns whether the disk had room for that, and for

@@ -104,9 +104,18 @@ impl ScannedLog {
         &self.0.contents
     }
 
-    /// Whether the disk shows that the log has lost records, in this life or in an earlier one.
-    pub fn shows_loss(&self, disk: &impl Disk) -> io::Result<bool> {
-        Ok(self.0.loss.is_some() || disk.read(WENT_BACK)?.is_some())
+    /// What opening it will find, unless other files show that it has lost records.
+    pub fn provenance<D: Disk>(
+        &self,
+        disk: &D,
+        witness: &D,
+        life: &Life,
+    ) -> io::Result<Provenance> {
+        if self.0.loss.is_some() || disk.read(WENT_BACK)?.is_some() {
+            return Ok(Provenance::WentBack);
+        }
+        let mark = Witness::new(witness.clone(), life).read()?;
+        Ok(mark.map_or(Provenance::Unknown, |it| it.judge(&self.0.carried, life.owner.replica)))
     }
 
     /// Takes up a timeline that the disk's other files show it to have entered. The log has lost that record.
