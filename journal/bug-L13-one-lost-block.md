@@ -18,6 +18,9 @@ peer has supplied the top of the gap, the replica fetches that block, verifies i
 A backup could not span a hole either, so it could hold nothing below one. With `--accept-missing` it now keeps the blocks on both sides, and lists its holes. An audit proves each run of blocks by its last
 certificate, and names what is missing. A restore keeps all that is proven. See [the guide](../docs/backup.md#blocks-that-are-missing).
 
+A review then put blocks that a recovery had given up below a hole, and they passed (V2). The certificate below a hole must now be of the timeline of the block above it, or of an ancestor by the profile
+(`blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole`).
+
 ## Test
 
 `the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same`, `one_lost_block_does_not_make_another_replica_give_up_all_below_it` and

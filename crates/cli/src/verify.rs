@@ -221,12 +221,16 @@ impl<D: Disk> Backup<D> {
         let bar = progress("verifying", end.header.height.next().above(*first));
         let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
-            let mut blocks = part.manifest.blocks(&part.disk)?;
+            let (mut blocks, mut last) = (part.manifest.blocks(&part.disk)?, None);
             while let Some(batch) = take_batch(&mut blocks)? {
                 batch.iter().try_for_each(|block| chain.follow(&block.header))?;
                 let mut batch: Vec<_> =
                     batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
                 part.retain_proven(&mut batch)?;
+                for header in batch.iter().map(|block| block.executed.header) {
+                    let below = last.replace(header).filter(|it| it.height.next() < header.height);
+                    below.map_or(Ok(()), |below| self.require_ancestor(&below, &header))?;
+                }
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
                 replay(&mut verified.ledger, &batch)?;
@@ -277,6 +281,25 @@ impl<D: Disk> Backup<D> {
             chain.pin(height, header.hash())?;
         }
         Ok(chain)
+    }
+
+    /// A timeline that was given up has certified blocks too, so the one below a hole must lead to the one above.
+    fn require_ancestor(&self, below: &Header, above: &Header) -> Result<()> {
+        // A leader holds all that its timeline has certified before.
+        let is_same = below.term.timeline() == above.term.timeline() && below.term <= above.term;
+        let is_admitted = self
+            .verifier
+            .timeline()
+            .is_some_and(|it| it.admits(below.id()) && it.admits(above.id()));
+        // Only a restore signs another cluster's header, and that lies below every branch point.
+        let is_restored = below.cluster != self.manifest.end.header.cluster;
+        ensure!(
+            is_restored || below.cluster == above.cluster && (is_same || is_admitted),
+            "block {}, which lies below a hole, is of another timeline, and a recovery may have \
+             given it up. If this profile is from before the last recovery, use the present one",
+            below.height
+        );
+        Ok(())
     }
 
     fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {

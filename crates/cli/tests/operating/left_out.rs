@@ -134,7 +134,6 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
 
 /// Whoever takes the backups has one from before the recovery. Its blocks are put below a hole in a later one.
 #[tokio::test]
-#[should_panic(expected = "V2: payments that a recovery gave up pass the audit")]
 async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
     let cluster =
         Cluster::launch(spec(3).set("storage.snapshot_interval_blocks=10")).await.unwrap();
