@@ -18,6 +18,8 @@ if it is new to the disk, it computes the hash of the requests and outcomes. If 
 
 At first a new build checked only the last 1,024 blocks, and only their hashes. That missed an old release that was built again, a wrong hash further down, and every wrong verdict.
 
+A review found that a passing read error switched the check off for good (V3). A start that cannot read what it must check now fails (`a_read_error_during_the_check_does_not_excuse_a_wrong_verdict`).
+
 ## Test
 
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
@@ -26,7 +28,7 @@ Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. Fo
 ## Cost
 
 Each start hashes its own program. **The first start after every change of build takes time in proportion to the history**: it executes all that the last build added, and reads the rest, before the replica serves.
-That has not been measured at full size, where it will be hours or more. The replicas hold the same blocks, so the [upgrade guide](../docs/operating.md#upgrading) says how to check on one and spare the others.
+It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a second is at best nine hours for each month. It has not been measured at full size. The replicas hold the same blocks, so the [upgrade guide](../docs/operating.md#upgrading) says how to check on one and spare the others.
 The data directory holds one more snapshot.
 
 ## Still open
@@ -38,3 +40,6 @@ the blocks since the last renewal, and still none of the earlier ones.
 
 Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
 in the blocks that a rebuilt replica fetches, whose hashes it does check.
+
+One replica's bad copy of an old block, with a sound checksum, stops a sound build with 65 (V4). Alone it cannot tell that from a faulty release, and to go on would undo the fix. Nothing is lost, and the way out is
+to rebuild it. The expected failure is `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade`.

@@ -122,9 +122,16 @@ pub fn boot<D: Disk>(
     let start = *ledger.final_header();
     tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
     start.require_rules(supported_rules)?;
+    history.skip_to(start);
     let builds = options.build.map(|name| Builds::read(&disk, name()));
     if let Some(builds) = &builds {
-        builds.check((&disk, &reader), start.height, options.ledger_at_boot, genesis, &reporter)?;
+        builds.check(
+            (&disk, &history),
+            start.height,
+            options.ledger_at_boot,
+            genesis,
+            &reporter,
+        )?;
     }
     let mut is_cut_off = begins_above(&contents, start.height);
     if is_cut_off && options.give_up_stranded {
@@ -139,7 +146,6 @@ pub fn boot<D: Disk>(
     };
     let end = blocks.last().map_or(start.id(), |last| last.block.id);
 
-    history.skip_to(start);
     finality.iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
     let mut execution = ExecutionWorker::new(ledger, finality, supported_rules, &options);
     let (tail, save) = replay(&reporter, blocks, &mut execution, &mut history)?;

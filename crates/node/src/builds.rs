@@ -8,13 +8,15 @@
 use std::{io, thread};
 
 use kestrel_ledger::{Ledger, Options};
-use kestrel_store::{Disk, HistoryReader, history::StoredBlock};
+use kestrel_store::{Disk, History, HistoryReader, history::StoredBlock};
 use kestrel_types::{Header, Height, RulesSet};
 
 use crate::{ExecutionWorker, Fatal, divergence::Reporter, load_snapshot, save_snapshot};
 
 const NAME: &str = "builds";
 const SNAPSHOT: &str = "builds-snapshot";
+/// Stands for the builds of a list that cannot be read.
+const UNKNOWN: &str = "unknown";
 const BUILDS_KEPT: usize = 64;
 /// About how much of the history is executed at once.
 const RUN_BYTES: usize = 4 << 20;
@@ -29,7 +31,7 @@ impl Builds {
     /// If the list cannot be read, any build may have run.
     pub(crate) fn read(disk: &impl Disk, own: String) -> Self {
         let text = disk.read(NAME).or_else(|_| disk.read(NAME));
-        let text = text.unwrap_or_else(|_| Some("unknown 0".into())).unwrap_or_default();
+        let text = text.unwrap_or_else(|_| Some(format!("{UNKNOWN} 0").into())).unwrap_or_default();
         let entry = |line: &str| {
             let (build, height) = line.split_once(' ')?;
             Some((build.into(), height.parse().ok()?))
@@ -49,21 +51,22 @@ impl Builds {
     /// the last of them again. Of the others, whose states are gone, it hashes the requests and outcomes.
     pub(crate) fn check<D: Disk>(
         &self,
-        (disk, history): (&D, &HistoryReader<D>),
+        (disk, history): (&D, &History<D>),
         snapshot: Height,
         options: Options,
         genesis: impl Fn() -> Result<Ledger, Fatal>,
         reporter: &Reporter<D>,
     ) -> Result<(), Fatal> {
         let Some(began) = self.others_began() else { return Ok(()) };
-        let first = began.next().max(history.extent().oldest);
+        let reader = &history.reader();
+        let first = began.next().max(reader.extent().oldest);
         tracing::info!(from = %first, through = %snapshot, "checking what another build certified");
-        let saved = load_snapshot(disk, SNAPSHOT, options).map(|(ledger, _)| ledger);
+        let saved = present(load_snapshot(disk, SNAPSHOT, options).map(|(ledger, _)| ledger))?;
         let (mut base, mut reached, mut wrong) = (Height(0), Height(0), None);
         // A replica that has a snapshot does not need its genesis in order to start.
-        if let Ok(mut ledger) = saved.or_else(|_| genesis()) {
+        if let Some(mut ledger) = saved.map_or_else(|| present(genesis()), |it| Ok(Some(it)))? {
             base = ledger.final_header().height.min(snapshot);
-            wrong = execute(&mut ledger, history, snapshot)?;
+            wrong = execute(&mut ledger, reader, snapshot)?;
             reached = ledger.final_header().height;
         }
         let reached = reached.max(first.previous());
@@ -71,12 +74,17 @@ impl Builds {
             tracing::warn!(after = %reached, "a block or a state is gone, so the rest is only hashed");
         }
         for (first, last) in [(first, base), (reached.next(), snapshot)] {
-            wrong = wrong.or_else(|| hash(history, first, last, options.threads));
+            wrong = wrong.or_else(|| hash(reader, first, last, options.threads));
+        }
+        if wrong.is_none() && (history.has_failed_reads() || history.may_regain_through(snapshot)) {
+            let why = "a part of the history cannot be read, so this build cannot check it. The build \
+                       that last ran can mend that. Or delete the file `builds`, and nothing is checked";
+            return Err(Fatal::Unusable(why.into()));
         }
         let Some(header) = wrong else { return Ok(()) };
         let finding = format!(
             "block {} passes its checksums, but this build cannot reproduce its header, which \
-             another build has computed",
+             another build has computed. If other replicas start on this build, only this copy is bad",
             header.height
         );
         Err(reporter.report(&finding, &header))
@@ -92,14 +100,26 @@ impl Builds {
         if self.earlier.last().is_some_and(|(build, _)| *build == self.own) {
             return;
         }
+        // It may be the build that last ran, and then the state at which that began is still wanted.
+        let is_new = self.earlier.last().is_none_or(|(build, _)| build != UNKNOWN);
         self.earlier.push((self.own, snapshot));
         let kept = &self.earlier[self.earlier.len().saturating_sub(BUILDS_KEPT)..];
         let text =
             String::from_iter(kept.iter().map(|(build, height)| format!("{build} {height}\n")));
         let noted = disk.replace(NAME, text.as_bytes());
-        if let Err(error) = noted.and_then(|()| keep_state(disk, execution)) {
+        if let Err(error) =
+            noted.and_then(|()| if is_new { keep_state(disk, execution) } else { Ok(()) })
+        {
             tracing::warn!(%error, "could not note which build runs, so a rollback will check less");
         }
+    }
+}
+
+/// A state that is missing or damaged is gone, but one that cannot be read may not be.
+fn present(state: Result<Ledger, Fatal>) -> Result<Option<Ledger>, Fatal> {
+    match state {
+        Err(error @ Fatal::Disk(_)) => Err(error),
+        state => Ok(state.ok()),
     }
 }
 

@@ -149,7 +149,6 @@ fn a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_block
 
 /// Each file fails to be read during one start of release 1, and is sound again at the next.
 #[test]
-#[should_panic(expected = "V3: a read error that has passed hides a wrong verdict for good")]
 fn a_read_error_during_the_check_does_not_excuse_a_wrong_verdict() {
     let faulty = upgraded(Effect::OverBound);
     let hides = |name: &String| {

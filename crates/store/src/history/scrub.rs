@@ -135,6 +135,11 @@ impl<D: Disk> History<D> {
         due.map_or(Ok(()), |serial| self.retry(serial, now))
     }
 
+    /// Whether a read has failed in a file that has been neither read again nor replaced since.
+    pub fn has_failed_reads(&self) -> bool {
+        !self.shared.unreadable.lock().is_empty()
+    }
+
     /// Whether a file that could not be read may yet supply a missing block, at this height or below.
     pub fn may_regain_through(&self, last: Height) -> bool {
         let gaps = self.reader().gaps().into_iter().filter(|gap| *gap.start() <= last);
