@@ -17,7 +17,7 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 - If the ledger's time is ahead all the same, it does not stand still. Each leader carries it on from the first final block of its term, at nine tenths of the rate of its
   monotonic clock. So no block is further ahead of the true time than the one before it, and no hold expires early. An error is made up in ten times its size at most.
 - Retention has a clock of its own, which is kept in the file `history-clock`. It goes on only while the replica runs, at twice the rate of the monotonic clock at most, and never passes the wall clock.
-  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block.
+  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block, and again at any older one that it copies (V5).
   At first the clock began anew at each start, from the last block's time, so a second start with wrong clocks still deleted.
 
 ## Test
@@ -50,3 +50,6 @@ If a majority starts at the same time with clocks that are ahead, or the cluster
 are the same in both cases, and after a blackout the holds must expire, so no rule can be right in both. The ledger's time then jumps, the holds that exist expire early, and the
 times that members are shown are ahead until the true time has caught up. No history is deleted for it.
 `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and is expected to fail.
+
+After a restore, or an upgrade from a release without the retention clock, `retention_days` frees nothing on a full disk for a while (V6). To free it the start would have to believe the wall clock, which is
+this bug. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.

@@ -318,3 +318,4 @@ These have yet to be judged by someone who did not make them.
 | `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
 | `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
+| `retention_does_not_go_by_a_wall_clock_that_has_jumped` is gone, and its planted bug is now in the store | It demanded of the replica a bound that has moved to the store | `ages::retention_follows_no_jump_ahead…` demands the same bound of the blocks that are kept, and `the_replica_tells_the_archive_the_time` the wiring |

@@ -20,7 +20,7 @@ pub enum Fatal {
     #[error(
         "the disk failed: {0}. Free some space outside the data directory, or copy that directory \
          to a larger or sound disk, and start the replica again. As a last resort for a full disk, \
-         set a retention: the next start then deletes the oldest history for good. Delete no file \
+         set a retention by size: the next start then deletes the oldest history for good. Delete no file \
          yourself"
     )]
     Disk(io::Error),

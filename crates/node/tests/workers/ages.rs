@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_replica::{ArchiveJob, Clock, Command, Tick};
-use kestrel_store::Disk;
+use kestrel_store::{Disk, History, SimDisk};
 use kestrel_types::{Height, Timestamp};
 
 use crate::rig::*;
@@ -88,7 +88,6 @@ fn the_replica_tells_the_archive_the_time() {
 
 /// No replica has a clock yet, as after a restore or an upgrade, and none has the first block.
 #[test]
-#[should_panic(expected = "V5: retention by age never begins")]
 fn a_hole_at_the_oldest_block_does_not_stop_retention() {
     let host = host();
     host.files("history-0000000000").iter().for_each(|name| host.disk.remove(name).unwrap());
@@ -107,4 +106,16 @@ fn a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade() {
         oldest.is_ok_and(|it| it > Height(1)),
         "V6: retention_days frees nothing on a full disk"
     );
+}
+
+/// It was rebuilt, and no peer has a clock. The blocks that come first may be from after a jump of the ledger's time.
+#[test]
+fn the_newest_blocks_do_not_age_the_older_ones_that_follow_them() {
+    let mut history = History::open(SimDisk::new(), host().options.history).unwrap();
+    for (second, height) in (1..=99).rev().enumerate() {
+        history.append(chain(height)).unwrap();
+        history.advance_clock(A_YEAR_AHEAD, Duration::from_secs(second as u64)).unwrap();
+        history.expire(Height(99)).unwrap();
+    }
+    assert_eq!(history.reader().extent().oldest, Height(1));
 }

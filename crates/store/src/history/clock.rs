@@ -11,7 +11,7 @@
 
 use std::{io, time::Duration};
 
-use kestrel_types::Timestamp;
+use kestrel_types::{Height, Timestamp};
 
 use super::{History, Salt};
 use crate::{Disk, version::Format};
@@ -31,6 +31,9 @@ pub(super) struct RetentionClock {
     save_at: Option<Timestamp>,
     /// Whether the time comes from the file or from a peer, and not only from the oldest block.
     is_set: bool,
+    /// The time of the block that it began at, while there is a gap below. That block may be from after a jump of the
+    /// ledger's time. So the clock is neither saved nor shared, and begins again if an older block comes.
+    provisional: Option<Timestamp>,
 }
 
 impl RetentionClock {
@@ -51,9 +54,16 @@ impl<D: Disk> History<D> {
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
         let elapsed = clock.as_of.replace(now).map_or(Duration::ZERO, |it| now.saturating_sub(it));
-        // Above a gap, a block may be from after a jump of the ledger's time.
-        let oldest = catalog.segment(catalog.floor.next()).ok().map(|it| it.summary.first_time);
-        let Some(before) = clock.time.or(oldest) else {
+        let oldest = catalog.segments_from(Height(0)).next().map(|it| it.summary);
+        if let Some(oldest) = oldest.filter(|_| clock.time.is_none() || clock.provisional.is_some())
+        {
+            if clock.provisional.is_none_or(|began| oldest.first_time < began) {
+                (clock.time, clock.provisional) =
+                    (Some(oldest.first_time), Some(oldest.first_time));
+            }
+            clock.provisional.take_if(|_| oldest.first == catalog.floor.next());
+        }
+        let Some(before) = clock.time else {
             catalog.age_until = Some(Timestamp(0));
             return Ok(());
         };
@@ -62,7 +72,7 @@ impl<D: Disk> History<D> {
         (clock.time, catalog.age_until) = (Some(time), Some(time.min(wall)));
         drop(catalog);
         let next_save = |time: Timestamp| Timestamp(time.0.saturating_add(SAVE_EVERY_US));
-        if time < *clock.save_at.get_or_insert(next_save(before)) {
+        if clock.provisional.is_some() || time < *clock.save_at.get_or_insert(next_save(before)) {
             return Ok(());
         }
         clock.save_at = Some(next_save(time));
@@ -77,7 +87,7 @@ impl<D: Disk> History<D> {
 
     /// What the retention clock says, for a peer that has none.
     pub fn clock(&self) -> Option<Timestamp> {
-        self.clock.time
+        self.clock.time.filter(|_| self.clock.provisional.is_none())
     }
 
     /// Whether this history has no record of the clock, and is worse off for that. A rebuilt replica would
@@ -90,7 +100,7 @@ impl<D: Disk> History<D> {
 
     /// Takes a peer's retention clock, if that is further on.
     pub fn adopt_clock(&mut self, time: Timestamp) {
-        self.clock.time = self.clock.time.max(Some(time));
+        (self.clock.time, self.clock.provisional) = (self.clock().max(Some(time)), None);
         (self.clock.is_set, self.clock.save_at) = (true, Some(Timestamp(0)));
     }
 }

@@ -563,24 +563,6 @@ fn a_replica_signs_nothing_until_its_fetch_of_a_snapshot_has_ended() {
 }
 
 #[test]
-fn retention_does_not_go_by_a_wall_clock_that_has_jumped() {
-    let (now, year) = (1_000_000 * SECOND, 365 * 86_400 * SECOND);
-    let stamp = |time: Duration| Timestamp(time.as_micros() as u64);
-    let final_header = Header { time: stamp(now), ..Header::default() };
-    let mut replica = Machine::new(0, Recovered { final_header, ..disk(Witnessed) }).replica;
-    let commands = (0..10).flat_map(|seconds| {
-        let monotonic = seconds * SECOND;
-        replica.poll(Clock { monotonic, wall: stamp(now + year + monotonic) })
-    });
-    let times = commands.filter_map(|it| match it {
-        Command::Archive(ArchiveJob::AgeUntil(time)) => Some(time),
-        _ => None,
-    });
-    let latest = times.max().expect("the history is told the time");
-    assert!(stamp(now) < latest && latest <= stamp(now + 20 * SECOND), "{latest:?}");
-}
-
-#[test]
 fn a_peer_that_is_absent_keeps_what_it_last_said_and_one_that_was_never_heard_keeps_everything() {
     let mut cluster = Cluster::new([Witnessed; 3].map(disk));
     [90, 80, 30].into_iter().enumerate().for_each(|(id, from)| {
