@@ -15,12 +15,14 @@ and a floor above this gap would drop the last copy of the older blocks.
 
 ## Fix
 
-None yet. The replica could keep the older blocks, and record the gap as expired. A backup cannot span it: see [L13](bug-L13-one-lost-block.md).
+On the same evidence as for a gap at the start, the replica marks the gap as expired, and keeps the older blocks. It no longer counts as missing, and what depends on it is too old. A retry is still looked up below it.
+The mark is only in memory, and the replica goes on asking, so it takes the blocks if a peer turns out to have them.
 
 ## Test
 
-`gap_that_every_peer_let_expire_stays_open.py` in `check/cases` is expected to fail.
+`a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block`, and `gap_that_every_peer_let_expire_stays_open.py` in `check/cases`.
 
-## Still open
+## Cost
 
-All of it.
+After each start the gap counts as missing until all peers have answered. A backup that spans it is not whole, and needs `--accept-missing` ([L13](bug-L13-one-lost-block.md)).
+A block that damage has taken from its only keeper is now too old as well, with a warning in that replica's log.

@@ -4,7 +4,9 @@ use kestrel_node::{ArchiveWork, ArchiveWorker, Resolver, SnapshotWork, Work, Wor
 use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
-use kestrel_store::{Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk};
+use kestrel_store::{
+    Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk, history::Unavailable,
+};
 use kestrel_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -643,4 +645,23 @@ fn a_rebuilt_replica_takes_the_retention_clock_of_its_peers() {
     archives[0].now = archives[1].now;
     run(&mut archives, |_| {});
     assert!((38..=40).contains(&archives[0].reader.extent().oldest.0));
+}
+
+/// Replica 0 keeps everything, and was down for longer than its peers' retention.
+#[test]
+fn a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block() {
+    let trimmed = || Archive::above(77, options(), 78..=99);
+    let mut archives = [Archive::holding((1..=20).chain(90..=99)), trimmed(), trimmed()];
+    let reader = archives[0].reader.clone();
+    let find = |seq| reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(seq));
+    run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
+    assert!(matches!(find(50), Err(Unavailable::Missing(_))));
+    run(&mut archives, |_| {});
+    assert_eq!(reader.extent().missing_blocks, 0);
+    assert_eq!(find(50).err(), Some(Unavailable::Expired { oldest: Height(78) }));
+    assert_eq!(find(10).unwrap().map(|it| it.place.height), Some(Height(10)));
+
+    archives[2] = Archive::holding(1..=99);
+    run(&mut archives, |_| {});
+    archives[0].assert_whole();
 }

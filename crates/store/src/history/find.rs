@@ -52,7 +52,14 @@ impl<D: Disk> Finder<'_, D> {
                 }
                 Ok((summary, None)) => summary.first.previous(),
                 Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
-                    return Err(doubt.unwrap_or(given_up));
+                    // Blocks may be held below a gap that has expired, or below the floor at a peer.
+                    let catalog = catalog.read();
+                    if next <= catalog.floor {
+                        let is_missing = |it: &_| !matches!(it, Unavailable::Expired { .. });
+                        return Err(doubt.filter(is_missing).unwrap_or(given_up));
+                    }
+                    doubt.get_or_insert(given_up);
+                    catalog.held_below(next).min(next.previous())
                 }
                 Err(error) => {
                     doubt = Some(error);
