@@ -12,12 +12,18 @@ does not admit the files of a later one.
 
 ## Fix
 
-None yet. A start could take files of a later timeline as proof that the log has lost records, and learn the timeline from its peers.
+A replica that enters a timeline also writes it to `copy-of-timeline`, so it takes a third loss. That makes the fault rarer, and does not remove it.
 
 ## Test
 
-`disk_that_loses_its_timeline_is_refused.py` in `check/cases` is expected to fail.
+`a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts`, and `disk_that_loses_its_timeline_is_refused.py` in `check/cases`.
+
+## Cost
+
+One more small file.
 
 ## Still open
 
-All of it.
+A disk that loses the log and both files is still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
+Its other files do not record where the timeline branched, so a start cannot tell them from files that were put back. To ask its peers, it would have to run without opening them, which was not built.
+The expected failure is `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts`.

@@ -564,3 +564,25 @@ fn a_log_that_is_cut_short_does_not_lose_its_timeline() {
         assert_eq!(status.final_header, before.final_header);
     }
 }
+
+fn starts_after_losing_its_log_and(names: &[&str]) -> bool {
+    let mut host = gone_on(5, 32);
+    let before = host.boot().status();
+    host.files("log-").iter().for_each(|name| host.disk.remove(name).unwrap());
+    names.iter().for_each(|name| host.disk.replace(name, b"").unwrap());
+    host.lose_power(0);
+    host.try_boot().is_ok_and(|rig| rig.status().timeline == before.timeline)
+}
+
+#[test]
+fn a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts() {
+    assert!(starts_after_losing_its_log_and(&["timeline"]));
+    assert!(starts_after_losing_its_log_and(&["copy-of-timeline"]));
+}
+
+#[test]
+#[should_panic(expected = "Y7: it refuses its own files")]
+fn a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts() {
+    let starts = starts_after_losing_its_log_and(&["timeline", "copy-of-timeline"]);
+    assert!(starts, "Y7: it refuses its own files");
+}

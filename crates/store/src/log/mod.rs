@@ -30,8 +30,8 @@ use crate::{
 
 /// Present from the moment that the disk is known to have gone back until it is trusted again.
 const WENT_BACK: &str = "went-back";
-/// A second copy of the timeline. A damaged log that forgot it would pass for one that was left out.
-const TIMELINE: &str = "timeline";
+/// Further copies of the timeline. A damaged log that forgot it would pass for one that was left out.
+const TIMELINES: [&str; 2] = ["timeline", "copy-of-timeline"];
 const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 2 };
 /// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
 const STRIDES_A_SEGMENT: u64 = 256;
@@ -163,7 +163,7 @@ impl<D: Disk> Log<D> {
 
     /// The timeline that a disk has last entered, as far as that can be told without reading its log.
     pub fn timeline(disk: &D, owner: Owner) -> io::Result<Timeline> {
-        Ok(owner.read(disk, &TIMELINE_FORMAT, TIMELINE)?.unwrap_or_default())
+        Ok(recovery::copy_of_timeline(disk, owner)?.unwrap_or_default())
     }
 
     /// The half that writes.
@@ -276,7 +276,8 @@ impl<D: Disk> Log<D> {
             return Ok(());
         }
         if let Some(timeline) = self.entered.take() {
-            self.disk.replace(TIMELINE, &TIMELINE_FORMAT.encode(&(self.life.owner, timeline)))?;
+            let bytes = TIMELINE_FORMAT.encode(&(self.life.owner, timeline));
+            TIMELINES.iter().try_for_each(|name| self.disk.replace(name, &bytes))?;
         }
         self.carried.writes += 1;
         let segment = self.segments.back_mut().expect("there is always a segment");

@@ -9,10 +9,10 @@
 use std::{cell::Cell, collections::VecDeque, io};
 
 use bytes::Bytes;
-use kestrel_types::{Digest, Record, codec};
+use kestrel_types::{Digest, Record, Timeline, codec};
 
 use super::{
-    Life, LogContents, Logged, Owner, TIMELINE, TIMELINE_FORMAT,
+    Life, LogContents, Logged, Owner, TIMELINE_FORMAT, TIMELINES,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
 use crate::{
@@ -73,7 +73,7 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     }
     scan.contents.promise = scan.carried.promise;
     scan.contents.generations = scan.carried.generations;
-    let copy = life.owner.read(disk, &TIMELINE_FORMAT, TIMELINE)?.filter(|_| scan.loss.is_some());
+    let copy = copy_of_timeline(disk, life.owner)?.filter(|_| scan.loss.is_some());
     scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());
     let mut cut_off = replayed(read_cut_end(disk, life.owner)?);
     if scan.is_broken {
@@ -86,6 +86,12 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     scan.contents.cut_off = cut_off.blocks;
     scan.contents.cut_off.retain(|logged| logged.block.id.height >= life.snapshot);
     Ok(scan)
+}
+
+/// The first that is sound. They are written in this order, so it is also the newest.
+pub(super) fn copy_of_timeline(disk: &impl Disk, owner: Owner) -> io::Result<Option<Timeline>> {
+    let [first, second] = TIMELINES.map(|name| owner.read(disk, &TIMELINE_FORMAT, name));
+    Ok(first?.or(second?))
 }
 
 /// There are none if the file is missing or damaged.
