@@ -7,7 +7,7 @@ mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, Height, ReplicaId, Term};
+use kestrel_types::{Finality, Header, Height, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -19,7 +19,7 @@ use crate::{
         ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Patience, Reply, Retry,
         SnapshotJob, Tick,
     },
-    ledger_time::{LedgerClock, RetentionClock},
+    ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
     message::{Endpoint, Envelope, Forward, Message, Standing},
     mode::Mode,
@@ -46,7 +46,6 @@ pub struct Replica {
     health: Health,
     recency: Recency,
     ledger_clock: LedgerClock,
-    retention_clock: RetentionClock,
     entropy: [u8; 32],
 
     /// What the peers were last told, so that they hear of a change at once.
@@ -107,7 +106,6 @@ impl Replica {
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
-            retention_clock: RetentionClock::default(),
             entropy,
             announced: (Standing::Suspect, false, false),
             leader: None,
@@ -267,7 +265,8 @@ impl Replica {
         let cx = &mut self.shell.context();
         match (timer, self.mode.voter_mut()) {
             (Timer::Block, Some(voter)) => {
-                voter.cut(self.ledger_clock.stamp(wall, now), &self.entropy, &mut self.log, cx);
+                let time = self.ledger_clock.stamp(self.log.term(), wall, now);
+                voter.cut(time, &self.entropy, &mut self.log, cx);
             }
             (Timer::Block, None) => unreachable!("only a voter has this timer"),
             (Timer::Election | Timer::Pace, _) => unreachable!("it only wakes the replica"),
@@ -278,9 +277,7 @@ impl Replica {
                 let peers =
                     cx.peers.nearest_first(now).into_iter().filter_map(|id| cx.peers.route(id));
                 let tick = Tick { now, peers: peers.collect() };
-                let time =
-                    self.retention_clock.read(self.log.chain().final_header().time, wall, now);
-                cx.command(Command::Archive(ArchiveJob::AgeUntil(time)));
+                cx.command(Command::Archive(ArchiveJob::AgeUntil(wall)));
                 cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
                 cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
             }
@@ -423,7 +420,8 @@ impl Replica {
             };
             let own = Vec::from_iter(blocks.iter().filter(|block| self.gateway.answer(block, cx)));
             // A stale leader may have cut a block of an earlier term than its certificate's.
-            let term = self.log.chain().final_header().term;
+            let Header { term, time, .. } = *self.log.chain().final_header();
+            self.ledger_clock.on_final(term, time, cx.now);
             let barrier = own.iter().map(|it| it.executed.header.id()).find(|it| it.term == term);
             match (barrier, self.mode.recovery_mut()) {
                 (None, _) => {}
