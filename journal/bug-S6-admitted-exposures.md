@@ -7,12 +7,20 @@ A flood of handshakes kept new connections out. And whoever holds a replica's wh
 
 ## Cause
 
-- A balance proof holds the hashes of neighbouring accounts. When only one payment falls between two proofs, the two hashes that change give its accounts away.
+- A balance proof held the hashes of neighbouring accounts. When only one payment fell between two proofs, the two hashes that changed gave its accounts away.
 - Until a handshake was done, only its address told a member from a stranger. A member at an address that the replica had not seen waited in the strangers' queue, and
   after a restart that is every member.
 - A gateway checks a member's key, and the ledger believes the gateway. Requests carry no signature.
 
 ## Fix
+
+### Proofs
+
+Proofs go through [a second tree](../crates/ledger/src/groups.rs), in which each member's accounts form a subtree of their own. The lower part of a path thus shows only its owner's accounts.
+Each subtree's root is hashed together with `rest`, which covers the whole state, before it joins the others. So all of the upper part changes whenever anything does, whoever paid whom.
+That takes a hash for each member in each block, where [fresh blinds for all accounts](hard-bounds.md#balance-proofs) would take millions. Verifiers need no change.
+
+The first tree stays, because snapshots are checked against it chunk by chunk. No proof shows it.
 
 ### Floods
 
@@ -24,10 +32,25 @@ A token can be replayed by whoever reads the network. That only fills its member
 
 ## Test
 
+`on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_between` in `crates/ledger/tests/ledger/privacy.rs`. The ledger's model computes the new digest by itself.
+
 `a_client_at_a_new_address_is_answered_in_a_flood_from_many` in `crates/cli/tests/client/flood.rs` floods a real replica from 2,000 addresses.
 `a_member_with_a_token_keeps_its_place_at_a_new_address_in_a_flood_of_handshakes` in `crates/server/src/listener.rs` adds forged and replayed tokens.
 
 ## Cost
+
+**The second tree about doubles the time that executing a transfer takes,** and it is hashed on one thread. These are nanoseconds a transfer from `kestrel-lab exec --workload uniform`, with 3 million accounts.
+The machine was busy, and the earlier build had link-time optimisation and the later had not, so they are rough.
+
+| Block, threads | Before | After |
+|---|---|---|
+| 120, 1 | 1,593 and 1,776 | 3,338 and 5,084 |
+| 5,000, 1 | 1,098 and 1,222 | 2,076 and 2,105 |
+| 50,000, 8 | 628 | 1,221 |
+
+At 60,000 transfers a second that is a tenth to a fifth of a core more. The highest throughput will be lower, and was not measured again. A first form, which updated each group's tree by itself, took 13,500 at blocks of 120.
+Every block also takes a hash for each member that has an account, and an account takes about 184 bytes of memory where it took 122. The state's digest has changed, and with it the format of
+snapshots, so a start refuses an older snapshot or genesis by name.
 
 Whoever reads the network can tell which connections to a replica use the same key. Each public port may hold 1,024 more sockets, which members' connections can no longer use.
 While blocks become final, a replica reads the table of keys once a second.
@@ -40,5 +63,3 @@ for further ALPN names. Such a caller's address and bytes could as well be a str
 
 **Requests are not signed,** which would be a new feature. `a_replica_cannot_make_a_members_request` in `crates/ledger/tests/ledger/privacy.rs` is expected to fail. It shows only that the
 ledger settles a batch that holds no secret of its member's, and does not run an impostor.
-
-**Balance proofs.** `on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_between` is expected to fail.

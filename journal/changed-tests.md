@@ -310,3 +310,6 @@ These have yet to be judged by someone who did not make them.
 | `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends. The flood is the same, and the peer must now also prove its key. The test of a listed address still sends no token |
 | `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md): a lease's claim takes number 2, and a logbook looks up its binding | Yes. The client number must still be handed on, and no other assertion moved. The two expected failures of W3 and the one of N2 are ordinary tests now, unchanged |
 | The check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | Nearly. A claim must be a transfer of nothing with a reference of just that form, there may be no more of them than such commands, and its outcome is judged like any other |
+| `on_a_quiet_ledger_a_neighbour_cannot_see…` is an ordinary test. It compared three siblings with one pattern, and now demands the same changes in the whole path for six different requests | The old comparison would pass with any other layout of the tree, whatever that leaked |
+| The other tests in `privacy.rs` watch the victim's leaf through a proof of the victim's second account | The spy's own proof no longer shows that leaf, so they could not have failed. Their demands are the same |
+| The model's digest, the golden files, the vectors and the planted bug `rollback-keeps-numbers` | They follow [the new digest](bug-S6-admitted-exposures.md#proofs). The planted mistake is the same |

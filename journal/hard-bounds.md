@@ -72,7 +72,7 @@ Strangers could set off that doubling, and so could one member. [It is gone](har
 
 ## Balance proofs
 
-A proof's hashes cover every other account, so two proofs show where the ledger changed. **This is not fixed.**
+A proof's hashes cover every other account, so two proofs showed where the ledger changed. We rejected these options, and [fixed it later in another way](bug-S6-admitted-exposures.md#proofs).
 
 | | |
 |---|---|
@@ -80,8 +80,6 @@ A proof's hashes cover every other account, so two proofs show where the ledger 
 | Change random accounts as cover | It takes hundreds in each block to hide a pair, and repeated payments still stand out. |
 | Prove only a state from each hour | A proof could no longer be current, and a quiet hour leaks the same. |
 | A majority signs each balance, or a zero-knowledge proof | Sound, but a new protocol and a new format of proof. |
-
-[SECURITY.md](../SECURITY.md#what-balance-proofs-show) now says what leaks, and a test of the ledger pins it.
 
 ## Wrong guesses
 

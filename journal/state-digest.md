@@ -32,7 +32,7 @@ With one account to a leaf and leaves stored, an account takes 48 bytes, the tre
 accounts a restored ledger added **107 bytes an account** to the process. Not storing leaves would save 32 bytes and cost
 six more compressions for each changed account.
 
-What is left: two proofs of one balance show whether its neighbours changed in between.
+Two proofs of one balance still showed whether its neighbours had changed in between, until [proofs got a tree of their own](bug-S6-admitted-exposures.md#proofs).
 
 A link commits to each transfer separately, under its own blind. Otherwise the receipt of the payee of a payment would
 show the fee, or another payee. That makes links dearer to hash than single transfers, and the table in

@@ -1,7 +1,7 @@
 //! The final state in chunks, and what has changed in each.
 //!
 //! ```text
-//! header.state  <-  manifest: secret, limits, and for each table its length and its chunks' roots
+//! header.state  <-  manifest: secret, limits, each table's length and its chunks' roots, the groups' root
 //! chunk's root  <-  chunk: up to 16,384 rows of one table, encoded end to end
 //!                   then any number of deltas: (offset, row) for each row that changed later
 //! ```
@@ -14,7 +14,7 @@
 
 use std::{collections::VecDeque, fmt, mem, sync::Arc};
 
-use kestrel_types::{Digest, Header, Height, merkle};
+use kestrel_types::{Digest, Header, Height, merkle, state_digest};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,7 @@ pub struct Manifest {
     pub(crate) charter: Charter,
     pub(crate) lens: [usize; TABLES],
     pub(crate) roots: [Vec<Digest>; TABLES],
+    groups_root: Digest,
 }
 
 impl Manifest {
@@ -64,7 +65,8 @@ impl Manifest {
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
         let root = |roots: &Vec<Digest>| merkle::root(roots.iter().map(|root| root.0).collect());
-        fits && self.charter.state(self.lens, self.roots.each_ref().map(root)) == header.state
+        let rest = self.charter.rest(self.lens, self.roots.each_ref().map(root));
+        fits && state_digest(self.groups_root, rest) == header.state
     }
 }
 
@@ -154,7 +156,8 @@ impl Checkpoint {
         });
         intervals.end(header.height, state.write().tables_mut().map(|table| table.take_dirty()));
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
-        let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots });
+        let groups_root = forest.groups.final_root(forest.final_rest(lens));
+        let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots, groups_root });
         Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }
 

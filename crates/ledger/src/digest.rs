@@ -1,15 +1,15 @@
 //! From the rows that a block changed to the `state` of its header.
 //!
 //! ```text
-//! state = H(accounts' root, rest)
-//! rest  = H(secret, limits, each table's length, each other table's root)
+//! state = H(the groups' root, rest)
+//! rest  = H(secret, limits, each table's length, each table's root)
 //! ```
 //!
-//! A balance proof shows nodes of the accounts' tree, and `rest`. Each account's leaf is blinded
+//! A balance proof shows nodes of the [`Groups`], and `rest`. Each account's leaf is blinded
 //! by a hash of the row under the cluster's secret, and `rest` by the secret itself, so neither
-//! lets anyone test a guess. The row includes its revision. Without that, a member could pay into
-//! a sibling account until an earlier hash came back, and so count out what had left it. The other
-//! trees are never shown and need no blinds.
+//! lets anyone test a guess. The row includes its revision. Without that, whoever is shown proofs could
+//! pay into a sibling account until an earlier hash came back, and so count out what had left it. The
+//! tables' own trees are never shown.
 
 use kestrel_types::{
     Account, Digest, codec,
@@ -20,10 +20,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Limits,
+    groups::Groups,
     lanes::Lanes,
     rows::AccountRow,
-    state::{ACCOUNTS, TABLES},
-    storage::{AnyChunk, Changes, Leaf, Row, Subtree, Tree},
+    state::{ACCOUNTS, State, TABLES},
+    storage::{AnyChunk, AnyTable, Changes, Leaf, Row, Subtree, Tree},
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
@@ -43,16 +44,12 @@ impl Charter {
         std::array::from_fn(|byte| hash[byte])
     }
 
-    /// The digest of all but the accounts, given each table's length and root.
+    /// The digest of all the tables, given each one's length and root.
     pub(crate) fn rest(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
         let mut bytes = Vec::with_capacity(512);
         codec::encode_into(&(self, lens), &mut bytes);
-        roots[ACCOUNTS + 1..].iter().for_each(|root| bytes.extend_from_slice(&root.0));
+        roots.iter().for_each(|root| bytes.extend_from_slice(&root.0));
         Digest(REST.hash(&bytes))
-    }
-
-    pub(crate) fn state(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
-        state_digest(roots[ACCOUNTS], self.rest(lens, roots))
     }
 
     /// Hashes a chunk's rows into its subtree, and returns its root.
@@ -72,6 +69,7 @@ impl Charter {
         into.fill(nodes)
     }
 
+    /// It leaves each account's blind in its leaf.
     fn hash(&self, table: usize, leaves: &mut [Leaf], hashes: &mut [Node]) {
         if table != ACCOUNTS {
             return ROW.hash_each(leaves.iter(), hashes);
@@ -92,16 +90,24 @@ impl Charter {
 pub(crate) struct Forest {
     pub(crate) charter: Charter,
     pub(crate) trees: [Tree; TABLES],
+    pub(crate) groups: Groups,
 }
 
 impl Forest {
     pub(crate) fn blank(charter: Charter, lens: [usize; TABLES], lanes: Lanes) -> Self {
-        Self { charter, trees: lens.map(|len| Tree::blank(len, lanes)) }
+        Self { charter, trees: lens.map(|len| Tree::blank(len, lanes)), groups: Groups::default() }
+    }
+
+    /// Completes a blank forest whose trees have been filled. Returns the state's digest.
+    pub(crate) fn complete(&mut self, state: &State, lanes: Lanes) -> Digest {
+        self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], lanes);
+        let rest = self.final_rest(state.tables().map(AnyTable::final_len));
+        state_digest(self.groups.final_root(rest), rest)
     }
 
     /// Applies some blocks, and returns the state's digest after each.
     pub(crate) fn update(&mut self, blocks: &mut [[Changes; TABLES]], lanes: Lanes) -> Vec<Digest> {
-        let Self { charter, trees } = self;
+        let Self { charter, trees, groups } = self;
         let mut by_table: [Vec<&mut Changes>; TABLES] = Default::default();
         for block in blocks.iter_mut() {
             by_table.iter_mut().zip(block).for_each(|(list, changes)| list.push(changes));
@@ -117,12 +123,27 @@ impl Forest {
 
         let digests = blocks.iter().enumerate().map(|(nth, block)| {
             let lens = block.each_ref().map(|changes| changes.len);
-            charter.state(lens, roots.each_ref().map(|roots| roots[nth]))
+            let rest = charter.rest(lens, roots.each_ref().map(|roots| roots[nth]));
+            groups.update(&block[ACCOUNTS]);
+            state_digest(groups.root(rest), rest)
         });
         digests.collect()
     }
 
-    pub(crate) fn final_roots(&self) -> [Digest; TABLES] {
-        self.trees.each_ref().map(Tree::final_root)
+    /// Takes back the newest block.
+    pub(crate) fn undo(&mut self) {
+        self.trees.iter_mut().for_each(Tree::undo);
+        self.groups.undo();
+    }
+
+    /// Makes the oldest speculative block final.
+    pub(crate) fn finalize(&mut self) {
+        self.trees.iter_mut().for_each(Tree::finalize);
+        self.groups.finalize();
+    }
+
+    /// The final state's `rest`, given the length of each of its tables.
+    pub(crate) fn final_rest(&self, lens: [usize; TABLES]) -> Digest {
+        self.charter.rest(lens, self.trees.each_ref().map(Tree::final_root))
     }
 }

@@ -9,10 +9,9 @@ use kestrel_types::{
 use parking_lot::RwLockReadGuard;
 
 use crate::{
-    digest::Forest,
     rows::{KeyRow, MemberRow, PositionRow, RangeRow, RetirementRow},
     stages::Hasher,
-    state::{ACCOUNTS, State},
+    state::State,
     storage::{AnyTable, Row, Slot, Table},
 };
 
@@ -216,13 +215,12 @@ impl<'a> FinalState<'a> {
         let slot = self.state.account(id).filter(|_| finality.header == *self.header)?;
         let account = self.state.accounts.final_row(slot)?;
         let forest = self.hasher.forest();
-        let Forest { charter, trees } = &*forest;
-        let lens = self.state.tables().map(AnyTable::final_len);
+        let rest = forest.final_rest(self.state.tables().map(AnyTable::final_len));
         Some(BalanceProof {
             account: account.view(),
-            blind: charter.blind(account),
-            path: trees[ACCOUNTS].final_path(slot),
-            rest: charter.rest(lens, forest.final_roots()),
+            blind: forest.charter.blind(account),
+            path: forest.groups.final_path(slot, rest),
+            rest,
             finality: finality.clone(),
         })
     }

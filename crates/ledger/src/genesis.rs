@@ -174,9 +174,9 @@ impl Ledger {
         }
 
         let lens = state.tables().map(AnyTable::final_len);
-        let forest = pool.run(usize::MAX, |lanes| {
+        let (digest, forest) = pool.run(usize::MAX, |lanes| {
             let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
-            let Forest { charter, trees } = &mut forest;
+            let Forest { charter, trees, .. } = &mut forest;
             for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
                 let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
                 let mut roots = vec![Node::default(); all.len()];
@@ -186,9 +186,8 @@ impl Ledger {
                 });
                 tree.top().fill(roots);
             }
-            forest
+            (forest.complete(&state, lanes), forest)
         });
-        let digest = forest.charter.state(lens, forest.final_roots());
         let header = Header { cluster, time, state: digest, ..Header::default() };
         Ok(Self::new(header, state, forest, pool))
     }

@@ -20,6 +20,7 @@ mod checkpoint;
 mod digest;
 mod final_state;
 mod genesis;
+mod groups;
 mod lanes;
 mod ledger;
 mod restore;

@@ -64,7 +64,8 @@ impl Restore {
         mut indices: Range<usize>,
         read: impl Fn(usize) -> Option<B> + Sync,
     ) -> Result<(), RestoreError> {
-        let Self { manifest, state, forest: Forest { charter, trees }, is_added, pool, .. } = self;
+        let Self { manifest, state, forest: Forest { charter, trees, .. }, is_added, pool, .. } =
+            self;
         let mut first = 0;
         for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
             let roots = &manifest.roots[nth];
@@ -99,12 +100,15 @@ impl Restore {
         for (tree, roots) in self.forest.trees.iter_mut().zip(&self.manifest.roots) {
             tree.top().fill(roots.iter().map(|root| root.0).collect());
         }
-        let digest = self.forest.charter.state(self.manifest.lens, self.forest.final_roots());
-        assert_eq!(digest, self.header.state, "the manifest was checked against the header");
-        self.pool.run(usize::MAX, |lanes| {
+        let digest = self.pool.run(usize::MAX, |lanes| {
             lanes.each(self.state.tables_mut().into_iter(), |table| table.open(lanes));
             link_positions(&mut self.state, lanes);
+            self.forest.complete(&self.state, lanes)
         });
+        // No chunk could be checked against the manifest's root of the groups.
+        if digest != self.header.state {
+            return Err(RestoreError::Manifest);
+        }
         Ok(Ledger::new(self.header, self.state, self.forest, self.pool))
     }
 }

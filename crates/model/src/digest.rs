@@ -10,9 +10,20 @@ impl Model {
     pub(crate) fn digest(&self) -> Digest {
         let tables = self.tables();
         let mut rest = codec::encode(&(self.secret, self.limits, tables.each_ref().map(Vec::len)));
-        let [accounts, others @ ..] = tables.map(root);
-        rest.extend(others.concat());
-        Digest(hash("kestrel state v1", &[accounts, hash("kestrel rest v1", &rest)].concat()))
+        rest.extend(tables.clone().map(root).concat());
+        let rest = hash("kestrel rest v1", &rest);
+
+        // No owner has enough accounts here to need a second group.
+        let mut groups = Vec::<(MemberId, Vec<Hash>)>::new();
+        for (account, leaf) in self.accounts.iter().zip(&tables[0]) {
+            match groups.iter_mut().find(|(owner, _)| *owner == account.owner) {
+                Some((_, leaves)) => leaves.push(*leaf),
+                None => groups.push((account.owner, vec![*leaf])),
+            }
+        }
+        let mask = |(_, leaves)| root(vec![root(leaves), rest, rest, rest]);
+        let groups = root(groups.into_iter().map(mask).collect());
+        Digest(hash("kestrel state v1", &[groups, rest].concat()))
     }
 
     fn tables(&self) -> [Vec<Hash>; 8] {

@@ -67,9 +67,14 @@ impl Account {
         bytes[59] = self.status as u8;
         bytes
     }
+
+    /// The owner that a [`leaf`](Self::leaf) names.
+    pub fn owner_in(leaf: &[u8; 64]) -> MemberId {
+        MemberId(u64::from_le_bytes(std::array::from_fn(|byte| leaf[24 + byte])))
+    }
 }
 
-/// A header's `state`, from the root of the accounts' tree and a digest of everything else.
+/// A header's `state`, from the root that accounts' paths lead to, and a digest of all the tables.
 pub fn state_digest(accounts: Digest, rest: Digest) -> Digest {
     Digest(Domain::named("kestrel state v1").hash([accounts.0, rest.0].as_flattened()))
 }
@@ -81,9 +86,9 @@ pub struct BalanceProof {
     pub account: Account,
     /// The blind of its leaf.
     pub blind: Blind,
-    /// From its leaf to the root of the accounts' tree.
+    /// From its leaf to the root above all accounts.
     pub path: Path,
-    /// The digest of the state other than accounts.
+    /// The digest of all the state's tables.
     pub rest: Digest,
     /// The block's header, and why it is final.
     pub finality: Finality,

@@ -13,7 +13,7 @@ use crate::{
     digest::Forest,
     lanes::{Lanes, Pool},
     state::TABLES,
-    storage::{Changes, Tree},
+    storage::Changes,
 };
 
 /// A block that the tables have taken, and the trees have not.
@@ -146,7 +146,7 @@ impl Hasher {
     pub(crate) fn forest(&self) -> MutexGuard<'_, Forest> {
         let mut forest = self.forest.lock();
         for _ in 0..mem::take(&mut self.chain.lock().newly_final) {
-            forest.trees.iter_mut().for_each(Tree::finalize);
+            forest.finalize();
         }
         forest
     }
@@ -167,7 +167,7 @@ impl Hasher {
 
     /// Takes back the newest block. Every block must have been sealed.
     pub(crate) fn undo(&self) {
-        self.forest().trees.iter_mut().for_each(Tree::undo);
+        self.forest().undo();
         self.chain.lock().headers.pop_back();
     }
 

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, ops::Range};
 
 use kestrel_types::{
     Digest,
-    merkle::{self, ARITY, Children, HASHES_AT_ONCE, Node, Path},
+    merkle::{self, ARITY, Children, HASHES_AT_ONCE, Node},
 };
 
 use super::{
@@ -59,6 +59,11 @@ impl Tree {
         let mut tree = Self { len, ..Self::default() };
         tree.grow(len, lanes);
         tree
+    }
+
+    /// A leaf after the newest block.
+    pub(crate) fn leaf(&self, slot: Slot) -> Node {
+        self.node(0, slot as usize)
     }
 
     /// The part below the root of each of these chunks.
@@ -141,12 +146,6 @@ impl Tree {
     /// The root after the last final block.
     pub(crate) fn final_root(&self) -> Digest {
         Digest(self.final_node(merkle::height(self.final_len()), 0))
-    }
-
-    /// The way from a leaf to the [`final_root`](Self::final_root).
-    pub(crate) fn final_path(&self, slot: Slot) -> Path {
-        let height = merkle::height(self.final_len());
-        Path::through(slot, height, |level, position| self.final_node(level, position))
     }
 
     /// The root of each chunk after the last final block.

@@ -6,9 +6,11 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
 use kestrel_model::block;
 use kestrel_types::*;
 
-/// Members 1 and 2 own the accounts of those ids, which are siblings in the tree.
+/// Members 1 and 2 own the accounts of those ids, which were opened one after the other.
 const SPY: u64 = 1;
 const VICTIM: u64 = 2;
+/// Another account of the victim's, whose proofs it shows to the spy.
+const SHOWN: u64 = 4;
 
 struct Neighbourhood(Ledger);
 
@@ -16,7 +18,7 @@ impl Neighbourhood {
     fn new() -> Self {
         let keys = vec![(KeyId(0), Digest::default())];
         let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
-        let accounts = "account,member,balance\n1,1,1000\n2,2,1000\n3,3,0";
+        let accounts = "account,member,balance\n1,1,1000\n2,2,1000\n3,3,0\n4,2,0\n5,0,0\n6,3,0";
         let genesis = Genesis {
             members: (0..4).map(member).collect(),
             accounts: GenesisAccount::from_csv(accounts.as_bytes()).unwrap(),
@@ -40,17 +42,16 @@ impl Neighbourhood {
         assert_eq!(self.send(member, operation), Effect::Recorded(Outcome::Settled));
     }
 
-    /// The hash of the victim's account, from a proof of the spy's own.
+    /// The hash of the victim's account, from a proof of its other one.
     fn spy(&self) -> Digest {
-        self.siblings()[0]
+        self.path(SHOWN)[0][0]
     }
 
-    /// The hashes of accounts 2 and 3, and of the empty place after them.
-    fn siblings(&self) -> [Digest; 3] {
+    fn path(&self, account: u64) -> Vec<[Digest; 3]> {
         let header = *self.0.final_header();
         let certificate = Certificate { claim: Claim::of(&header), signatures: Vec::new() };
         let finality = Finality { header, descendants: Vec::new(), certificate };
-        self.0.final_state().prove_balance(AccountId(SPY), &finality).unwrap().path.siblings[0]
+        self.0.final_state().prove_balance(AccountId(account), &finality).unwrap().path.siblings
     }
 }
 
@@ -114,16 +115,22 @@ fn a_request_that_its_payee_does_not_see_leaves_the_hash_of_the_account_alone() 
     assert_eq!(ledger.spy(), before);
 }
 
-/// Whoever closes this leak should correct SECURITY.md, which admits it.
+/// Whatever the layout of the tree, the same hashes of the proof must change for every pair of accounts,
+/// and for a request that changes no account at all.
 #[test]
-#[should_panic(expected = "S6: the proofs show who paid whom")]
 fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_between() {
     let mut ledger = Neighbourhood::new();
-    let before = ledger.siblings();
-    ledger.settle(VICTIM, Operation::Transfer(transfer(VICTIM, 3, 37)));
-    let after = ledger.siblings();
-    let has_changed = [0, 1, 2].map(|nth| before[nth] != after[nth]);
-    assert_ne!(has_changed, [true, true, false], "S6: the proofs show who paid whom");
+    let mut changes = BTreeSet::new();
+    for (member, from, to, amount) in
+        [(2, 2, 3, 37), (2, 2, 4, 1), (3, 3, 5, 1), (2, 4, 6, 1), (3, 6, 5, 1), (2, 2, 3, u64::MAX)]
+    {
+        let before = ledger.path(SPY).concat();
+        let effect = ledger.send(member, Operation::Transfer(transfer(from, to, amount)));
+        assert_eq!(effect == Effect::Recorded(Outcome::Settled), amount != u64::MAX);
+        let after = ledger.path(SPY).concat();
+        changes.insert(Vec::from_iter(before.iter().zip(after).map(|(old, new)| *old != new)));
+    }
+    assert_eq!(changes.len(), 1, "S6: the proofs show who paid whom");
 }
 
 /// Whoever has a replica's directory can put any batch into a block. This one is made from what every

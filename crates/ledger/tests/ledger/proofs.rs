@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kestrel_ledger::{GenesisAccount, GenesisMember};
 use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
     AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Content,
@@ -153,4 +154,29 @@ fn a_proof_shows_no_hash_that_balances_alone_decide() {
         proof.path.siblings.into_iter().flatten().chain([proof.rest]).collect::<Vec<_>>()
     });
     assert!(first.iter().all(|node| !second.contains(node)));
+}
+
+/// Behind this many other owners, a group is full at 4,096 accounts.
+#[test]
+fn an_owner_with_more_accounts_than_a_path_can_count_gets_a_second_group() {
+    const OWNERS: u64 = 1 << 16;
+    let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: Vec::new() };
+    let mut genesis = Traffic::new(4, SMALL).genesis();
+    genesis.members.extend((100..100 + OWNERS).map(member));
+    let (first, balance) = (genesis.accounts[0], Default::default());
+    let account = |id, owner| GenesisAccount { id: AccountId(id), owner, balance, ..first };
+    genesis.accounts = Vec::from_iter((100..100 + OWNERS).map(|id| account(id, MemberId(id))));
+    genesis.accounts.extend((0..4096).map(|nth| account(1 << 20 | nth, MemberId::OPERATOR)));
+    let mut ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
+    let opened = [block(Height(1), Timestamp(0), &[opening(AccountId(1))])];
+    let header = ledger.execute(&opened)[0].header;
+    ledger.rollback(Height(0));
+    assert_eq!(ledger.execute(&opened)[0].header, header);
+    ledger.finalize(Height(1));
+    let indices = [100, 1 << 20 | 4095, 1].map(|id| {
+        let proof = ledger.final_state().prove_balance(AccountId(id), &certify(header)).unwrap();
+        assert_eq!(proof.verify(&cluster_keys(&header)), Ok(()));
+        u64::from(proof.path.index)
+    });
+    assert_eq!(indices, [0, OWNERS * 4 * 4096 + 4095, (OWNERS + 1) * 4]);
 }
