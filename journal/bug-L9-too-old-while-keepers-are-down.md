@@ -30,5 +30,5 @@ needs `--accept-missing`, and waits for one deadline before it skips. `ExportHis
 
 ## Review
 
-With one replica down, a statement with no start began at a block that only that one might keep, and so failed everywhere. It now begins at what the replicas in touch keep, and its
-opening balance covers the rest. The test on real processes asks for one.
+With one replica down, a statement with no start began at a block that only that one might keep, and so failed everywhere. It was made to begin at what the replicas in touch keep. That
+[left out payments in silence](bug-Z3-short-statement.md), and was undone.

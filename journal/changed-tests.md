@@ -313,3 +313,5 @@ These have yet to be judged by someone who did not make them.
 | `on_a_quiet_ledger_a_neighbour_cannot_see…` is an ordinary test. It compared three siblings with one pattern, and now demands the same changes in the whole path for six different requests | The old comparison would pass with any other layout of the tree, whatever that leaked |
 | The other tests in `privacy.rs` watch the victim's leaf through a proof of the victim's second account | The spy's own proof no longer shows that leaf, so they could not have failed. Their demands are the same |
 | The model's digest, the golden files, the vectors and the planted bug `rollback-keeps-numbers` | They follow [the new digest](bug-S6-admitted-exposures.md#proofs). The planted mistake is the same |
+| `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead | That demanded the wrong answer of [Z3](bug-Z3-short-statement.md) |
+| `a_statement_with_no_start_leaves_out_nothing…` is an ordinary test. It gives that statement 10 s, and first demands one that starts where the running replicas' history does | The client now retries until its deadline, which would add that much to each run. The short statement came at once |

@@ -78,7 +78,8 @@ impl Client {
         Ok(self.feed(now))
     }
 
-    /// The member's entries from the earliest block that the cluster retains.
+    /// The member's entries from the earliest block that a replica in touch keeps. The new feed's
+    /// [cursor](Feed::cursor) says where that is.
     pub async fn feed_from_earliest(&self) -> Result<Feed, Error> {
         Ok(self.feed(self.first_cursor(true).await?))
     }

@@ -126,7 +126,7 @@ fn table(page: &Statement) -> String {
 
 #[derive(clap::Args)]
 pub(crate) struct FeedArgs {
-    /// Where to resume [default: the earliest block that is retained, or now with --follow]
+    /// Where to resume [default: the earliest block that a replica in touch keeps, or now with --follow]
     #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
     cursor: Option<Place>,
     /// Keep writing entries as they become final. With --json, each page is one line.
@@ -163,7 +163,10 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         lines.push(format!("  {notice}resume with --cursor {cursor}"));
         let mut page = json!({ "entries": entries, "next": cursor, "more": more });
         if let Some(height) = begins_at.filter(|it| *it > Height(1)) {
-            lines.insert(0, format!("  the history before height {height} is no longer kept"));
+            lines.insert(
+                0,
+                format!("  no replica in touch keeps the history before height {height}"),
+            );
             page["first_height"] = height.0.into();
         }
         let code = session.show(&page, lines.join("\n"))?;

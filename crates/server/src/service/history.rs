@@ -251,7 +251,7 @@ fn period(
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
-    let earliest = history.oldest_in_reach().min(through.next());
+    let earliest = history.oldest_anywhere().min(through.next());
     Ok((from.unwrap_or(Place { height: earliest, index: 0 }), through))
 }
 
