@@ -500,7 +500,6 @@ async fn strangers_that_send_long_greetings_hold_little_of_the_kernels_memory() 
 /// Each asks for a few short responses, has the replica close the connection, and reads nothing. No budget
 /// counts what a closed socket holds, or how many of them there are.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "closed sockets still hold")]
 async fn strangers_leave_nothing_with_the_kernel_in_sockets_that_are_closed() {
     let _turn = ONE_AT_A_TIME.lock().await;
     let cluster = Cluster::launch(spec()).await.unwrap();

@@ -31,8 +31,6 @@ const BYTES_MAX: usize = 128 << 20;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// With very many sockets, it waits this many times as long as it took to measure them.
 const IDLE_PER_BUSY: u32 = 10;
-/// A socket that is closed can no longer be measured, so it may leave only this much to the kernel.
-const ORPHAN_BYTES_MAX: usize = 16 << 10;
 
 /// A connection's socket, which can be measured while its task uses it. Clones share it.
 #[derive(Clone)]
@@ -50,25 +48,25 @@ impl MeasuredStream {
         tcp::register_here(&mut self.0.lock())
     }
 
-    /// Waits until the caller has read nearly all that was written.
-    pub(crate) async fn drain(&self) {
+    /// Waits until the caller has acknowledged all that was written, but no longer than `patience`.
+    pub(crate) async fn drain(&self, patience: Duration) {
         let drained = async {
-            while self.has_much_unsent() {
+            while self.has_unsent() {
                 sleep(INTERVAL / 10).await;
             }
         };
-        _ = timeout(tcp::UNREAD_MAX, drained).await;
+        _ = timeout(patience, drained).await;
     }
 
-    /// Closes it, with a reset if the kernel would otherwise keep much.
+    /// Closes it, with a reset if the kernel would otherwise keep anything. No budget counts closed sockets.
     pub(crate) fn close(self) {
-        if self.has_much_unsent() {
+        if self.has_unsent() {
             _ = SockRef::from(&*self.0.lock()).set_linger(Some(Duration::ZERO));
         }
     }
 
-    fn has_much_unsent(&self) -> bool {
-        tcp::queued(&self.0.lock()).unsent > ORPHAN_BYTES_MAX
+    fn has_unsent(&self) -> bool {
+        tcp::queued(&self.0.lock()).unsent > 0
     }
 }
 

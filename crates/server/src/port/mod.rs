@@ -54,6 +54,8 @@ use crate::{
 const FILES_RESERVED: usize = 2048;
 /// From the start of its handshake, a connection has this long to show a good key.
 const STRANGER_LIFE_MAX: Duration = Duration::from_secs(10);
+/// A caller that is turned away has this long to take the last bytes, which say why.
+const FAREWELL_MAX: Duration = Duration::from_secs(1);
 /// What TLS may hold back for a socket that is full.
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
@@ -97,9 +99,9 @@ impl ClientPort {
             Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
         self.connections.inc();
         let life = async {
-            self.clone().live(api, stream.clone(), connection.clone()).await?;
-            stream.drain().await;
-            Ok(())
+            let ended = self.clone().live(api, stream.clone(), connection.clone()).await;
+            stream.drain(if ended.is_ok() { crate::tcp::UNREAD_MAX } else { FAREWELL_MAX }).await;
+            ended
         };
         if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
             connection.meter.refused(reason);
