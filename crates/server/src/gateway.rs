@@ -214,6 +214,8 @@ enum Caller {
     /// With the time at which its batch arrived.
     Submitter(MemberId, Instant, Box<dyn FnOnce(Submitted) + Send>),
     Reader(oneshot::Sender<Result<Height, Retry>>),
+    /// It has been sent elsewhere, since the process is about to end.
+    Dismissed,
 }
 
 /// The calls that have had no reply yet. Admission control bounds the batches, and the replica the reads.
@@ -253,7 +255,21 @@ impl Calls {
             (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(Err(turned_away(retry))),
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
             (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),
+            (Caller::Dismissed, _) => {}
             (_, reply) => unreachable!("{reply:?} is of another kind than its call"),
+        }
+    }
+
+    /// Tells all who wait to send the same to another replica. Their batches may still settle.
+    pub(crate) fn dismiss_all(&self) {
+        let dismiss = |caller: &mut Caller| std::mem::replace(caller, Caller::Dismissed);
+        let callers = Vec::from_iter(self.waiting.lock().values_mut().map(dismiss));
+        for caller in callers {
+            match caller {
+                Caller::Submitter(.., done) => done(Err(turned_away(Retry::Draining))),
+                Caller::Reader(sender) => _ = sender.send(Err(Retry::Draining)),
+                Caller::Dismissed => {}
+            }
         }
     }
 

@@ -44,7 +44,9 @@ use crate::{
 };
 
 /// Without a majority a replica cannot finish what it holds. Its clients will send that again.
-const DRAIN_MAX: Duration = Duration::from_secs(3);
+const DRAIN_MAX: Duration = Duration::from_millis(2500);
+/// For them to be told so. The process must end within three seconds in all.
+const DISMISSAL: Duration = Duration::from_millis(200);
 /// For the last answers and votes to reach their sockets.
 const LINGER: Duration = Duration::from_millis(20);
 /// Threads that may be reading the history, so that reads cannot starve the pipeline of cores.
@@ -309,6 +311,10 @@ async fn drain(board: &Switchboard) {
     board.tell_replica(Event::Drain);
     let mut status = board.status.subscribe();
     let drained = timeout(DRAIN_MAX, status.wait_for(|status| status.drained)).await.is_ok();
+    if !drained {
+        board.calls.dismiss_all();
+        sleep(DISMISSAL).await;
+    }
     sleep(LINGER).await;
     tracing::info!(drained, "stopped");
 }

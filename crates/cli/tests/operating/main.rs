@@ -13,6 +13,7 @@ mod churn;
 mod deploy;
 mod dev;
 mod disputes;
+mod draining;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod left_out;
