@@ -40,10 +40,11 @@ class Cluster:
         )
         self.keys = self.dir / "keys"
 
-    def found(self):
+    def found(self, is_restored=False):
         """The first start. A build that has no `bootstrap` needs none."""
         self.start(*range(self.replicas))
         subprocess.run([KESTREL, "bootstrap", "--dir", self.dir], capture_output=True, timeout=60)
+        assert not is_restored or self.cli("open", "--dir", self.dir)[0] == 0
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
         return self
 
@@ -56,9 +57,9 @@ class Cluster:
             time.sleep(0.1)
         assert found, said
         code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1])
-        assert code == 0 and self.ready(*range(self.replicas)), said
-        code, said = self.cli("open", "--dir", self.dir)
         assert code == 0, said
+        code, said = self.cli("open", "--dir", self.dir)
+        assert code == 0 and self.ready(*range(self.replicas)), said
 
     def library(self, name):
         library = self.home / f"{name}.so"

@@ -51,8 +51,7 @@ if cluster.cli("restore", backup, "--dir", new, "--replicas", 1, "--base-port", 
     print("the forged backup is refused")
     sys.exit(0)
 cluster.dir = new
-cluster.found()
-assert cluster.cli("open", "--dir", new)[0] == 0
+cluster.found(is_restored=True)
 time.sleep(1)
 feeds = {member: cluster.api(0, "/v1/feed?cursor.height=1", member=member).get("entries", []) for member in (2, 3)}
 statement = cluster.api(0, "/v1/accounts/205/statement", member=2)["entries"]

@@ -31,8 +31,7 @@ assert (
     == 0
 )
 cluster.dir = new
-cluster.found()
-assert cluster.cli("open", "--dir", new)[0] == 0
+cluster.found(is_restored=True)
 
 
 def verify():

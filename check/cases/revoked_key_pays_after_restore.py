@@ -47,7 +47,7 @@ cluster.dir = new
 shutil.copy(new / "keys/operator.key", cluster.keys)
 cluster.start(0, 1, 2)
 assert cluster.cli("bootstrap", "--dir", new)[0] == 0  # Step 3.
-cluster.ready(0)
+assert "header" in cluster.api(0, "/v1/header", member=0), "the replica does not serve the operator"
 answer = steal()
 print("the thief, who was given no new profile, before step 4:", answer)
 is_robbed = answer.get("verdict") == "settled"

@@ -428,6 +428,7 @@ class Storm(Faults):
             "`kestrel recover` has led on",
             lambda: self.signals.settled.value > begun or self.try_recovery(start, about),
         )
+        self.open()
         self.recover()
         self.copy_all()
         if random.random() < 0.5:
@@ -448,8 +449,6 @@ class Storm(Faults):
                 next(self.power_cut())
                 self.mend(REPLICAS)
                 time.sleep(2)
-            if done.returncode == 0:
-                self.open()
             return done.returncode == 0
         if shown.returncode == 0:  # There is nothing to recover, but an interrupted run may have closed the replicas.
             self.open()

@@ -13,7 +13,8 @@ use kestrel_admission::retryable;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{ClusterId, Identity, KeyId, MemberId, Signature, VerifyingKey, codec};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 /// The file that closes a replica, in its own directory.
 const CLOSED_FILE: &str = "closed-to-members";
@@ -42,7 +43,7 @@ pub fn gate_order(cluster: ClusterId, challenge: u64, only_key: Option<KeyId>) -
 pub(crate) struct Gate {
     home: PathBuf,
     /// Set while it is closed. The operator's other keys may be stolen ones, whose revocations are lost.
-    only_key: RwLock<Option<KeyId>>,
+    only_key: watch::Sender<Option<KeyId>>,
     /// What the next order must sign, so that none can be used twice.
     challenge: Mutex<u64>,
 }
@@ -60,17 +61,22 @@ impl Gate {
         };
         Ok(Self {
             home: home.into(),
-            only_key: only_key.into(),
+            only_key: watch::Sender::new(only_key),
             challenge: Mutex::new(rand::random()),
         })
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.only_key.read().is_some()
+        self.only_key.borrow().is_some()
+    }
+
+    /// Holds a key while it is closed.
+    pub(crate) fn watch(&self) -> watch::Receiver<Option<KeyId>> {
+        self.only_key.subscribe()
     }
 
     pub(crate) fn admit(&self, caller: Identity) -> Result<(), Problem> {
-        match *self.only_key.read() {
+        match *self.only_key.borrow() {
             Some(key) if caller != (Identity { member: MemberId::OPERATOR, key }) => {
                 let detail = format!(
                     "the operator has not yet opened this replica after a restore or a recovery, \
@@ -107,7 +113,7 @@ impl Gate {
                 format!("cannot change the file {CLOSED_FILE}: {error}"),
             )
         })?;
-        *self.only_key.write() = only_key;
+        self.only_key.send_replace(only_key);
         tracing::info!("{} to members", if only_key.is_some() { "closed" } else { "opened" });
         *challenge = rand::random();
         Ok(*challenge)

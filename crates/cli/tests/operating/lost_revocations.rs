@@ -1,9 +1,13 @@
 //! A key that was revoked in the part of the history that is lost stays out until it is revoked again.
 
+use kestrel_api::pb::{self, ledger_client::LedgerClient};
 use kestrel_client::Error;
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Request, Seq};
 use tokio::{io::AsyncWriteExt, net::unix::pipe};
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -115,6 +119,56 @@ async fn a_closing_holds_up_open_streams_and_the_operators_other_keys() -> Resul
     assert!(read.is_err_and(|it| it.message().contains("only the operator's key 1")));
     revoke_again_and_open(&cluster).await?;
     assert!(theft.await.is_err());
+    Ok(())
+}
+
+/// Its stream is from before the recovery, and the replica that `kestrel open` missed would hold the batch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
+    let (cluster, survivor) = (launch(3).await?, ReplicaId(2));
+    let (sender, mut responses) = cluster.direct(survivor, &cluster.key(THIEF)?)?.stream().await?;
+    lose_disks(&cluster, &[0, 1].map(ReplicaId)).await?;
+    let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
+    ensure!(is_done, "{said}");
+    let requests = vec![(&Request { seq: Seq(1), operation: one_cent() }).into()];
+    let batches = vec![pb::Batch { id: 1, client: 666, requests }];
+    _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
+    // A replica that holds a batch sends twenty of these a second.
+    for _ in 0..400 {
+        if let Err(end) = responses.message().await {
+            assert!(end.message().contains("not yet opened"), "{end}");
+            return Ok(());
+        }
+    }
+    panic!("the stream goes on, so its client has no reason to leave");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_replica_does_not_say_that_members_should_be_sent_to_it() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(2));
+    let claims = async || {
+        let is_ready = cluster.admin_get(id, "/readyz").await?.0 == 200;
+        let is_counted = cluster.admin_get(id, "/metrics").await?.1.contains("\nkestrel_serving 1");
+        let channel = cluster.direct(id, &cluster.key(THIEF)?)?.channel();
+        let ping = LedgerClient::new(channel.clone()).ping(pb::PingRequest {}).await?.into_inner();
+        let health = HealthClient::new(channel).check(HealthCheckRequest::default()).await?;
+        let is_healthy = health.into_inner().status() == ServingStatus::Serving;
+        anyhow::Ok([is_ready, is_counted, ping.serving, is_healthy])
+    };
+    received(&cluster, id).await?;
+    lose_disks(&cluster, &[0, 1].map(ReplicaId)).await?;
+    let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
+    ensure!(is_done, "{said}");
+    assert_closed(&cluster).await?;
+    assert_eq!(claims().await?, [false; 4]);
+    assert_eq!(
+        status_says(&cluster, "0 more may fail. It serves only the operator").await,
+        Some(1)
+    );
+    cluster.open().await?;
+    eventually(|| async { claims().await.ok().filter(|it| *it == [true; 4]) })
+        .await
+        .expect("it is open");
     Ok(())
 }
 

@@ -10,6 +10,7 @@ use kestrel_client::Profile;
 use kestrel_types::{
     AccountId, Answer, Balance, Finality, Header, Height, MemberKey, Place, ReplicaId, Request, Seq,
 };
+use tokio::sync::mpsc;
 use tonic::{
     Status, Streaming,
     metadata::{Ascii, MetadataValue},
@@ -98,6 +99,20 @@ impl Direct {
         let cursor = Some(Place { height: Height(1), index: 0 }.into());
         let request = self.sign(pb::FeedRequest { cursor, ..Default::default() });
         Ok(self.ledger().feed(request).await?.into_inner())
+    }
+
+    /// Opens a `Submit` stream.
+    pub async fn stream(
+        &self,
+    ) -> Result<(mpsc::Sender<pb::SubmitRequest>, Streaming<pb::SubmitResponse>), Status> {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let requests = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
+        Ok((sender, self.ledger().submit(self.sign(requests)).await?.into_inner()))
+    }
+
+    /// The connection, for calls of other services.
+    pub fn channel(&self) -> Channel {
+        self.channel.clone()
     }
 
     pub(crate) fn ledger(&self) -> LedgerClient<Channel> {

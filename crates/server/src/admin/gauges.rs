@@ -37,6 +37,7 @@ impl Collector for Gauges {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
         let is_serving = status.is_serving_at(self.board.epoch.monotonic())
+            && !self.board.gate.is_closed()
             && !has_certificate_ended(&self.board, &self.tls);
         role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;

@@ -231,6 +231,12 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
     let why_not = match status.standing {
         _ if has_certificate_ended(&admin.board, &admin.tls) => "its certificate has ended\n",
         _ if status.is_serving_at(admin.board.epoch.monotonic()) => {
+            if admin.board.gate.is_closed() {
+                return (
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "closed to members until `kestrel open`\n",
+                );
+            }
             return (StatusCode::OK, "serving\n");
         }
         _ if status.serving => "the protocol's thread is stuck\n",

@@ -149,6 +149,7 @@ impl Cluster<'_> {
     fn is_sound(&self, report: &Report) -> bool {
         is_voter(report)
             && self.takes_members(report)
+            && !report.is_closed
             && report.sync_wait_ms <= STUCK_MS
             && report.history_missing_blocks == 0
     }

@@ -86,14 +86,19 @@ async fn reserve_batch(
 }
 
 async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
-    let mut serving = service.serving();
+    let (mut serving, mut only_key) = (service.serving(), service.gate().watch());
     loop {
-        let is_serving = *serving.borrow_and_update();
+        let is_open = only_key.borrow_and_update().is_none();
+        let is_serving = *serving.borrow_and_update() && is_open;
         let status = if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing };
         for name in ["", ledger_server::SERVICE_NAME] {
             reporter.set_service_status(name, status).await;
         }
-        if serving.changed().await.is_err() {
+        let changed = tokio::select! {
+            changed = serving.changed() => changed,
+            changed = only_key.changed() => changed,
+        };
+        if changed.is_err() {
             return;
         }
     }

@@ -9,7 +9,7 @@ use kestrel_types::{Incarnation, MemberKey, Provenance, RecoveryOrder, Signature
 use tokio::sync::watch;
 
 use super::Service;
-use crate::Versions;
+use crate::{Versions, gate::Gate};
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
@@ -17,11 +17,15 @@ impl Service {
         self.lookout.serving()
     }
 
+    pub(crate) fn gate(&self) -> &Gate {
+        self.gateway.gate()
+    }
+
     pub(crate) fn ping(&self) -> pb::PingResponse {
         let status = self.gateway.status().borrow().clone();
         pb::PingResponse {
             replica: status.id.0.into(),
-            serving: status.serving,
+            serving: status.serving && !self.gate().is_closed(),
             cluster: self.gateway.keys().cluster.0.0.into(),
             final_height: status.final_header.height.0,
         }

@@ -158,9 +158,13 @@ pub(crate) struct SubmitStream<I> {
 type Finished = (Taken, Result<Vec<Answer>, Problem>);
 
 impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
-    /// The next response, or `None` once the stream has ended.
+    /// The next response, or `None` once the stream has ended. An error ends it too.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
         loop {
+            // The stream is from before the replica was closed. Its end sends the client to another.
+            if let Err(closed) = self.service.gateway.gate().admit(self.sender) {
+                return Some(Err(closed));
+            }
             self.admit();
             if self.session.has_news() {
                 break;
@@ -214,7 +218,6 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Gives the replica all the batches that can go in now.
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
-        // The batches of a stream from before the replica was closed wait until it is opened.
         while self.session.is_waiting() && gateway.gate().admit(self.sender).is_ok() {
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
