@@ -8,7 +8,7 @@ use std::{error::Error as StdError, io, sync::Arc};
 use hyper_util::rt::TokioIo;
 use kestrel_types::{
     ClusterKeys, HelloToken, MemberKey, PROVEN_HTTP2, ReplicaId, SESSION_LABEL, Session,
-    SessionProof,
+    SessionProof, certified_name,
 };
 use rustls::{
     ClientConfig, ConfigBuilder, NamedGroup, RootCertStore,
@@ -73,7 +73,7 @@ impl Endpoint {
             .origin(format!("https://{address}").parse()?)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        let name = Profile::server_name(id).try_into()?;
+        let name = certified_name(keys.cluster, id).try_into()?;
         Ok(Self { id, keys, address: address.into(), name, tls, http })
     }
 
