@@ -7,17 +7,17 @@ ended every payment as unknown, while the other replicas settled transfers.
 
 ## Cause
 
-A closed replica keeps the batches of a stream that was already open, until it is opened (`admit` in `crates/server/src/service/submit.rs`). Meanwhile it sends
-keep-alives and says that it serves, so no rule of failover lets the client leave. This came with the fix for [S3](bug-S3-lost-revocations.md).
+A closed replica kept the batches of a stream that was already open, until it was opened (`admit` in `crates/server/src/service/submit.rs`). Meanwhile it sent
+keep-alives and said that it served, so no rule of failover let the client leave. This came with the fix for [S3](bug-S3-lost-revocations.md).
 
 ## Fix
 
-None yet. The replica could end such a stream with the error that a new one gets.
+A closed replica ends such a stream with the error that a new one gets, as soon as the stream has anything to read or to say. The client then goes to another replica.
 
 ## Test
 
-`closed_replica_keeps_its_clients.py` in `check/cases` is expected to fail.
+`a_closed_replica_ends_a_members_stream` in `crates/cli/tests/operating/lost_revocations.rs`, and `closed_replica_keeps_its_clients.py` in `check/cases`.
 
-## Still open
+## Cost
 
-All of it.
+None.

@@ -7,16 +7,17 @@ connection means that the outcome is unknown.
 
 ## Cause
 
-`drain` in `crates/server/src/process.rs` waits the whole three seconds for those calls to settle, lingers for 20 ms more, and exits.
+`drain` in `crates/server/src/process.rs` waited the whole three seconds for those calls to settle, lingered for 20 ms more, and exited.
 
 ## Fix
 
-None yet. It could give up a little earlier, and answer those calls with `draining`.
+It waits 2.5 s. It then answers every call that it holds with the retryable `draining`, and gives those answers 0.2 s to leave.
 
 ## Test
 
-`drain_without_a_majority_answers_nothing.py` in `check/cases` is expected to fail.
+`without_a_majority_a_replica_that_stops_sends_its_callers_elsewhere` in `crates/cli/tests/operating/draining.rs`, and `drain_without_a_majority_answers_nothing.py` in `check/cases`.
+Neither demands the three seconds, which a busy machine can always exceed.
 
-## Still open
+## Cost
 
-All of it.
+A drain that would have finished between 2.5 and 3 s is cut short.

@@ -325,9 +325,11 @@ These have yet to be judged by someone who did not make them.
 | `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead | That demanded the wrong answer of [Z3](bug-Z3-short-statement.md) |
 | `a_statement_with_no_start_leaves_out_nothing…` is an ordinary test. It gives that statement 10 s, and first demands one that starts where the running replicas' history does | The client now retries until its deadline, which would add that much to each run. The short statement came at once |
 | The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved. `tls_key_alone_collects_a_python_clients_key.py` is unchanged, and must now hold |
-| `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends. The flood is the same, and the peer must now also prove its key. The test of a listed address still sends no token |
 | `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
 | The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
 | `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
 | `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
+| The cases wait for `/readyz` after `kestrel open`, and not before. `revoked_key_pays_after_restore` waits until the operator is served | A closed replica [is no longer ready](bug-Y2-closed-replica-says-that-it-serves.md) |
+| The storm runs `kestrel open` after every recovery, however it learns that the recovery has ended | The operator's requests settle in a closed cluster too |
+| The expected failures of Y1, Y2, Y4 and Z2 are ordinary tests | They are fixed, and are otherwise unchanged |
