@@ -7,7 +7,14 @@ use kestrel_modelcheck::{Bounds, Bug, Fault, PROPERTIES, Protocol};
 
 const FAULTS: [Fault; 5] =
     [Fault::Restart, Fault::Reboot, Fault::Wipe, Fault::Restore, Fault::Move];
-const BUGS: [Bug; 3] = [Bug::SignOlderTerm, Bug::VoteForAnyLaterLog, Bug::VoteWithoutPreVotes];
+const BUGS: [Bug; 6] = [
+    Bug::SignOlderTerm,
+    Bug::VoteForAnyLaterLog,
+    Bug::VoteWithoutPreVotes,
+    Bug::CopyWithoutVotes,
+    Bug::CopyAnyLog,
+    Bug::WinBeforeCopying,
+];
 
 /// Visits every state of the protocol within these bounds. A hundred million take about 5 GB.
 #[derive(Parser)]
@@ -39,6 +46,9 @@ struct Args {
     /// Let replicas vote for a candidate that has not stood yet.
     #[arg(long)]
     early_votes: bool,
+    /// Let a replica stand for a better log than its own, and copy it.
+    #[arg(long)]
+    copying: bool,
     /// A bug to put back.
     #[arg(long, value_parser = |name: &str| by_name(name, &BUGS))]
     bug: Option<Bug>,
@@ -62,6 +72,7 @@ fn main() -> ExitCode {
         lost_max,
         vouching,
         early_votes,
+        copying,
         bug,
         threads,
     } = Args::parse();
@@ -77,6 +88,7 @@ fn main() -> ExitCode {
         lost_max,
         vouching,
         early_votes,
+        copying,
     };
     let start = Instant::now();
     let verdict = Protocol { bounds, bug }.check(&PROPERTIES, threads);

@@ -3,6 +3,9 @@
 //! Any trusted replica may stand at any time, and may vote early for any other once a majority has
 //! reached the term before. That covers every rule that only says who stands and when: timeouts and
 //! handovers. A new way of *counting* a vote needs a step of its own here.
+//!
+//! A replica may also stand for a better log than its own. It copies that log once a majority has voted
+//! for it, and wins once it has all of it.
 
 use kestrel_types::ReplicaId;
 
@@ -16,6 +19,17 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Stand(u8),
+    /// The candidate asks for votes for a log that another replica has.
+    StandFor {
+        candidate: u8,
+        end: Position,
+    },
+    /// The candidate copies the owner's log up to this height.
+    Copy {
+        candidate: u8,
+        owner: u8,
+        height: u8,
+    },
     RequestVote {
         candidate: u8,
         voter: u8,
@@ -40,6 +54,10 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         let voters = || protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
         if replica.disk.term < protocol.bounds.terms {
             offer(Step::Stand(candidate));
+            let ends = protocol.peers(candidate).map(|owner| cluster[owner].disk.log.end());
+            ends.filter(|end| *end > replica.disk.log.end() && end.term <= replica.disk.term)
+                .filter(|_| protocol.bounds.copying)
+                .for_each(|end| offer(Step::StandFor { candidate, end }));
             for term in replica.disk.term + 1..=early_term_max(protocol, cluster) {
                 for end in protocol.ids().map(|owner| cluster[owner].disk.log.end()) {
                     voters()
@@ -50,9 +68,20 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         if replica.stage != Stage::Candidate {
             continue;
         }
-        if replica.votes.len() + 1 >= protocol.majority().into() {
+        let has_votes = replica.votes.len() + 1 >= protocol.majority().into();
+        let has_log = replica.disk.log.end() == replica.stands_for;
+        if has_votes && (has_log || protocol.has(Bug::WinBeforeCopying)) {
             let cuts_block = replica.disk.log.height() < protocol.bounds.blocks;
             offer(Step::Win { candidate, cuts_block });
+        }
+        if !has_log && (has_votes || protocol.has(Bug::CopyWithoutVotes)) {
+            for owner in protocol.peers(candidate) {
+                let log = cluster[owner].disk.log;
+                if log.end() == replica.stands_for || protocol.has(Bug::CopyAnyLog) {
+                    (1..=log.height())
+                        .for_each(|height| offer(Step::Copy { candidate, owner, height }));
+                }
+            }
         }
         voters().for_each(|voter| offer(Step::RequestVote { candidate, voter }));
     }
@@ -60,20 +89,20 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
 
 pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     match step {
-        Step::Stand(id) => {
-            let (replica, early) = (cluster[id], cluster[id].early_votes);
-            let end = replica.disk.log.end();
-            let is_for_log =
-                early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
-            let counts = is_for_log && early.term == replica.disk.term + 1;
-            cluster[id].raise_term(replica.disk.term + 1);
-            cluster[id].disk.has_voted = true;
-            cluster[id].enter(Stage::Candidate);
-            cluster[id].votes = Some(early.voters).filter(|_| counts).unwrap_or_default();
+        Step::Stand(id) => stand(protocol, cluster, id, cluster[id].disk.log.end()),
+        Step::StandFor { candidate, end } => stand(protocol, cluster, candidate, end),
+        Step::Copy { candidate, owner, height } => {
+            let (before, copy) = (cluster[candidate].disk, cluster[owner].disk.log.through(height));
+            cluster[candidate].disk.log.adopt(copy);
+            let after = cluster[candidate].disk.log;
+            for block in before.log.blocks().filter(|it| after.through(it.height).end() != *it) {
+                let terms = &mut cluster.replaced_since[..before.term.into()];
+                terms.iter_mut().for_each(|replaced| replaced.insert(block));
+            }
         }
         Step::RequestVote { candidate, voter } => {
-            let request = cluster[candidate].disk;
-            if grants(cluster, voter, request.term, request.log.end()) {
+            let (term, end) = (cluster[candidate].disk.term, cluster[candidate].stands_for);
+            if grants(cluster, voter, term, end) {
                 cluster[candidate].votes.set(ReplicaId(voter), true);
             }
         }
@@ -96,6 +125,17 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
             }
         }
     }
+}
+
+fn stand(protocol: &Protocol, cluster: &mut Cluster, id: u8, end: Position) {
+    let (term, early) = (cluster[id].disk.term + 1, cluster[id].early_votes);
+    let is_for_log = early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
+    let counts = is_for_log && early.term == term;
+    cluster[id].raise_term(term);
+    cluster[id].disk.has_voted = true;
+    cluster[id].enter(Stage::Candidate);
+    cluster[id].stands_for = end;
+    cluster[id].votes = Some(early.voters).filter(|_| counts).unwrap_or_default();
 }
 
 /// The last term in which an early vote may be given. The first vote in a term takes a majority's

@@ -6,7 +6,7 @@
 //!
 //! | Module | What it models | In `kestrel-replica` |
 //! |---|---|---|
-//! | `election` | standing, voting and winning | `voter`, `order` |
+//! | `election` | standing, voting, copying a better log and winning | `voter`, `order` |
 //! | `replication` | cutting, appending, signing and pulling blocks | `order`, `certify`, `catch_up` |
 //! | `recovery` | boot markers, barriers, recovery rounds, generations, vouching | `recovery` |
 //! | `faults` | restarts, reboots, and old, empty and moved disks | |
@@ -40,8 +40,10 @@ pub const ONE_LEADER: &str = "a term has one leader";
 /// What generations are for. It can fail with no second election, and so within bounds that are
 /// small enough for five replicas.
 pub const CURRENT_MARKER: &str = "a boot marker that was left behind is never believed";
+/// A candidate that copies a log gives up no more than a follower does, whatever it had signed.
+pub const KEPT: &str = "a block that a candidate replaces can become final only in a later term";
 /// All of them.
-pub const PROPERTIES: [&str; 4] = [AGREEMENT, COMPLETENESS, ONE_LEADER, CURRENT_MARKER];
+pub const PROPERTIES: [&str; 5] = [AGREEMENT, COMPLETENESS, ONE_LEADER, CURRENT_MARKER, KEPT];
 
 /// How far the search goes. Within these, it is exhaustive.
 #[derive(Clone, Debug)]
@@ -64,6 +66,8 @@ pub struct Bounds {
     pub vouching: bool,
     /// Whether replicas vote for a candidate that has not stood yet.
     pub early_votes: bool,
+    /// Whether a replica stands for a better log than its own, and copies it.
+    pub copying: bool,
 }
 
 /// A mistake to put into the model's own rules, which shows that the check can fail. Those of
@@ -76,6 +80,12 @@ pub enum Bug {
     VoteForAnyLaterLog,
     /// An early vote is given although no majority has reached the term before.
     VoteWithoutPreVotes,
+    /// A candidate copies a better log before a majority has voted for that log.
+    CopyWithoutVotes,
+    /// It copies from a replica whose log is not the one that was voted for.
+    CopyAnyLog,
+    /// It leads before it has the log that was voted for.
+    WinBeforeCopying,
 }
 
 /// The protocol within some bounds, perhaps with a bug.
@@ -173,6 +183,13 @@ impl Model for Search {
             Property::always(ONE_LEADER, |_, state: &Self::State| !state.0.led_twice),
             Property::always(CURRENT_MARKER, |_, state: &Self::State| {
                 !state.0.replicas.iter().any(|it| it.is_trusted() && it.disk.is_superseded)
+            }),
+            Property::always(KEPT, |_, state: &Self::State| {
+                let Cluster { settled, certified, replaced_since, .. } = &state.0;
+                settled.blocks().filter(|it| certified.contains(*it)).all(|last| {
+                    let replaced = replaced_since[usize::from(last.term - 1)];
+                    settled.through(last.height).blocks().all(|it| !replaced.contains(it))
+                })
             }),
             Property::always(COMPLETENESS, |_, state: &Self::State| {
                 let (replicas, settled) = (&state.0.replicas, state.0.settled);

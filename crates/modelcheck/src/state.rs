@@ -27,6 +27,9 @@ pub(crate) struct Cluster {
     /// A bit for each term that has had a leader.
     pub(crate) terms_led: u16,
     pub(crate) led_twice: bool,
+    /// For each term from the first on, the blocks that a candidate of that term or a later one has
+    /// replaced in its own log.
+    pub(crate) replaced_since: [BlockSet; TERMS_MAX as usize],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,6 +38,8 @@ pub(crate) struct Replica {
     pub(crate) stage: Stage,
     /// The peers that have voted for it, while it is a candidate.
     pub(crate) votes: ReplicaSet,
+    /// The end of the log for which it asks for those votes.
+    pub(crate) stands_for: Position,
     pub(crate) early_votes: EarlyVotes,
     /// The blocks cut since this incarnation began, any of which may hold its barrier. `None` once
     /// it has taken its generation.
@@ -126,7 +131,7 @@ impl Replica {
     }
 
     pub(crate) fn enter(&mut self, stage: Stage) {
-        (self.stage, self.votes) = (stage, ReplicaSet::default());
+        (self.stage, self.votes, self.stands_for) = (stage, Default::default(), Default::default());
     }
 
     /// Moves to a later term, in which it has not voted. An earlier one changes nothing.

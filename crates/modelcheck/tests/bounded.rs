@@ -10,8 +10,19 @@ const THREADS: usize = 4;
 /// A minority may lose its disks, and nobody vouches.
 fn bounds(replicas: u8, terms: u8, blocks: u8, faults: &[Fault], faults_max: u8) -> Bounds {
     let (victims, lost_max, faults) = (replicas / 2, replicas / 2, faults.into());
-    let (vouching, early_votes) = (false, false);
-    Bounds { replicas, terms, blocks, faults, faults_max, victims, lost_max, vouching, early_votes }
+    let (vouching, early_votes, copying) = (false, false, false);
+    Bounds {
+        replicas,
+        terms,
+        blocks,
+        faults,
+        faults_max,
+        victims,
+        lost_max,
+        vouching,
+        early_votes,
+        copying,
+    }
 }
 
 /// With a bug planted, `ONLY_PROPERTY` shows that the bounds reach the harm that it names.
@@ -91,4 +102,20 @@ fn an_early_vote_is_safe_only_once_a_majority_has_reached_the_term_before() {
     let bounds = Bounds { early_votes: true, ..bounds(3, 3, 1, &[Wipe], 1) };
     assert_holds(&bounds);
     assert_breaks(&bounds, Bug::VoteWithoutPreVotes, AGREEMENT);
+}
+
+/// Without the votes, a candidate may replace a block that the leader of an earlier term makes final.
+#[test]
+fn a_candidate_copies_only_the_log_that_a_majority_has_voted_for_and_leads_only_with_all_of_it() {
+    let bounds = Bounds { copying: true, ..bounds(3, 4, 2, &[], 0) };
+    assert_holds(&bounds);
+    assert_breaks(&bounds, Bug::CopyWithoutVotes, KEPT);
+    assert_breaks(&bounds, Bug::CopyAnyLog, KEPT);
+    assert_breaks(&bounds, Bug::WinBeforeCopying, AGREEMENT);
+}
+
+#[test]
+fn votes_for_a_copied_log_are_safe_with_early_votes_and_a_lost_disk() {
+    let faults = [Wipe, Move];
+    assert_holds(&Bounds { copying: true, early_votes: true, ..bounds(3, 2, 2, &faults, 1) });
 }
