@@ -3,7 +3,7 @@
 use std::{fmt, time::Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use kestrel_sim::{Failure, Marks, Tally, timed::overload};
+use kestrel_sim::{Failure, Hardship, Marks, Tally, timed::overload};
 use serde::Serialize;
 
 /// The readable report lists no more failures than this.
@@ -21,6 +21,9 @@ pub struct Args {
     /// Run overloads in the timed simulation, and check that each clears
     #[arg(long, conflicts_with = "trace")]
     overload: bool,
+    /// Add a fault that ordinary seeds lack
+    #[arg(long, conflicts_with = "overload")]
+    hardship: Option<Hardship>,
     /// Tell all that happens on standard error, one seed after another
     #[arg(long)]
     trace: bool,
@@ -45,16 +48,15 @@ pub struct Report {
 /// Runs the seeds.
 pub fn run(args: &Args) -> anyhow::Result<Report> {
     let (seeds, start) = (args.from..args.from.saturating_add(args.seeds), Instant::now());
+    let run = |seed| match args.overload {
+        true => overload::run_seed(seed),
+        false => kestrel_sim::run_hard_seed(args.hardship, seed, args.trace),
+    };
     let tally = if args.trace {
-        seeds.map(|seed| kestrel_sim::run_seed(seed, true)).fold(Tally::default(), Tally::and)
+        seeds.map(run).fold(Tally::default(), Tally::and)
     } else {
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} to go")?;
         let progress = ProgressBar::new(args.seeds).with_style(style);
-        let run = if args.overload {
-            overload::run_seed
-        } else {
-            |seed| kestrel_sim::run_seed(seed, false)
-        };
         kestrel_sim::run_each(seeds, run, |tally| {
             progress.inc(1);
             tally
@@ -104,7 +106,7 @@ impl fmt::Display for Report {
             writeln!(f, "  seed {seed}: {violation}")?;
         }
         if let Some(Failure { seed, .. }) = self.failures.first().filter(|_| *steps > 0) {
-            writeln!(f, "To see one: kestrel-lab sim --from {seed} --seeds 1 --trace")?;
+            writeln!(f, "To see one, run this again with --from {seed} --seeds 1 --trace")?;
         }
         Ok(())
     }

@@ -191,7 +191,11 @@ impl World {
         let dice = &mut self.dice;
         let size = dice.within(1..=self.scenario.batch_requests_max);
         let request = |_| {
-            let operation = workload::operation(id.member, self.scenario.has_tight_limits(), dice);
+            let mut operation =
+                workload::operation(id.member, self.scenario.has_tight_limits(), dice);
+            if self.scenario.plants_frames && dice.chance(0.5) {
+                workload::plant_frame(&mut operation);
+            }
             if !made.is_empty() && dice.chance(0.08) {
                 let old = made[dice.index(made.len())].clone();
                 return if dice.chance(0.7) { old } else { Request { operation, ..old } };

@@ -12,7 +12,7 @@ use crate::{
     Mark,
     agenda::{Moment, NEVER},
     dice::{ms, us},
-    machine::{Death, Loss},
+    machine::{Death, Loss, Machine},
     nemesis::Fault,
     process::{Lane, Process, Transfer},
     trace::Summary,
@@ -162,9 +162,16 @@ impl World {
         }
         let (clock, mut out) = (self.clock(replica, started), Vec::new());
         let baseline = (lane == Lane::Archive).then(|| self.history_baseline(replica));
-        let process = self.machines[replica.index()].process.as_mut().expect("it is running");
-        let term = process.term;
+        let Machine { process, disk, failing_lane, .. } = &mut self.machines[replica.index()];
+        let process = process.as_mut().expect("it is running");
+        let (term, syncs_fail) = (process.term, *failing_lane == Some(lane));
+        if syncs_fail {
+            disk.fail_syncs();
+        }
         let again = process.run(lane, clock, &mut self.dice, &mut out);
+        if syncs_fail {
+            disk.heal();
+        }
         self.trace.absorb(u64::from(replica.0) << 32 | (lane as u64) << 24 | out.len() as u64);
         self.check_signatures(replica, term, &out)?;
         self.check_sightings(replica)?;

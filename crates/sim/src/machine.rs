@@ -10,7 +10,7 @@ use crate::{
     dice::Dice,
     nemesis::Fault,
     oracle::{Custody, Word},
-    process::Process,
+    process::{Lane, Process},
     wall_clock::WallClock,
 };
 
@@ -70,6 +70,8 @@ pub(crate) struct Machine {
     pub(crate) wall: WallClock,
     /// The fault that its disks have been set up for, and what dies of it.
     pub(crate) failing: Option<(Fault, Death)>,
+    /// The one worker whose syncs fail.
+    pub(crate) failing_lane: Option<Lane>,
     /// Nobody starts it again.
     pub(crate) abandoned: bool,
     /// What its replica has told the others, in all its lives.
@@ -179,7 +181,7 @@ impl Machine {
     pub(crate) fn mend_disks(&mut self) {
         self.disk.heal();
         self.witness.heal();
-        self.failing = None;
+        (self.failing, self.failing_lane) = (None, None);
     }
 
     pub(crate) fn back_up(&mut self) {

@@ -51,6 +51,8 @@ pub(crate) struct Scenario {
     pub(crate) client_pause_max: Duration,
     pub(crate) client_patience_min: Duration,
     pub(crate) batch_requests_max: u64,
+    /// Whether members put frames of the store into their requests.
+    pub(crate) plants_frames: bool,
     /// The chance that an answer is followed by a read.
     pub(crate) read_back: f64,
 
@@ -91,6 +93,7 @@ impl Scenario {
             client_pause_max: dice.pick(&[ms(100), ms(200), ms(400)]),
             client_patience_min: dice.pick(&[ms(50), ms(300), ms(700)]),
             batch_requests_max: dice.pick(&[1, 3, 8]),
+            plants_frames: false,
             read_back: dice.pick(&[0.05, 0.2, 0.6]),
             storm: ms(dice.within(2000..=9000)),
             swarm,
@@ -109,6 +112,18 @@ impl Scenario {
         let few = dice.within(1..=self.replicas as u64) as usize;
         self.trimmed =
             dice.pick(&[1, few, self.replicas, self.replicas, self.replicas, self.replicas]);
+    }
+
+    pub(crate) fn resize(&mut self, replicas: usize) {
+        let all_may_go_wrong = self.wrong_clocks_max == self.replicas;
+        self.wrong_clocks_max = if all_may_go_wrong { replicas } else { replicas / 2 };
+        self.real_signatures &= replicas <= 3;
+        self.replicas = replicas;
+    }
+
+    /// No retention and no restore takes a block away.
+    pub(crate) fn keep_all_history(&mut self) {
+        (self.options.history.retention, self.restored) = (Retention::default(), false);
     }
 
     /// Whether members reach their limits, which the operator then changes too.

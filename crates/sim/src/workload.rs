@@ -48,6 +48,33 @@ fn hostile_bytes(length: usize) -> Vec<u8> {
     bytes
 }
 
+/// A sound frame of the store with the tag zero, in 32 bytes of ASCII. A reader that looks for frames
+/// among members' bytes, with a tag that they can guess, takes it for its own.
+fn planted_frame() -> [u8; 32] {
+    let frame = |filler: u8| {
+        let tagged = [[0; 8].as_slice(), &[filler; 16]].concat();
+        let sum = blake3::keyed_hash(&[0; blake3::KEY_LEN], &tagged);
+        [&(tagged.len() as u32).to_le_bytes(), &sum.as_bytes()[..4], &tagged].concat()
+    };
+    let found = (0..128).map(frame).find(|it| it.is_ascii());
+    found.and_then(|it| it.try_into().ok()).expect("one checksum in sixteen is ASCII")
+}
+
+/// Puts such a frame where the operation has room for a member's own bytes.
+pub(crate) fn plant_frame(operation: &mut Operation) {
+    match operation {
+        Operation::Transfer(transfer) => {
+            let text = String::from_utf8(planted_frame().into()).expect("it is ASCII");
+            transfer.reference = Some(text.into());
+        }
+        Operation::Admin(admin) => match &mut **admin {
+            Admin::AddKey { member, hash, .. } if member.0 > MEMBERS => hash.0 = planted_frame(),
+            _ => {}
+        },
+        _ => {}
+    }
+}
+
 fn reference(dice: &mut Dice) -> String {
     match dice.any() {
         number if number % 4 == 0 => number.to_string(),

@@ -11,6 +11,7 @@ use crate::{
     agenda::{Agenda, Moment},
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     dice::{Dice, ms},
+    hardship::{Blow, Hardship, Rescue, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
     machine::{Death, Machine},
@@ -45,6 +46,7 @@ pub(crate) enum Happening {
     Members(Step),
     Review,
     Mischief,
+    Blow(Blow),
     Upgrade,
     Strike(ReplicaId, Fault),
     Partition(Vec<ReplicaId>),
@@ -64,6 +66,9 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
+    pub(crate) hardship: Option<Hardship>,
+    pub(crate) size_limit: Option<SizeLimit>,
+    pub(crate) rescue: Option<Rescue>,
     pub(crate) upgrade: Upgrade,
     /// What came before, if the cluster was restored from a backup.
     pub(crate) past: Option<Past>,
@@ -82,9 +87,15 @@ pub(crate) struct World {
 }
 
 impl World {
+    #[cfg(test)]
     pub(crate) fn new(seed: u64, trace: Trace) -> Self {
+        Self::with(None, seed, trace)
+    }
+
+    pub(crate) fn with(hardship: Option<Hardship>, seed: u64, trace: Trace) -> Self {
         let mut dice = Dice::new(seed);
         let mut scenario = Scenario::draw(&mut dice);
+        hardship.inspect(|it| it.shape(&mut scenario, seed));
         scenario.draw_uneven_retention(seed);
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
@@ -114,6 +125,9 @@ impl World {
             clients,
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
+            hardship,
+            size_limit: None,
+            rescue: None,
             upgrade,
             chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
             answers: Answers::default(),
@@ -144,6 +158,7 @@ impl World {
         }
         self.agenda.after(ms(300), Happening::StirClients);
         self.agenda.after(self.dice.up_to(ms(2000)), Happening::Mischief);
+        self.plan_hardship();
         if self.upgrade.is_planned() {
             self.agenda.after(ms(1000), Happening::Upgrade);
         }
@@ -180,6 +195,7 @@ impl World {
             Happening::Retry { client, errand, tried } => self.retry(client, errand, tried),
             Happening::Members(step) => self.step_members(step)?,
             Happening::Review => self.review()?,
+            Happening::Blow(blow) => self.deal(blow),
             _ if self.nemesis.is_retired() => {}
             Happening::Mischief => self.make_mischief(),
             Happening::Upgrade => self.advance_upgrade(),
@@ -193,6 +209,9 @@ impl World {
     pub(crate) fn send(&mut self, mut envelope: Envelope) {
         self.garble(&mut envelope);
         self.overhear(&envelope);
+        if self.is_too_large(&envelope) {
+            return;
+        }
         if self.is_for_transport(&envelope) {
             return self.send_by_transport(&envelope);
         }

@@ -99,6 +99,11 @@ impl Nemesis {
         (self.retired, self.figure_eight, self.forgetting) = (true, None, None);
     }
 
+    /// Does no new mischief before then.
+    pub(crate) fn wait_until(&mut self, moment: Moment) {
+        self.plotting_until = moment;
+    }
+
     pub(crate) fn is_retired(&self) -> bool {
         self.retired
     }

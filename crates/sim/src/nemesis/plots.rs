@@ -32,7 +32,7 @@ pub(super) enum Forgetting {
 }
 
 impl World {
-    pub(super) fn blackout(&mut self) {
+    pub(crate) fn blackout(&mut self) {
         self.marks.hit(Mark::Blackout);
         for replica in self.replicas() {
             self.strike(replica, Fault::PowerLoss);

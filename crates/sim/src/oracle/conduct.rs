@@ -169,6 +169,13 @@ impl World {
 
     fn check_record(&mut self, replica: ReplicaId, record: &Record) -> Checked {
         let window = self.scenario.tuning.window_blocks_max;
+        // Only a disk that holds no block may go to a timeline with lower terms.
+        if let Record::Timeline(timeline) = record
+            && self.rescue.is_some()
+            && self.status(replica).is_some_and(|it| it.is_blank)
+        {
+            self.process(replica).term = timeline.first_term;
+        }
         let process = self.process(replica);
         match record {
             Record::Promise(promise) => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_store::{Disk, snapshot};
-use kestrel_types::{Claim, Height, ReplicaId, codec};
+use kestrel_types::{Claim, Header, Height, ReplicaId, codec};
 
 use crate::{
     Mark,
@@ -20,6 +20,10 @@ pub(crate) struct Custody {
 }
 
 impl Custody {
+    pub(crate) fn has_signed(&self, header: &Header) -> bool {
+        self.signed.iter().any(|(_, claim)| *claim == Claim::of(header))
+    }
+
     pub(super) fn on_signed(&mut self, final_height: Height, claim: Claim) {
         self.signed.push((final_height, claim));
     }

@@ -1,0 +1,183 @@
+//! Faults that ordinary seeds lack, or meet too seldom. A hard seed adds one [`Hardship`] to the
+//! ordinary seed of the same number, and is held to the same promises.
+
+mod rescue;
+
+use std::time::Duration;
+
+use kestrel_replica::Envelope;
+use kestrel_types::{ReplicaId, codec, quorum};
+
+pub(crate) use self::rescue::Rescue;
+use crate::{
+    agenda::NEVER,
+    dice::{Dice, ms},
+    machine::Death,
+    nemesis::{Fault, Mischief},
+    process::Lane,
+    scenario::Scenario,
+    world::{Happening, World},
+};
+
+/// A family of seeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Hardship {
+    /// Of the links within the healed majority, only those of one replica are sure to work.
+    Star,
+    /// Some or all processes stand still for up to a minute and a half.
+    LongPause,
+    /// A majority of the disks is lost, and the operator runs `kestrel recover`.
+    LostMajority,
+    /// The last leader's site drops large messages for good, while its heartbeats pass.
+    SizeLimit,
+    /// The syncs of one worker fail. The processes restart, and lose power some time later.
+    FailedSyncs,
+    /// Members put frames of the store into their references and keys, and the power fails often.
+    HostileBytes,
+}
+
+/// An entry of the agenda.
+pub(crate) enum Blow {
+    Pause,
+    LoseMajority,
+    Rescue,
+    FailSyncs,
+    Blackout,
+}
+
+/// What one site does to messages that are no signals.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SizeLimit {
+    site: ReplicaId,
+    inbound: bool,
+    outbound: bool,
+    bytes_max: usize,
+}
+
+impl Hardship {
+    /// Changes a scenario so that this hardship can do its harm.
+    pub(crate) fn shape(self, scenario: &mut Scenario, seed: u64) {
+        let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b"hardship"));
+        match self {
+            Self::Star => {
+                // Of three, any majority is a star already.
+                scenario.resize(dice.pick(&[5, 7]));
+                scenario.swarm.extend([Mischief::DeepRollback, Mischief::FigureEight]);
+            }
+            Self::SizeLimit => scenario.resize(dice.pick(&[3, 5, 7])),
+            Self::LostMajority => {
+                scenario.resize(dice.pick(&[3, 3, 5, 5, 7]));
+                scenario.keep_all_history();
+                // After these, an operator would have to salvage disks or choose between results.
+                scenario.swarm.retain(|it| {
+                    use Fault::{FlipBit, LoseFile, Miscompute};
+                    !matches!(
+                        it,
+                        Mischief::Dispute | Mischief::Strike(Miscompute | FlipBit | LoseFile)
+                    )
+                });
+                scenario.swarm.push(Mischief::Strike(Fault::Kill));
+            }
+            Self::HostileBytes => {
+                scenario.plants_frames = true;
+                scenario.swarm.extend([Mischief::Blackout, Mischief::Strike(Fault::PowerLoss)]);
+            }
+            Self::LongPause | Self::FailedSyncs => {}
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn plan_hardship(&mut self) {
+        let blow = match self.hardship {
+            Some(Hardship::LongPause) => Blow::Pause,
+            Some(Hardship::LostMajority) => Blow::LoseMajority,
+            Some(Hardship::FailedSyncs) => Blow::FailSyncs,
+            _ => return,
+        };
+        let delay = ms(1000) + self.dice.up_to(self.scenario.storm - ms(1000));
+        self.agenda.after(delay, Happening::Blow(blow));
+    }
+
+    pub(crate) fn deal(&mut self, blow: Blow) {
+        match blow {
+            Blow::Rescue => self.rescue(),
+            _ if self.nemesis.is_retired() => {}
+            Blow::Pause => self.pause_for_long(),
+            Blow::LoseMajority => self.lose_majority(),
+            Blow::FailSyncs => self.fail_syncs_of_a_worker(),
+            Blow::Blackout => self.blackout(),
+        }
+    }
+
+    /// It waits for a block that is being executed, since a pause then looks like work.
+    fn pause_for_long(&mut self) {
+        let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
+        if !processes.any(|it| it.queued(Lane::Execution) > 0) {
+            return self.agenda.after(self.dice.up_to(ms(2)), Happening::Blow(Blow::Pause));
+        }
+        let until = self.now() + Duration::from_secs(self.dice.pick(&[5, 12, 40, 90]));
+        let share = self.dice.pick(&[0.6, 1.0]);
+        for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
+            if self.dice.chance(share) {
+                Lane::ALL.into_iter().for_each(|lane| process.stall(lane, until));
+            }
+        }
+        self.trace.note(self.now(), format_args!("LONG PAUSE until {until:?}"));
+        self.scenario.storm = self.scenario.storm.max(until + self.dice.up_to(ms(1500)));
+        self.nemesis.wait_until(until);
+    }
+
+    /// The log syncs far more often than the others, so it alone would meet a fault of the whole disk.
+    /// The pages stay in memory while the replicas go on and compact their logs.
+    fn fail_syncs_of_a_worker(&mut self) {
+        let lane = self.dice.pick(&[Lane::Archive, Lane::Archive, Lane::Snapshot, Lane::Log]);
+        for machine in self.machines.iter_mut().filter(|it| it.failing.is_none()) {
+            machine.failing = Some((Fault::FailedSync, Death::Process));
+            machine.failing_lane = Some(lane);
+        }
+        let blackout = self.now() + ms(2000) + self.dice.up_to(ms(4000));
+        self.trace.note(self.now(), format_args!("FAILING SYNCS in {lane:?}"));
+        self.agenda.at(blackout, Happening::Blow(Blow::Blackout));
+        self.scenario.storm = self.scenario.storm.max(blackout + ms(100));
+        self.nemesis.wait_until(blackout);
+    }
+
+    /// Chooses the replica that is left with a size limit, so that it is not among those healed.
+    pub(crate) fn limit_sizes(&mut self) -> Option<ReplicaId> {
+        let site = self.nemesis.leader().filter(|_| self.hardship == Some(Hardship::SizeLimit))?;
+        let others =
+            self.replicas().filter(|id| *id != site && self.machines[id.index()].is_intact());
+        if others.count() < quorum(self.scenario.replicas) {
+            return None;
+        }
+        let (inbound, outbound) = self.dice.pick(&[(true, false), (false, true), (true, true)]);
+        let bytes_max = self.dice.pick(&[40, 80, 160]);
+        self.size_limit = Some(SizeLimit { site, inbound, outbound, bytes_max });
+        self.trace.note(self.now(), format_args!("{:?}", self.size_limit));
+        Some(site)
+    }
+
+    pub(crate) fn is_too_large(&self, envelope: &Envelope) -> bool {
+        let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
+        self.size_limit.is_some_and(|SizeLimit { site, inbound, outbound, bytes_max }| {
+            (inbound && to == site || outbound && from == site)
+                && !envelope.message.is_signal()
+                && codec::encode(&envelope.message).len() > bytes_max
+        })
+    }
+
+    /// Cuts some or all links for good, but for those of the first healed replica.
+    pub(crate) fn cut_to_a_star(&mut self, healed: &[ReplicaId]) {
+        if self.hardship != Some(Hardship::Star) || healed.len() == self.scenario.replicas {
+            return;
+        }
+        let (hub, share) = (healed[0], self.dice.pick(&[0.2, 0.5, 1.0]));
+        for (from, to) in self.links() {
+            if from != hub && to != hub && self.dice.chance(share) {
+                self.trace.note(self.now(), format_args!("cut {from}>{to} for good"));
+                self.network.cut(from, to, NEVER);
+            }
+        }
+    }
+}
