@@ -4,14 +4,15 @@
 //! reached the term before. That covers every rule that only says who stands and when: timeouts and
 //! handovers. A new way of *counting* a vote needs a step of its own here.
 //!
-//! A replica may also stand for a better log than its own. It copies that log once a majority has voted
-//! for it, and wins once it has all of it.
+//! A replica may also stand for a better log than its own. It copies that log over its own once a majority
+//! has voted for it, and wins once it has all of it. It may have fetched the blocks long before, so any log
+//! will do that some replica has ever had.
 
 use kestrel_types::ReplicaId;
 
 use crate::{
     Bug, Protocol,
-    log::Position,
+    log::{Log, Position},
     replication,
     state::{Cluster, EarlyVotes, Stage},
 };
@@ -19,16 +20,15 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Stand(u8),
-    /// The candidate asks for votes for a log that another replica has.
+    /// The candidate asks for votes for a log that another replica has, or once had.
     StandFor {
         candidate: u8,
         end: Position,
     },
-    /// The candidate copies the owner's log up to this height.
+    /// The candidate writes that log, or as much of it as it can before a crash.
     Copy {
         candidate: u8,
-        owner: u8,
-        height: u8,
+        log: Log,
     },
     RequestVote {
         candidate: u8,
@@ -54,9 +54,8 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         let voters = || protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
         if replica.disk.term < protocol.bounds.terms {
             offer(Step::Stand(candidate));
-            let ends = protocol.peers(candidate).map(|owner| cluster[owner].disk.log.end());
+            let ends = past_logs(cluster).map(|log| log.end());
             ends.filter(|end| *end > replica.disk.log.end() && end.term <= replica.disk.term)
-                .filter(|_| protocol.bounds.copying)
                 .for_each(|end| offer(Step::StandFor { candidate, end }));
             for term in replica.disk.term + 1..=early_term_max(protocol, cluster) {
                 for end in protocol.ids().map(|owner| cluster[owner].disk.log.end()) {
@@ -75,13 +74,9 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
             offer(Step::Win { candidate, cuts_block });
         }
         if !has_log && (has_votes || protocol.has(Bug::CopyWithoutVotes)) {
-            for owner in protocol.peers(candidate) {
-                let log = cluster[owner].disk.log;
-                if log.end() == replica.stands_for || protocol.has(Bug::CopyAnyLog) {
-                    (1..=log.height())
-                        .for_each(|height| offer(Step::Copy { candidate, owner, height }));
-                }
-            }
+            let fits = |log: &Log| log.end() == replica.stands_for || protocol.has(Bug::CopyAnyLog);
+            let parts = past_logs(cluster).filter(fits).flat_map(prefixes);
+            parts.for_each(|log| offer(Step::Copy { candidate, log }));
         }
         voters().for_each(|voter| offer(Step::RequestVote { candidate, voter }));
     }
@@ -91,9 +86,9 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     match step {
         Step::Stand(id) => stand(protocol, cluster, id, cluster[id].disk.log.end()),
         Step::StandFor { candidate, end } => stand(protocol, cluster, candidate, end),
-        Step::Copy { candidate, owner, height } => {
-            let (before, copy) = (cluster[candidate].disk, cluster[owner].disk.log.through(height));
-            cluster[candidate].disk.log.adopt(copy);
+        Step::Copy { candidate, log } => {
+            let before = cluster[candidate].disk;
+            cluster[candidate].disk.log.adopt(log);
             let after = cluster[candidate].disk.log;
             for block in before.log.blocks().filter(|it| after.through(it.height).end() != *it) {
                 let terms = &mut cluster.replaced_since[..before.term.into()];
@@ -125,6 +120,26 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
             }
         }
     }
+}
+
+/// Records the leaders' logs, if candidates may copy them.
+pub(crate) fn remember_logs(protocol: &Protocol, cluster: &mut Cluster) {
+    let leaders = cluster.replicas.iter().filter(|it| it.stage == Stage::Leader);
+    for disk in leaders.map(|it| it.disk).filter(|_| protocol.bounds.copying) {
+        if disk.log.end().term == disk.term {
+            cluster.leaders_logs[usize::from(disk.term - 1)] = disk.log;
+        }
+    }
+}
+
+/// Every log that a replica can ever have had.
+fn past_logs(cluster: &Cluster) -> impl Iterator<Item = Log> {
+    let of_own_term = |log: Log| prefixes(log).filter(move |it| it.end().term == log.end().term);
+    cluster.leaders_logs.into_iter().flat_map(of_own_term)
+}
+
+fn prefixes(log: Log) -> impl Iterator<Item = Log> {
+    (1..=log.height()).map(move |height| log.through(height))
 }
 
 fn stand(protocol: &Protocol, cluster: &mut Cluster, id: u8, end: Position) {

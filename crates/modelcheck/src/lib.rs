@@ -82,7 +82,7 @@ pub enum Bug {
     VoteWithoutPreVotes,
     /// A candidate copies a better log before a majority has voted for that log.
     CopyWithoutVotes,
-    /// It copies from a replica whose log is not the one that was voted for.
+    /// It copies another log than the one that was voted for.
     CopyAnyLog,
     /// It leads before it has the log that was voted for.
     WinBeforeCopying,
@@ -174,6 +174,7 @@ impl Model for Search {
             Step::Fault(step) => faults::take(protocol, &mut cluster, step),
         }
         replication::certify(protocol, &mut cluster);
+        election::remember_logs(protocol, &mut cluster);
         (cluster != state.0).then_some(symmetry::UpToNames(cluster))
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Cluster {
     /// For each term from the first on, the blocks that a candidate of that term or a later one has
     /// replaced in its own log.
     pub(crate) replaced_since: [BlockSet; TERMS_MAX as usize],
+    /// For each term from the first on, its leader's log up to the last block that it cut.
+    pub(crate) leaders_logs: [Log; TERMS_MAX as usize],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
