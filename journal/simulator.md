@@ -84,6 +84,24 @@ that it is there.
 It cannot see data races or anything about real time and memory: a lane runs atomically, and messages
 have no size. That is why it missed the retry livelock that chaos found, whose cause was CPU time.
 
+## Harder seeds
+
+An audit found stalls and losses that no seed could show, since the simulator healed every link of the majority, never paused for long and dropped no message
+for its size. `kestrel-lab sim --hardship NAME` now adds one such fault to the ordinary seed of the same number. Ordinary seeds are unchanged, and
+`crates/sim/tests/hard_seeds.rs` runs the first 120 seeds of each family. With each of these four fixes undone, all of the first 120 ordinary seeds pass.
+
+| Family | What it adds | Bug put back | Seeds that fail, of 120 |
+|---|---|---|---|
+| `star` | Links within the healed majority stay cut, but for those of one replica | | |
+| `long-pause` | Processes stand still for 5 to 90 s in the middle of a block | [H2](bug-H2-no-block-after-a-pause.md) | 2 |
+| `lost-majority` | A majority of the disks is emptied, and the operator runs `recover` | | |
+| `size-limit` | The leader's site drops large messages for good | [H1](bug-H1-leader-behind-a-black-hole.md) | 12 |
+| `failed-syncs` | One worker's syncs fail and leave their pages clean, and the power fails later | [L2](bug-L2-failed-sync.md) | 24 |
+| `hostile-bytes` | References and keys hold frames of the store, and the power fails often | [L1](bug-L1-planted-block.md) | 29 |
+
+The frames that members plant hold no block, so they show L1 as a start that is refused, and not as a theft. In `lost-majority` one disk that holds all
+that is final is spared, and the command's side of `recover` is a copy of its plan.
+
 ## A hundred thousand seeds
 
 `kestrel-lab sim --from 1000000 --seeds 100000` first failed three: one real stall, and two in which the check was wrong (see

@@ -1,6 +1,6 @@
 //! One run: a cluster, its clients, its nemesis, and the loop that moves time.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kestrel_node::Work;
 use kestrel_replica::{Clock, Envelope, Event};
@@ -67,6 +67,7 @@ pub(crate) struct World {
     pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
     pub(crate) hardship: Option<Hardship>,
+    pub(crate) long_pause: Option<Range<Moment>>,
     pub(crate) size_limit: Option<SizeLimit>,
     pub(crate) rescue: Option<Rescue>,
     pub(crate) upgrade: Upgrade,
@@ -126,6 +127,7 @@ impl World {
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
             hardship,
+            long_pause: None,
             size_limit: None,
             rescue: None,
             upgrade,

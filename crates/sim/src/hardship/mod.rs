@@ -38,6 +38,7 @@ pub enum Hardship {
 
 /// An entry of the agenda.
 pub(crate) enum Blow {
+    HoldUp,
     Pause,
     LoseMajority,
     Rescue,
@@ -90,7 +91,7 @@ impl Hardship {
 impl World {
     pub(crate) fn plan_hardship(&mut self) {
         let blow = match self.hardship {
-            Some(Hardship::LongPause) => Blow::Pause,
+            Some(Hardship::LongPause) => Blow::HoldUp,
             Some(Hardship::LostMajority) => Blow::LoseMajority,
             Some(Hardship::FailedSyncs) => Blow::FailSyncs,
             _ => return,
@@ -103,6 +104,7 @@ impl World {
         match blow {
             Blow::Rescue => self.rescue(),
             _ if self.nemesis.is_retired() => {}
+            Blow::HoldUp => self.hold_up_a_block(),
             Blow::Pause => self.pause_for_long(),
             Blow::LoseMajority => self.lose_majority(),
             Blow::FailSyncs => self.fail_syncs_of_a_worker(),
@@ -110,12 +112,22 @@ impl World {
         }
     }
 
-    /// It waits for a block that is being executed, since a pause then looks like work.
-    fn pause_for_long(&mut self) {
-        let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
-        if !processes.any(|it| it.queued(Lane::Execution) > 0) {
-            return self.agenda.after(self.dice.up_to(ms(2)), Happening::Blow(Blow::Pause));
+    /// A pause in the middle of a block looks like work. Half a second of quiet before it leaves the
+    /// replicas no better measure of their speed.
+    fn hold_up_a_block(&mut self) {
+        let pause =
+            self.now() + 3 * self.scenario.delay_max + self.dice.pick(&[ms(30), ms(600), ms(600)]);
+        for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
+            process.stall(Lane::Execution, pause + ms(1));
         }
+        self.nemesis.leader().into_iter().for_each(|leader| self.press(leader));
+        self.agenda.at(pause, Happening::Blow(Blow::Pause));
+        self.scenario.storm = self.scenario.storm.max(pause + ms(1));
+        self.nemesis.wait_until(pause);
+    }
+
+    /// Much work is waiting when it ends.
+    fn pause_for_long(&mut self) {
         let until = self.now() + Duration::from_secs(self.dice.pick(&[5, 12, 40, 90]));
         let share = self.dice.pick(&[0.6, 1.0]);
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
@@ -123,7 +135,12 @@ impl World {
                 Lane::ALL.into_iter().for_each(|lane| process.stall(lane, until));
             }
         }
+        self.long_pause = Some(self.now()..until);
         self.trace.note(self.now(), format_args!("LONG PAUSE until {until:?}"));
+        for _ in 0..60 {
+            let gateway = ReplicaId(self.dice.index(self.scenario.replicas) as u8);
+            self.agenda.at(until - self.dice.up_to(ms(300)), Happening::Press(gateway));
+        }
         self.scenario.storm = self.scenario.storm.max(until + self.dice.up_to(ms(1500)));
         self.nemesis.wait_until(until);
     }

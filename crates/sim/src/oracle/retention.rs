@@ -10,6 +10,7 @@ use kestrel_types::{Height, ReplicaId};
 
 use crate::{
     Mark,
+    machine::Machine,
     violation::{Checked, ensure},
     world::World,
 };
@@ -80,13 +81,18 @@ impl World {
     }
 
     /// Whether a replica rightly keeps more than its retention by age asks, since its clock is behind
-    /// the ledger's time.
+    /// the ledger's time. So is retention's own clock after a start from a block that was cut before a
+    /// long pause, and it takes as long as that pause to catch up.
     fn is_retention_held_back(&self, replica: ReplicaId) -> bool {
-        let wall = self.machines[replica.index()].wall;
+        let Machine { wall, process, .. } = &self.machines[replica.index()];
         let newest = self.chain.header(self.chain.height()).map(|it| it.time);
-        self.scenario.retention(replica).age_max.is_some()
-            && self.machines.iter().any(|machine| machine.wall.was_ever_wrong())
-            && Some(wall.read(self.true_time())) < newest
+        let is_behind = self.machines.iter().any(|machine| machine.wall.was_ever_wrong())
+            && Some(wall.read(self.true_time())) < newest;
+        let catches_up =
+            self.long_pause.as_ref().zip(process.as_ref()).is_some_and(|(pause, it)| {
+                pause.start < it.started && self.now() - it.started < pause.end - pause.start
+            });
+        self.scenario.retention(replica).age_max.is_some() && (is_behind || catches_up)
     }
 
     fn keeps_everything(&self, replica: ReplicaId) -> bool {

@@ -1,0 +1,41 @@
+//! A short run of each family of harder seeds. `kestrel-lab sim --hardship NAME --from S --seeds 1 --trace`
+//! shows what happened in a seed that fails.
+
+use kestrel_sim::{Failure, Hardship, run_each, run_hard_seed};
+
+const SEEDS: u64 = 120;
+
+fn failures(hardship: Hardship) -> Vec<Failure> {
+    run_each(0..SEEDS, |seed| run_hard_seed(Some(hardship), seed, false), |_| {}).failures
+}
+
+#[test]
+#[should_panic(expected = "H4: no leader is elected")]
+fn a_majority_that_all_reach_one_of_them_serves() {
+    assert_eq!(failures(Hardship::Star), [], "H4: no leader is elected");
+}
+
+#[test]
+fn a_long_pause_stalls_nothing_once_it_is_over() {
+    assert_eq!(failures(Hardship::LongPause), []);
+}
+
+#[test]
+fn recover_loses_nothing_while_one_disk_has_it_all() {
+    assert_eq!(failures(Hardship::LostMajority), []);
+}
+
+#[test]
+fn a_site_that_drops_large_messages_does_not_stall_the_others() {
+    assert_eq!(failures(Hardship::SizeLimit), []);
+}
+
+#[test]
+fn failed_syncs_lose_nothing_at_a_later_power_cut() {
+    assert_eq!(failures(Hardship::FailedSyncs), []);
+}
+
+#[test]
+fn frames_in_members_requests_mislead_no_start() {
+    assert_eq!(failures(Hardship::HostileBytes), []);
+}
