@@ -76,3 +76,21 @@ An audit planted the model's own `StaleHeartbeat` in the replica, and no test fa
 The model's five bugs of recovery are now patches to that file, and CI demands that the checker finds each (`.ci/model-bugs`). The counts of states above
 are from before this change. Elections and signing are still a copy, since raft-rs cannot be hashed; their one bug, `older-term`, is caught by the simulator when it is planted.
 What the pure rules leave to their caller, such as syncing a generation before it is announced, has direct tests in `recovery/tests`.
+
+## A candidate that copies a log
+
+Under `copying`, a replica may [stand for a better log](bug-H4-no-leader-with-one-link-down.md) than its own: any that a replica has ever had, since it fetches the blocks beforehand. It may crash after
+writing any part of it. A fifth property says that a block which it replaces can become final only in a later term. The tests put in three mistakes, and each is found
+with three replicas, four terms and two blocks: copying before the votes, copying another log than the one voted for, and leading before the copy is whole.
+
+None of these found a violation. Five replicas with two blocks needed more than the 9 GB that the run was given.
+
+| Replicas | Terms | Blocks | Faults | States |
+|---|---|---|---|---|
+| 3 | 5 | 2 | none | 3,575,421 |
+| 3 | 4 | 3 | none | 2,818,711 |
+| 3 | 3 | 2 | any one, and vouches | 4,764,688 |
+| 3 | 4 | 2 | a wipe | 6,076,121 |
+| 3 | 4 | 2 | an old disk | 14,722,396 |
+| 3 | 3 | 2 | a wipe, with early votes | 1,663,565 |
+| 5 | 3 | 1 | none | 1,605,414 |

@@ -92,7 +92,7 @@ for its size. `kestrel-lab sim --hardship NAME` now adds one such fault to the o
 
 | Family | What it adds | Bug put back | Seeds that fail, of 120 |
 |---|---|---|---|
-| `star` | Links within the healed majority stay cut, but for those of one replica | | |
+| `star` | Links within the healed majority stay cut, but for those of one replica | [H4](bug-H4-no-leader-with-one-link-down.md) | 7 |
 | `long-pause` | Processes stand still for 5 to 90 s in the middle of a block | [H2](bug-H2-no-block-after-a-pause.md) | 2 |
 | `lost-majority` | A majority of the disks is emptied, and the operator runs `recover` | | |
 | `size-limit` | The leader's site drops large messages for good | [H1](bug-H1-leader-behind-a-black-hole.md) | 12 |

@@ -363,6 +363,8 @@ pub enum Notice {
     HandingOver { to: ReplicaId },
     /// This leader heard from no majority and stepped down.
     SteppedDown,
+    /// This candidate was elected for a peer's log, which ends here, and has taken that in place of its own.
+    CopiedLog { end: BlockId },
     /// Speculative blocks were undone.
     RolledBack { blocks: u64 },
     /// An earlier life logged another header for this block, so the replica signs nothing until the

@@ -327,7 +327,7 @@ pub enum RollCall {
     Raise { call: u64, above: Term },
     /// Done: this is my term, and my log ends here.
     Raised { call: u64, term: Term, end: BlockId },
-    /// To the owner of the best log: send what follows this height, final or not.
+    /// To the owner of the best log: send what follows this height, final or not. An election may ask this too.
     AskTail { call: u64, after: Height },
     /// Some of it. `parent` is the block before the first, and `end` the last of the whole log.
     Tail { call: u64, parent: BlockId, blocks: Vec<Block>, end: BlockId },

@@ -201,6 +201,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
         }
         Notice::HandingOver { to } => ("handover", format!("handing the lead to replica {to}")),
         Notice::SteppedDown => ("stepped_down", "stepped down: heard from no majority".into()),
+        Notice::CopiedLog { end } => {
+            ("copied_log", format!("elected with a peer's log, up to block {}", end.height))
+        }
         Notice::RolledBack { blocks } => {
             ("rollback", format!("rolled back {blocks} speculative blocks"))
         }

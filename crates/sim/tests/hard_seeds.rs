@@ -10,9 +10,8 @@ fn failures(hardship: Hardship) -> Vec<Failure> {
 }
 
 #[test]
-#[should_panic(expected = "H4: no leader is elected")]
 fn a_majority_that_all_reach_one_of_them_serves() {
-    assert_eq!(failures(Hardship::Star), [], "H4: no leader is elected");
+    assert_eq!(failures(Hardship::Star), []);
 }
 
 #[test]

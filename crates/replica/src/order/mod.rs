@@ -14,7 +14,7 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use kestrel_types::{BlockId, Height, Promise, ReplicaId, Term};
+use kestrel_types::{Block, BlockId, Height, Promise, ReplicaId, Term};
 use raft::{
     INVALID_ID, ProgressState, RawNode, StateRole,
     eraftpb::{self, Entry, MessageType},
@@ -176,6 +176,14 @@ impl Order {
         self.step(ballot.candidate, RaftMessage { term, kind: RaftKind::Ballot(ballot) });
         let has_vote = self.hard_state() == Promise { term, voted_for: Some(ballot.candidate) };
         has_vote && self.leader().is_none() && ballot.end >= self.end()
+    }
+
+    /// Gives a candidate the blocks that follow `parent` in the log that it was elected for, in place of
+    /// any that conflict with them.
+    pub(crate) fn adopt(&mut self, parent: BlockId, blocks: Vec<Block>) {
+        let entries = Vec::from_iter(blocks.into_iter().map(wire::entry));
+        let log = &mut self.node.raft.raft_log;
+        log.maybe_append(parent.height.0, parent.term.0, 0, &entries).expect("it holds the parent");
     }
 
     /// Counts a vote for this candidate, whose log must be durable.

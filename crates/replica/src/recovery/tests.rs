@@ -1,6 +1,7 @@
 //! Recovery by itself: first its rules, and then whole replicas whose disks and links the test holds.
 
 mod replicas;
+mod star;
 mod twins;
 
 use kestrel_types::{

@@ -64,6 +64,11 @@ impl Replica {
 
     pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
         let (cx, term) = (&mut self.shell.context(), self.log.term());
+        if let Some(voter) = self.mode.voter_mut()
+            && let RollCall::Tail { parent, blocks, end, .. } = step
+        {
+            return voter.on_tail(from, (parent, blocks, end), &self.log, cx);
+        }
         recovery::answer(from, &step, &mut self.log, cx);
         if self.mode.voter().is_some() && self.log.term() > term {
             self.mode = Mode::Syncing;

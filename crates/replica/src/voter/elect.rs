@@ -9,7 +9,8 @@
 //!    designated successors that can win. Every replica that hears of the vote does likewise.
 //!
 //! If that fails, or there was no leader, a replica that sees a majority's pre-votes stands itself,
-//! the later the lower it ranks. That takes one hop more.
+//! the later the lower it ranks. That takes one hop more. If their logs are too good for its own, and none
+//! of them is elected, it stands for a [copy](super::better_log) of one.
 //!
 //! One rule here bears on safety: the first vote in a term takes a majority's pre-votes from the term
 //! before, each given with that term on disk. So no vote is more than one term ahead of every majority,
@@ -17,7 +18,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{ReplicaId, Term};
+use kestrel_types::{BlockId, ReplicaId, Term};
 
 use crate::{
     context::Context,
@@ -29,6 +30,8 @@ use crate::{
 
 /// The wait for an election's outcome doubles with each that fails, this many times at most.
 const DOUBLINGS_MAX: u32 = 3;
+/// The replicas with better logs get this long to be elected, before one of those logs is copied.
+const COPY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Election {
     awaited: Awaited,
@@ -38,6 +41,8 @@ pub(super) struct Election {
     backoff: Duration,
     /// Since when a majority's pre-votes would have elected this replica.
     electable_since: Option<Duration>,
+    /// Since when they would have elected it only with a better log.
+    outranked_since: Option<Duration>,
 }
 
 /// What a replica waits for before it gives its pre-vote.
@@ -63,13 +68,16 @@ pub(super) enum Step {
     Enter(Term),
     /// In the next term.
     Vote(Ballot),
+    /// With the log of any of these replicas, this one could be elected.
+    Copy(Vec<(ReplicaId, BlockId)>),
 }
 
 impl Election {
     /// A replica that has just begun to vote first listens for a leader.
     pub(super) fn new(term: Term, cx: &Context<'_>) -> Self {
         let (awaited, backoff) = (Awaited::Nothing, Duration::ZERO);
-        let mut election = Self { awaited, attempts: 0, backoff, electable_since: None };
+        let (electable_since, outranked_since) = (None, None);
+        let mut election = Self { awaited, attempts: 0, backoff, electable_since, outranked_since };
         election.await_outcome(term, None, cx);
         election
     }
@@ -143,14 +151,21 @@ impl Election {
             .then(|| PreVote { term: log.term(), end: log.chain().end() })
     }
 
-    /// What the pre-votes call for now.
-    pub(super) fn advance(&mut self, log: &Log, health: &Health, cx: &Context<'_>) -> Option<Step> {
+    /// What the pre-votes call for now. `copy` is the end of a better log that this replica has fetched.
+    pub(super) fn advance(
+        &mut self,
+        copy: Option<BlockId>,
+        log: &Log,
+        health: &Health,
+        cx: &Context<'_>,
+    ) -> Option<Step> {
         if let Awaited::Outcome { since, .. } = &mut self.awaited
             && !log.writer.is_hard_state_synced()
         {
             *since = cx.now;
         }
         let was_electable_since = self.electable_since.take();
+        let was_outranked_since = self.outranked_since.take();
         let (me, own) = (cx.id(), self.pre_vote(log, health, cx)?);
         let theirs = cx.peers.live(cx.now).filter_map(|(id, it)| Some((id, it.pre_vote?)));
         // Those of earlier terms may be from replicas that have voted since.
@@ -185,7 +200,13 @@ impl Election {
             return Some(Step::Vote(ballot));
         }
 
-        let ballot = ballot_for(me).filter(is_electable)?;
+        let ends = [own.end].into_iter().chain(copy.filter(|end| end.term <= own.term));
+        let Some(ballot) = ends.map(|end| Ballot { candidate: me, end }).find(is_electable) else {
+            let since = *self.outranked_since.insert(was_outranked_since.unwrap_or(cx.now));
+            let ballots = pre_votes.iter().filter_map(|(id, _)| ballot_for(*id));
+            let owners = ballots.filter(is_electable).map(|it| (it.candidate, it.end));
+            return (since + COPY_AFTER <= cx.now).then(|| Step::Copy(owners.collect()));
+        };
         let since = *self.electable_since.insert(was_electable_since.unwrap_or(cx.now));
         let rank = candidates.iter().position(|id| *id == me).unwrap_or(candidates.len());
         let wait = cx.tuning.pulse_interval + cx.peers.longest_round_trip(cx.now);

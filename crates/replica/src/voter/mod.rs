@@ -3,13 +3,17 @@
 //! While a [`Voter`] exists, it alone changes the log's blocks and hard state. Every method carries
 //! out what Raft has decided before it returns, so the log and the role are never behind.
 
+mod better_log;
 mod elect;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kestrel_types::{BlockId, BlockTime, Height, ReplicaId, Term};
+use kestrel_types::{Block, BlockId, BlockTime, Height, ReplicaId, Term};
 
-use self::elect::{Election, Step};
+use self::{
+    better_log::BetterLog,
+    elect::{Election, Step},
+};
 use crate::{
     context::Context,
     health::Health,
@@ -29,6 +33,7 @@ pub(crate) struct Voter {
     order: Order,
     role: Role,
     election: Election,
+    better_log: BetterLog,
     /// Each replica's latest vote for this one, its own included: the term, and the log's end.
     votes: BTreeMap<ReplicaId, (Term, BlockId)>,
     /// When the log last held every block that is known to be certified.
@@ -48,6 +53,7 @@ impl Voter {
             order: Order::new(cx.id(), cx.peers.replicas(), log, cx.tuning),
             role: Role::FollowerOrCandidate(None),
             election: Election::new(log.term(), cx),
+            better_log: BetterLog::default(),
             votes: BTreeMap::new(),
             caught_up_at: cx.now,
         }
@@ -96,6 +102,7 @@ impl Voter {
             RaftKind::Ballot(_) => return,
             RaftKind::Append { .. } | RaftKind::Heartbeat if term >= log.term() => {
                 self.election.on_leader((term, from), message.kind == RaftKind::Heartbeat, cx);
+                self.better_log = BetterLog::default();
             }
             _ => {}
         }
@@ -104,6 +111,17 @@ impl Voter {
             self.order.receive(from, message);
             self.advance(log, cx);
         }
+    }
+
+    /// Takes a piece of a peer's log: its parent, its blocks, and the end of that log.
+    pub(crate) fn on_tail(
+        &mut self,
+        from: ReplicaId,
+        piece: (BlockId, Vec<Block>, BlockId),
+        log: &Log,
+        cx: &mut Context<'_>,
+    ) {
+        self.better_log.on_piece(from, piece, log.chain(), cx);
     }
 
     pub(crate) fn on_forward(&mut self, message: Forward, cx: &Context<'_>) {
@@ -171,9 +189,10 @@ impl Voter {
         if self.as_leader().is_some() {
             return;
         }
-        match self.election.advance(log, health, cx) {
+        match self.election.advance(self.better_log.end(log.chain()), log, health, cx) {
             Some(Step::Enter(term)) => self.order.enter(term),
             Some(Step::Vote(ballot)) => self.vote(log.term().next(), ballot, log, cx),
+            Some(Step::Copy(owners)) => return self.better_log.fetch(&owners, log.chain(), cx),
             None => return,
         }
         self.advance(log, cx);
@@ -283,8 +302,26 @@ impl Voter {
             voters.for_each(|(voter, _)| self.order.count(*voter));
             if self.order.state() == State::Leader {
                 self.election.on_won();
+                self.better_log = BetterLog::default();
                 self.start_streaming(cx);
             }
+        }
+    }
+
+    /// Replaces the log by the copy that this candidate stands for, once a majority has voted for that.
+    fn adopt_better_log(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        let Some(end) = self.better_log.end(log.chain()) else { return };
+        let current = (self.order.term(), end);
+        let is_chosen = self.votes.get(&cx.id()) == Some(&current)
+            && self.votes.values().filter(|vote| **vote == current).count() >= cx.quorum();
+        if is_chosen
+            && self.order.state() == State::Candidate
+            && log.writer.is_order_synced()
+            && let Some(copy) = self.better_log.take()
+        {
+            self.order.adopt(copy.parent, copy.blocks);
+            self.order.flush(log, cx);
+            cx.notice(Notice::CopiedLog { end });
         }
     }
 
@@ -295,6 +332,7 @@ impl Voter {
 
     /// Carries out what Raft has decided, and takes the role that follows from it.
     fn advance(&mut self, log: &mut Log, cx: &mut Context<'_>) {
+        self.adopt_better_log(log, cx);
         self.count_votes(log, cx);
         self.order.flush(log, cx);
         let (leads, term) = (self.order.state() == State::Leader, self.order.term());

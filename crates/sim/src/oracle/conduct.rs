@@ -254,6 +254,10 @@ impl World {
                 self.ambush(replica);
                 return Ok(());
             }
+            Notice::CopiedLog { .. } => {
+                self.ambush(replica);
+                return Ok(());
+            }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,
             Notice::RolledBack { .. } => Mark::Rollback,
             Notice::Disputed { .. } => Mark::Disputed,

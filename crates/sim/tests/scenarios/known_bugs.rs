@@ -22,7 +22,6 @@ fn a_leader_whose_blocks_do_not_arrive_makes_way() {
 }
 
 #[test]
-#[should_panic(expected = "H4: the transfer has no answer")]
 fn four_that_all_reach_one_of_them_elect_a_leader_whichever_has_the_best_log() {
     let mut cluster = launch(&Tuning::default());
     (0..3).for_each(|site| cluster.kill(site));

@@ -1,0 +1,101 @@
+//! Three replicas of five, of which only the hub reaches both others. Another has the best log.
+
+use std::{cell::Cell, time::Duration};
+
+use kestrel_types::{Provenance::Witnessed, *};
+
+use super::{
+    block,
+    replicas::{Machine, SECOND, STEP, disk},
+};
+use crate::*;
+
+const HUB: ReplicaId = ReplicaId(0);
+const BEST: ReplicaId = ReplicaId(1);
+const OTHER: ReplicaId = ReplicaId(2);
+
+struct Star {
+    machines: Vec<Machine>,
+    now: Duration,
+}
+
+impl Star {
+    /// The hub has three blocks of the first term. The best log has one of them, and then `later` of the second.
+    fn new(later: u64, block_bytes: usize) -> Self {
+        let best = [block(1, 1)].into_iter().chain((2..2 + later).map(|height| block(2, height)));
+        let logs = [Vec::from_iter((1..=3).map(|it| block(1, it))), best.collect(), Vec::new()];
+        let start = |(id, log): (u8, Vec<BlockId>)| {
+            let bytes = bytes::Bytes::from(vec![0; block_bytes]);
+            let blocks = log.into_iter().map(|id| Block { id, bytes: bytes.clone() }).collect();
+            let promise = Promise { term: Term(3), voted_for: None };
+            let disk = Recovered { promise, blocks, ..disk(Witnessed) };
+            let mut machine = Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk);
+            machine.replica.handle(Clock::default(), Event::Vouch);
+            machine
+        };
+        Self { machines: (0..).zip(logs).map(start).collect(), now: Duration::ZERO }
+    }
+
+    fn clock(&self) -> Clock {
+        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+    }
+
+    fn run(&mut self, seconds: u32, passes: impl Fn(ReplicaId, &Message) -> bool) {
+        for _ in 0..(seconds * SECOND).div_duration_f64(STEP) as u32 {
+            self.now += STEP;
+            let clock = self.clock();
+            for envelope in Vec::from_iter(self.machines.iter_mut().flat_map(|it| it.step(clock))) {
+                let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
+                if (from == HUB || to == HUB)
+                    && let Some(machine) = self.machines.get_mut(to.index())
+                    && passes(from, &envelope.message)
+                {
+                    machine.replica.handle(clock, Event::Message(envelope));
+                }
+            }
+        }
+    }
+
+    fn hub(&self) -> Status {
+        self.machines[HUB.index()].replica.status(self.clock())
+    }
+
+    fn assert_hub_leads_with(&self, last: BlockId) {
+        assert_eq!(self.hub().leader, Some(HUB));
+        let history = &self.machines[HUB.index()].history;
+        assert!(history.iter().any(|it| it.executed.block.id == last), "{last:?} is not final");
+    }
+}
+
+#[test]
+fn the_hub_is_elected_with_the_best_log_in_place_of_its_own() {
+    let mut star = Star::new(1, 0);
+    star.run(3, |_, _| true);
+    star.assert_hub_leads_with(block(2, 2));
+}
+
+/// The two that it cannot hear may hold its blocks too, and a leader among them may yet make those final.
+#[test]
+fn the_hub_keeps_its_own_blocks_until_a_majority_has_voted_for_the_better_log() {
+    let mut star = Star::new(1, 0);
+    let is_ballot =
+        |it: &Message| matches!(it, Message::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }));
+    star.run(5, |from, message| from != OTHER || !is_ballot(message));
+    let hub = star.hub();
+    assert!(hub.term > Term(3), "it has stood");
+    assert_eq!((BlockId { term: hub.ordered_term, height: hub.ordered }), block(1, 3));
+    star.run(5, |_, _| true);
+    star.assert_hub_leads_with(block(2, 2));
+}
+
+#[test]
+fn a_long_log_comes_in_pieces_and_one_that_is_lost_is_asked_for_again() {
+    let (mut star, pieces) = (Star::new(11, 1 << 20), Cell::new(0));
+    star.run(5, |from, message| {
+        let is_piece = from == BEST && matches!(message, Message::RollCall(RollCall::Tail { .. }));
+        pieces.set(pieces.get() + u32::from(is_piece));
+        !is_piece || pieces.get() != 2
+    });
+    star.assert_hub_leads_with(block(2, 12));
+    assert_eq!(pieces.get(), 4);
+}
