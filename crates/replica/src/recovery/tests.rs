@@ -2,6 +2,7 @@
 
 mod replicas;
 mod star;
+mod starved;
 mod twins;
 
 use kestrel_types::{
