@@ -44,3 +44,9 @@ A leader that had batches and no block in flight, but cut none, stayed too. It n
 
 With three replicas down, every block must reach all four that are left. If large packets do not pass to or from one of those, nothing settles, whoever leads. A fix would have to find the path's
 packet size and keep to it, which was not attempted. `four_settle_although_large_packets_do_not_reach_one_of_them` is expected to fail.
+
+## Found by the harder simulator
+
+A leader that had stepped down was elected again at once if no other replica was ready, and then waited twice as long (`size-limit`, seed 693). It now waits 2 s more before it stands,
+in which another can catch up or [copy its log](bug-H4-no-leader-with-one-link-down.md). For half an hour, an election that only it can win takes that much longer. The test is
+`a_leader_that_stepped_down_because_its_blocks_do_not_arrive_lets_another_stand_first`.

@@ -45,6 +45,8 @@ pub(crate) struct Order {
     probed: BTreeMap<u64, (u64, u64)>,
     /// The followers that are sent no blocks until their links have room.
     paused: BTreeSet<ReplicaId>,
+    /// The followers that have been sent the rest of the log again since the last heartbeat.
+    resent: BTreeSet<ReplicaId>,
 }
 
 /// Raft's role.
@@ -72,8 +74,8 @@ impl Order {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        let (unsynced, early, probed, paused) = Default::default();
-        Self { node, unsynced, early, probed, paused }
+        let (unsynced, early, probed, paused, resent) = Default::default();
+        Self { node, unsynced, early, probed, paused, resent }
     }
 
     /// Takes a peer's message.
@@ -198,6 +200,7 @@ impl Order {
     }
 
     pub(crate) fn heartbeat(&mut self) {
+        self.resent.clear();
         self.node.ping();
         // A follower that waits for the commit index may have missed it, and heartbeats lack it.
         if self.node.raft.should_bcast_commit() {
@@ -314,10 +317,12 @@ impl Order {
             {
                 self.probe_at(follower, height);
             }
-            // raft-rs sees no progress in the answer to an empty probe.
+            // raft-rs sees no progress in the answer to an empty probe. If the next block is lost again,
+            // the rejections of those behind it lead to more probes, so this must not follow each one.
             RaftKind::Appended { height }
                 if progress.state == ProgressState::Probe
-                    && (progress.matched, progress.next_idx) == (height.0, height.0 + 1) =>
+                    && (progress.matched, progress.next_idx) == (height.0, height.0 + 1)
+                    && self.resent.insert(follower) =>
             {
                 self.stream_after(follower, height);
             }

@@ -661,3 +661,55 @@ fn a_candidate_that_has_the_votes_leads_only_once_its_term_is_on_disk() {
     assert!(!election.leads_after(10));
     assert!(election.leads_after(1));
 }
+
+/// Two replicas, of which the first has the better log and is elected. The third is down.
+fn two_with_logs_of(blocks: [u64; 2], block_bytes: usize) -> Cluster {
+    let restarted = |blocks| {
+        let mut disk = Recovered { provenance: Witnessed, ..disk_with(blocks) };
+        disk.blocks.iter_mut().for_each(|block| block.bytes = vec![0; block_bytes].into());
+        disk
+    };
+    Cluster::new([blocks[0], blocks[1], 0].map(restarted))
+}
+
+/// The blocks of an append, or `None` for any other message.
+fn appended(envelope: &Envelope) -> Option<&[Block]> {
+    match &envelope.message {
+        Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }) => Some(blocks),
+        _ => None,
+    }
+}
+
+fn is_of_the_two(Envelope { route, .. }: &Envelope) -> bool {
+    ![route.from.replica, route.to.replica].contains(&ReplicaId(2))
+}
+
+/// Each rejection of a later block leads to a probe, and each answer to a probe to the whole backlog.
+#[test]
+fn a_block_that_does_not_arrive_has_the_later_ones_sent_again_once_a_heartbeat_at_most() {
+    let (mut cluster, copies) = (two_with_logs_of([8, 1], 40_000), std::cell::Cell::new(0));
+    let network = |it: Envelope| {
+        let holds =
+            |height| appended(&it).is_some_and(|all| all.iter().any(|it| it.id.height.0 == height));
+        copies.set(copies.get() + u32::from(holds(4)));
+        (is_of_the_two(&it) && !holds(3)).then_some(it)
+    };
+    cluster.run_with(2 * SECOND, network);
+    copies.set(0);
+    cluster.run_with(SECOND, network);
+    let heartbeats = SECOND.div_duration_f64(Tuning::default().pulse_interval).ceil() as u32;
+    assert!((1..=heartbeats).contains(&copies.get()), "{copies:?}");
+    cluster.run_with(SECOND, |it| is_of_the_two(&it).then_some(it));
+    assert!(cluster.statuses()[1].final_header.height > Height(8));
+}
+
+/// It has the best log, and would otherwise be elected again at once, and then wait twice as long.
+#[test]
+fn a_leader_that_stepped_down_because_its_blocks_do_not_arrive_lets_another_stand_first() {
+    let mut cluster = two_with_logs_of([5, 3], 0);
+    cluster.run_with(8 * SECOND, |it| {
+        let is_lost = it.route.from.replica == ReplicaId(0) && appended(&it).is_some();
+        (is_of_the_two(&it) && !is_lost).then_some(it)
+    });
+    assert_eq!(cluster.statuses()[1].leader, Some(ReplicaId(1)));
+}
