@@ -3,12 +3,16 @@
 //! Any trusted replica may stand at any time, and may vote early for any other once a majority has
 //! reached the term before. That covers every rule that only says who stands and when: timeouts and
 //! handovers. A new way of *counting* a vote needs a step of its own here.
+//!
+//! A replica may also stand for a better log than its own. It copies that log over its own once a majority
+//! has voted for it, and wins once it has all of it. It may have fetched the blocks long before, so any log
+//! will do that some replica has ever had.
 
 use kestrel_types::ReplicaId;
 
 use crate::{
     Bug, Protocol,
-    log::Position,
+    log::{Log, Position},
     replication,
     state::{Cluster, EarlyVotes, Stage},
 };
@@ -16,6 +20,16 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Stand(u8),
+    /// The candidate asks for votes for a log that another replica has, or once had.
+    StandFor {
+        candidate: u8,
+        end: Position,
+    },
+    /// The candidate writes that log, or as much of it as it can before a crash.
+    Copy {
+        candidate: u8,
+        log: Log,
+    },
     RequestVote {
         candidate: u8,
         voter: u8,
@@ -40,6 +54,9 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         let voters = || protocol.peers(candidate).filter(|id| cluster[*id].is_trusted());
         if replica.disk.term < protocol.bounds.terms {
             offer(Step::Stand(candidate));
+            let ends = past_logs(cluster).map(|log| log.end());
+            ends.filter(|end| *end > replica.disk.log.end() && end.term <= replica.disk.term)
+                .for_each(|end| offer(Step::StandFor { candidate, end }));
             for term in replica.disk.term + 1..=early_term_max(protocol, cluster) {
                 for end in protocol.ids().map(|owner| cluster[owner].disk.log.end()) {
                     voters()
@@ -50,9 +67,16 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
         if replica.stage != Stage::Candidate {
             continue;
         }
-        if replica.votes.len() + 1 >= protocol.majority().into() {
+        let has_votes = replica.votes.len() + 1 >= protocol.majority().into();
+        let has_log = replica.disk.log.end() == replica.stands_for;
+        if has_votes && (has_log || protocol.has(Bug::WinBeforeCopying)) {
             let cuts_block = replica.disk.log.height() < protocol.bounds.blocks;
             offer(Step::Win { candidate, cuts_block });
+        }
+        if !has_log && (has_votes || protocol.has(Bug::CopyWithoutVotes)) {
+            let fits = |log: &Log| log.end() == replica.stands_for || protocol.has(Bug::CopyAnyLog);
+            let parts = past_logs(cluster).filter(fits).flat_map(prefixes);
+            parts.for_each(|log| offer(Step::Copy { candidate, log }));
         }
         voters().for_each(|voter| offer(Step::RequestVote { candidate, voter }));
     }
@@ -60,20 +84,20 @@ pub(crate) fn steps(protocol: &Protocol, cluster: &Cluster, offer: &mut impl FnM
 
 pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     match step {
-        Step::Stand(id) => {
-            let (replica, early) = (cluster[id], cluster[id].early_votes);
-            let end = replica.disk.log.end();
-            let is_for_log =
-                early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
-            let counts = is_for_log && early.term == replica.disk.term + 1;
-            cluster[id].raise_term(replica.disk.term + 1);
-            cluster[id].disk.has_voted = true;
-            cluster[id].enter(Stage::Candidate);
-            cluster[id].votes = Some(early.voters).filter(|_| counts).unwrap_or_default();
+        Step::Stand(id) => stand(protocol, cluster, id, cluster[id].disk.log.end()),
+        Step::StandFor { candidate, end } => stand(protocol, cluster, candidate, end),
+        Step::Copy { candidate, log } => {
+            let before = cluster[candidate].disk;
+            cluster[candidate].disk.log.adopt(log);
+            let after = cluster[candidate].disk.log;
+            for block in before.log.blocks().filter(|it| after.through(it.height).end() != *it) {
+                let terms = &mut cluster.replaced_since[..before.term.into()];
+                terms.iter_mut().for_each(|replaced| replaced.insert(block));
+            }
         }
         Step::RequestVote { candidate, voter } => {
-            let request = cluster[candidate].disk;
-            if grants(cluster, voter, request.term, request.log.end()) {
+            let (term, end) = (cluster[candidate].disk.term, cluster[candidate].stands_for);
+            if grants(cluster, voter, term, end) {
                 cluster[candidate].votes.set(ReplicaId(voter), true);
             }
         }
@@ -96,6 +120,37 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
             }
         }
     }
+}
+
+/// Records the leaders' logs, if candidates may copy them.
+pub(crate) fn remember_logs(protocol: &Protocol, cluster: &mut Cluster) {
+    let leaders = cluster.replicas.iter().filter(|it| it.stage == Stage::Leader);
+    for disk in leaders.map(|it| it.disk).filter(|_| protocol.bounds.copying) {
+        if disk.log.end().term == disk.term {
+            cluster.leaders_logs[usize::from(disk.term - 1)] = disk.log;
+        }
+    }
+}
+
+/// Every log that a replica can ever have had.
+fn past_logs(cluster: &Cluster) -> impl Iterator<Item = Log> {
+    let of_own_term = |log: Log| prefixes(log).filter(move |it| it.end().term == log.end().term);
+    cluster.leaders_logs.into_iter().flat_map(of_own_term)
+}
+
+fn prefixes(log: Log) -> impl Iterator<Item = Log> {
+    (1..=log.height()).map(move |height| log.through(height))
+}
+
+fn stand(protocol: &Protocol, cluster: &mut Cluster, id: u8, end: Position) {
+    let (term, early) = (cluster[id].disk.term + 1, cluster[id].early_votes);
+    let is_for_log = early.end == end || protocol.has(Bug::VoteForAnyLaterLog) && early.end < end;
+    let counts = is_for_log && early.term == term;
+    cluster[id].raise_term(term);
+    cluster[id].disk.has_voted = true;
+    cluster[id].enter(Stage::Candidate);
+    cluster[id].stands_for = end;
+    cluster[id].votes = Some(early.voters).filter(|_| counts).unwrap_or_default();
 }
 
 /// The last term in which an early vote may be given. The first vote in a term takes a majority's

@@ -14,7 +14,7 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use kestrel_types::{BlockId, Height, Promise, ReplicaId, Term};
+use kestrel_types::{Block, BlockId, Height, Promise, ReplicaId, Term};
 use raft::{
     INVALID_ID, ProgressState, RawNode, StateRole,
     eraftpb::{self, Entry, MessageType},
@@ -45,6 +45,8 @@ pub(crate) struct Order {
     probed: BTreeMap<u64, (u64, u64)>,
     /// The followers that are sent no blocks until their links have room.
     paused: BTreeSet<ReplicaId>,
+    /// The followers that have been sent the rest of the log again since the last heartbeat.
+    resent: BTreeSet<ReplicaId>,
 }
 
 /// Raft's role.
@@ -72,8 +74,8 @@ impl Order {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        let (unsynced, early, probed, paused) = Default::default();
-        Self { node, unsynced, early, probed, paused }
+        let (unsynced, early, probed, paused, resent) = Default::default();
+        Self { node, unsynced, early, probed, paused, resent }
     }
 
     /// Takes a peer's message.
@@ -178,6 +180,14 @@ impl Order {
         has_vote && self.leader().is_none() && ballot.end >= self.end()
     }
 
+    /// Gives a candidate the blocks that follow `parent` in the log that it was elected for, in place of
+    /// any that conflict with them.
+    pub(crate) fn adopt(&mut self, parent: BlockId, blocks: Vec<Block>) {
+        let entries = Vec::from_iter(blocks.into_iter().map(wire::entry));
+        let log = &mut self.node.raft.raft_log;
+        log.maybe_append(parent.height.0, parent.term.0, 0, &entries).expect("it holds the parent");
+    }
+
     /// Counts a vote for this candidate, whose log must be durable.
     pub(crate) fn count(&mut self, voter: ReplicaId) {
         let vote = wire::granted_vote(voter, self.id(), self.term());
@@ -190,6 +200,7 @@ impl Order {
     }
 
     pub(crate) fn heartbeat(&mut self) {
+        self.resent.clear();
         self.node.ping();
         // A follower that waits for the commit index may have missed it, and heartbeats lack it.
         if self.node.raft.should_bcast_commit() {
@@ -306,10 +317,12 @@ impl Order {
             {
                 self.probe_at(follower, height);
             }
-            // raft-rs sees no progress in the answer to an empty probe.
+            // raft-rs sees no progress in the answer to an empty probe. If the next block is lost again,
+            // the rejections of those behind it lead to more probes, so this must not follow each one.
             RaftKind::Appended { height }
                 if progress.state == ProgressState::Probe
-                    && (progress.matched, progress.next_idx) == (height.0, height.0 + 1) =>
+                    && (progress.matched, progress.next_idx) == (height.0, height.0 + 1)
+                    && self.resent.insert(follower) =>
             {
                 self.stream_after(follower, height);
             }
