@@ -292,3 +292,4 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
 | The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
 | `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
+| Where gateways have 2 KiB, the simulator's deadline of 30 s grows by 30 ms for each open batch beyond 1,000. `no_client_starves_under_tiny_bounds` is an ordinary test | Yes, by its author's account. The nemesis left one client up to 2,300 batches, which such a gateway may take only six at a time: see [H11](bug-H11-leader-wakes-and-serves.md) | **Looser** for those runs, and the same for all others. The 15 s without progress still hold in all. The test now fails on any violation in any of its 900 runs |
