@@ -434,6 +434,31 @@ fn history_is_not_given_up_on_an_old_refusal() {
     archives[0].assert_whole();
 }
 
+/// Replica 0 hears that replica 1 has given up the oldest blocks, and is then cut off. Replica 1 is rebuilt
+/// with no retention and copies them all. Then replica 2 is rebuilt, and replica 1 is silent for a while.
+#[test]
+#[should_panic(expected = "it has given up blocks that replica 1 holds")]
+fn history_is_not_given_up_on_the_word_of_a_disk_that_was_since_replaced() {
+    let mut archives = [
+        Archive::holding(78..=99),
+        Archive::above(77, options(), 78..=99),
+        Archive::holding(1..=99),
+    ];
+    let is_between_0_and = |peer, Envelope { route, .. }: &Envelope| {
+        [(0, peer), (peer, 0)].contains(&(route.from.replica.0, route.to.replica.0))
+    };
+    run(&mut archives, |flying| flying.retain(|one| !is_between_0_and(2, one)));
+    archives[1] = Archive::holding(78..=99);
+    run(&mut archives, |flying| {
+        flying.retain(|one| !is_between_0_and(1, one) && !is_between_0_and(2, one));
+    });
+    archives[1].assert_whole();
+    archives[2] = Archive::holding(78..=99);
+    run(&mut archives, |flying| flying.retain(|one| !is_to(1, one)));
+    let oldest = archives[0].reader.extent().oldest;
+    assert_eq!(oldest, Height(1), "it has given up blocks that replica 1 holds");
+}
+
 /// Block 80 is lost everywhere. Block 78 is the highest below it that has a certificate.
 #[test]
 fn the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same() {
@@ -570,7 +595,9 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
     let oldest = [false, true].map(|has_file| {
         let keeper = Archive::holding((1..=20).chain(78..=99));
         if has_file {
-            keeper.disk.create("unreadable-history-0000000077.blocks").unwrap();
+            let name = "unreadable-history-0000000077.blocks";
+            keeper.disk.replace(name, &[1; 512]).unwrap();
+            keeper.disk.fail_reads_of(name, 0..512);
         }
         let mut archives = [
             keeper,
@@ -585,7 +612,6 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
 
 /// The file is left from a bad sector that was mended long ago, and holds nothing of the gap.
 #[test]
-#[should_panic(expected = "L8: the gap stays open")]
 fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
     let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
@@ -598,4 +624,24 @@ fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
         archives[0].reader.extent().missing_blocks
     });
     assert_eq!(missing, [0, 0], "L8: the gap stays open");
+}
+
+/// The peers keep everything. By their clocks 60 s have passed, whatever the newest block and the wall clocks say.
+#[test]
+fn a_rebuilt_replica_takes_the_retention_clock_of_its_peers() {
+    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+    let rebuilt = Archive::with(HistoryOptions { retention, ..options() }, 95..=99);
+    let mut archives = [rebuilt, Archive::holding(1..=99), Archive::holding(1..=99)];
+    for now in [0, 30].map(Duration::from_secs) {
+        for archive in &mut archives {
+            archive.now = now;
+            archive.send(ArchiveJob::AgeUntil(header(60).time));
+        }
+    }
+    run(&mut archives, |_| {});
+    archives[0].now = Duration::from_secs(30);
+    archives[0].send(ArchiveJob::AgeUntil(header(99).time));
+    archives[0].now = archives[1].now;
+    run(&mut archives, |_| {});
+    assert!((38..=40).contains(&archives[0].reader.extent().oldest.0));
 }
