@@ -21,4 +21,4 @@ has windows that are narrow enough for the new bound to act, so its seeds with s
 
 ## Cost
 
-None with the window of a real replica, which is 16 MiB and is not a setting. [Another page](bug-H11-leader-wakes-and-serves.md) has the other runs in which a client seemed to starve.
+None with the window of a real replica, which is 16 MiB and is not a setting. The other causes of starving clients [are still open](bug-H11-leader-wakes-and-serves.md).

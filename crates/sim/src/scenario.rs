@@ -144,11 +144,6 @@ impl Scenario {
         self.options.history.message_bytes_max <= 8192
     }
 
-    /// Whether a gateway holds only a few of a member's batches at a time.
-    pub(crate) fn has_cramped_gateways(&self) -> bool {
-        self.tuning.gateway_bytes_max <= 2048
-    }
-
     /// Whether tiny blocks meet a window of a few. The clients' retries alone may then be
     /// more than ever gets through.
     pub(crate) fn is_swamped(&self) -> bool {
