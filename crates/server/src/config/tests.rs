@@ -60,6 +60,12 @@ fn a_sound_file_loads_with_its_overrides() {
 }
 
 #[test]
+fn a_key_that_is_taken_for_the_settings_is_not_quoted() {
+    let error = Config::load(&home().path().join("signing-1.key"), &[]).unwrap_err().to_string();
+    assert!(error.contains("line 1") && !error.contains("01010101"), "{error}");
+}
+
+#[test]
 fn each_mistake_names_its_key_and_its_mend() {
     let home = home();
     for (set, key, says) in [
@@ -73,6 +79,11 @@ fn each_mistake_names_its_key_and_its_mend() {
         ("execution.threads=0", "execution.threads", "nonzero"),
         ("tuning.pipeline=fast", "tuning.pipeline", "`speculative`"),
         ("tuning.election_timeout_ms=1", "tuning.election_timeout_ms", "give at least"),
+        ("tuning.election_timeout_ms=4294967295", "tuning.election_timeout_ms", "give at most"),
+        ("tuning.block_interval_us=20000000", "tuning.block_interval_us", "give at most"),
+        ("tuning.parcel_interval_us=20000000", "tuning.parcel_interval_us", "give at most"),
+        ("tuning.block_work_max_us=20000000", "tuning.block_work_max_us", "give at most"),
+        ("tuning.link_mbit=0", "tuning.link_mbit", "nonzero"),
         ("witness_dir=data/witness", "witness_dir", "/run"),
         ("signing_key=missing.key", "signing_key", "cannot read"),
         ("signing_key=signing-1.key", "signing_key", "in replica-0"),
@@ -85,5 +96,23 @@ fn each_mistake_names_its_key_and_its_mend() {
         let Err(error) = load(&home, set) else { panic!("{set} was accepted") };
         assert_eq!(error.key, key, "{set}: {error}");
         assert!(error.to_string().contains(says), "{set}: {error}");
+    }
+}
+
+#[test]
+fn sealed_credentials_open_only_with_the_replicas_signing_key() {
+    let (home, authority) = (home(), Authority::generate(CLUSTER).unwrap());
+    let load_with = |seed, edit: fn(String) -> String| {
+        let public_key = SigningKey::from_bytes(&[seed; 32]).verifying_key();
+        let issued = authority.issue_sealed(ReplicaId(0), &public_key, Vec::new(), 10).unwrap();
+        fs::write(home.path().join("ca.pem"), authority.credentials().unwrap().certificate)
+            .unwrap();
+        fs::write(home.path().join("tls-0.pem"), issued.certificate).unwrap();
+        fs::write(home.path().join("tls-0.key"), edit(issued.key)).unwrap();
+        load(&home, "id=0").map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!(load_with(0, |key| key), Ok(()));
+    for refused in [load_with(1, |key| key), load_with(0, |key| key[..key.len() - 201].into())] {
+        assert!(refused.unwrap_err().contains("its sealed line"));
     }
 }
