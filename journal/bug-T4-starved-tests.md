@@ -26,15 +26,19 @@ so this cause is likely but not proved. The attackers ran on the replicas' own c
 **T6** did not recur. Seven runs measured 0.07 to 0.12 cores, also beside busy loops and beside loops that flush the caches. The margin is thin: the attacker's budget allows 0.1, and the honest load,
 which has no such cap, took 0.07. A machine on which that load costs half as much again could pass 0.2.
 
+## Fix of T4
+
+A replica notes each silence for which it would have taken a peer for gone, once that peer speaks again. If no majority is free of three such silences in ten seconds, it adds twice their length, up to 3 s,
+to the timeouts for a peer, for a leader and for an election. One outage or two add nothing, nor does a slow minority. Who may vote for whom is unchanged.
+
 ## Test
 
-`a_cluster_whose_machines_are_all_starved_makes_progress`, in `crates/replica/src/recovery/tests/starved.rs`, is an expected failure for T4. Each replica waits half a second on average for the processor.
-On 14 of its 32 seeds no block becomes final for over 15 s. With an election timeout of 3 s that happens on none.
+`a_cluster_whose_machines_are_all_starved_makes_progress`, in `crates/replica/src/recovery/tests/starved.rs`. Each replica waits half a second on average for the processor.
+Without the fix, no block becomes final for over 15 s on 14 of its 32 seeds. With it that happens on none, and on 32 other seeds the longest stall is under 10 s. At an average wait of 0.8 s, one of those reaches 15 s.
 
 ## Still open
 
-All three. For T4, the timeouts should grow while terms end without a final block. Until then, raise `tuning.election_timeout_ms` on machines that are short of processor time.
-No limit, time or load of any test was changed.
+T5 and T6. No limit, time or load of any test was changed.
 
 ## Two more tests that failed once under load
 
@@ -47,4 +51,4 @@ They claim their ports by a convention (`crates/lab/src/cluster/ports.rs`), whic
 
 ## Cost
 
-None.
+While a majority is starved, and for ten seconds after, a leader that hangs is noticed up to 3 s later.

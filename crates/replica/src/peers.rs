@@ -9,7 +9,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Generations, Incarnation, ReplicaId, RulesSet, Support, Term, Timeline};
+use kestrel_types::{
+    Generations, Incarnation, ReplicaId, RulesSet, Support, Term, Timeline, quorum,
+};
 
 use crate::{
     config::Tuning,
@@ -27,6 +29,12 @@ const NOISE_DECAY: u32 = 3000;
 /// A longer silence was an outage, and says nothing of the noise.
 const OUTAGE: Duration = Duration::from_secs(1);
 
+/// A peer that has been taken for gone and has spoken again this often within that time is only slow.
+const LAPSES_MIN: usize = 3;
+const LAPSES_KEPT_FOR: Duration = Duration::from_secs(10);
+/// The most that is added to timeouts while a majority is that slow.
+const STRETCH_MAX: Duration = Duration::from_secs(3);
+
 /// What a round trip is taken to be until it is measured.
 const UNMEASURED: Duration = Duration::from_millis(150);
 
@@ -41,6 +49,8 @@ pub(crate) struct Peers {
     generations: Generations,
     /// A peer that has been silent for this long is taken to be gone.
     silence: Duration,
+    /// See [`Self::stretch`].
+    stretch: Duration,
     heartbeat_interval: Duration,
     /// The least and the most by which a message may be late before its sender is suspected.
     margins: (Duration, Duration),
@@ -57,6 +67,8 @@ struct Peer {
     round_trips: VecDeque<Duration>,
     /// The most by which a heartbeat has lately been late.
     noise: Duration,
+    /// Its recent silences for which it would have been taken for gone: when each ended, and its length.
+    lapses: VecDeque<(Duration, Duration)>,
     /// When its link ended, unless it has answered a later heartbeat.
     disconnected_at: Option<Duration>,
 }
@@ -65,6 +77,13 @@ impl Peer {
     /// How late a message may be. One that is later doubles this, however late it is.
     fn margin(&self, (least, most): (Duration, Duration)) -> Duration {
         (2 * self.noise).clamp(least, most)
+    }
+
+    /// How long a silence it has lately ended again and again. One outage or two do not count.
+    fn usual_lapse(&self) -> Duration {
+        let mut lengths = Vec::from_iter(self.lapses.iter().map(|(_, length)| *length));
+        lengths.sort_unstable();
+        lengths.into_iter().nth_back(LAPSES_MIN - 1).unwrap_or_default()
     }
 }
 
@@ -105,6 +124,7 @@ impl Peers {
             peers,
             generations,
             silence,
+            stretch: Duration::ZERO,
             heartbeat_interval,
             margins,
         }
@@ -185,6 +205,27 @@ impl Peers {
         }
     }
 
+    /// What is added to timeouts because no majority speaks in time, as when all machines are short of
+    /// processor time. Without it they would hold one election after another.
+    pub(crate) fn stretch(&self) -> Duration {
+        self.stretch
+    }
+
+    /// Runs at every heartbeat.
+    pub(crate) fn review(&mut self, now: Duration) {
+        for peer in &mut self.peers {
+            peer.lapses.retain(|(ended, _)| now - *ended < LAPSES_KEPT_FOR);
+        }
+        let is_there =
+            |it: &&Peer| it.heard.as_ref().is_some_and(|(_, at)| now - *at < 2 * STRETCH_MAX);
+        let own = [Duration::ZERO];
+        let mut lapses =
+            Vec::from_iter(self.peers.iter().filter(is_there).map(Peer::usual_lapse).chain(own));
+        lapses.sort_unstable();
+        let needed = lapses.get(quorum(self.replicas()) - 1).copied().unwrap_or_default();
+        self.stretch = (2 * needed).min(STRETCH_MAX);
+    }
+
     /// Sends every peer its `heartbeat`, or a challenge if it is not known yet.
     pub(crate) fn send_heartbeats(
         &mut self,
@@ -195,7 +236,8 @@ impl Peers {
         for replica in self.others() {
             let peer = &mut self.peers[replica.index()];
             peer.doubted = false;
-            let heard = peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence);
+            let heard =
+                peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence + self.stretch);
             let echo = heard.map(|(theirs, at)| theirs.sent.saturating_add(now - *at));
             let answers = heard.map(|(theirs, _)| theirs.sent);
             let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
@@ -224,7 +266,9 @@ impl Peers {
             peer.round_trips.truncate(SAMPLES_MAX - 1);
             peer.round_trips.push_front(round_trip);
         }
-        let gap = peer.heard.as_ref().map(|(_, at)| now - *at).filter(|gap| *gap < OUTAGE);
+        let gap = peer.heard.as_ref().map(|(_, at)| now - *at);
+        peer.lapses.extend(gap.filter(|gap| *gap >= self.silence).map(|gap| (now, gap)));
+        let gap = gap.filter(|gap| *gap < OUTAGE);
         let lateness = gap.unwrap_or_default().saturating_sub(self.heartbeat_interval);
         let lateness = lateness.min(peer.margin(self.margins));
         peer.noise = lateness.max(peer.noise - peer.noise / NOISE_DECAY);
@@ -244,7 +288,7 @@ impl Peers {
     /// sooner than it stops being live, so a mistake must cost little.
     pub(crate) fn suspected_from(&self, id: ReplicaId, due: Duration) -> Duration {
         let peer = &self.peers[id.index()];
-        peer.disconnected_at.unwrap_or(due + peer.margin(self.margins))
+        peer.disconnected_at.unwrap_or(due + peer.margin(self.margins) + self.stretch)
     }
 
     /// The same, by its heartbeats alone.
@@ -302,7 +346,7 @@ impl Peers {
     /// process has taken the peer's place.
     pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Pulse> {
         let (heartbeat, at) = self.peers[id.index()].heard.as_ref()?;
-        let is_live = now - *at < self.silence && heartbeat.echo.is_some();
+        let is_live = now - *at < self.silence + self.stretch && heartbeat.echo.is_some();
         (is_live && !self.is_replaced(id, heartbeat)).then_some(heartbeat)
     }
 

@@ -105,7 +105,9 @@ impl Handover {
             health.note_blocked(now);
             return Verdict::StepDown;
         }
-        if health.leaderless_for(now) > cx.tuning.election_timeout + health.slack() {
+        if health.leaderless_for(now)
+            > cx.tuning.election_timeout + health.slack() + cx.peers.stretch()
+        {
             return Verdict::StepDown;
         }
         if expects_a_return(cx) {
@@ -207,7 +209,7 @@ impl Handover {
         }
         self.stalled_since.take_if(|(height, _)| *height != chain.final_height());
         let (_, since) = *self.stalled_since.get_or_insert((chain.final_height(), cx.now));
-        cx.now - since >= STALLED_AFTER
+        cx.now - since >= STALLED_AFTER + cx.peers.stretch()
     }
 }
 

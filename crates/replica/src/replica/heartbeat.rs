@@ -40,6 +40,7 @@ impl Replica {
 
     /// Has every stage review its situation, and sends the heartbeats.
     pub(super) fn on_heartbeat_timer(&mut self) {
+        self.shell.peers.review(self.shell.clock.monotonic);
         let cx = &mut self.shell.context();
         for (peer, mark) in cx.uplink.review(cx.peers, cx.now) {
             cx.send(peer, Message::Mark(mark));

@@ -95,7 +95,11 @@ impl Election {
     pub(super) fn await_outcome(&mut self, term: Term, ballot: Option<Ballot>, cx: &Context<'_>) {
         let usual = match cx.peers.replicas() {
             1 => cx.tuning.pulse_interval,
-            _ => cx.tuning.election_timeout + cx.peers.longest_round_trip(cx.now),
+            _ => {
+                cx.tuning.election_timeout
+                    + cx.peers.longest_round_trip(cx.now)
+                    + cx.peers.stretch()
+            }
         };
         let seed = [cx.peers.me().incarnation.0, cx.now.as_micros() as u64];
         let draw = blake3::hash(seed.map(u64::to_le_bytes).as_flattened()).as_bytes()[0];

@@ -244,7 +244,7 @@ impl Voter {
             return None;
         }
         let behind = certified.height.above(chain.end().height);
-        let timeout = STUCK_AFTER + 2 * cx.peers.longest_round_trip(now);
+        let timeout = STUCK_AFTER + 2 * cx.peers.longest_round_trip(now) + cx.peers.stretch();
         let is_stuck = now - self.caught_up_at.max(chain.grown_at()) >= timeout;
         let is_supplied = cx.peers.live(now).any(|(_, it)| it.final_height > chain.final_height());
         (is_supplied && (is_stuck || behind > cx.tuning.retained_blocks_max)).then_some(behind)

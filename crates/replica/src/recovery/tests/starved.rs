@@ -47,9 +47,8 @@ fn longest_stall(wait: Duration, seed: u64) -> Duration {
     longest
 }
 
-/// The limit is the simulator's. With an election timeout of 3 s, all these seeds keep to it.
+/// The limit is the simulator's.
 #[test]
-#[should_panic(expected = "T4: a starved cluster holds elections and makes no progress")]
 fn a_cluster_whose_machines_are_all_starved_makes_progress() {
     let stalls = Vec::from_iter((0..32).map(|seed| longest_stall(SECOND / 2, seed)));
     assert!(
