@@ -23,6 +23,12 @@ certificate, and names what is missing. A restore keeps all that is proven. See 
 `the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same`, `one_lost_block_does_not_make_another_replica_give_up_all_below_it` and
 `a_block_below_a_hole_is_taken_only_on_a_certificate_that_verifies`. For backups, `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up`.
 
+## Review
+
+A reviewer put the blocks of a backup from before a recovery below a hole in a later one. Their certificates verified, so `audit` and `restore` took payments that the recovery had given up (V2).
+Now the certificate below each hole, and the end of each backup that is named with one, must be of the last header's timeline, or be kept according to the profile. That also lets an increment end inside
+another backup's hole, which was refused (V8). The tests are `blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole` and `blocks_that_a_recovery_kept_pass_an_audit_below_a_hole_and_increments_fill_it`.
+
 ## Cost
 
 Archive workers have one more kind of message. A replica that has filled in around a hole goes on reporting the hole, where it might have given up all below it.

@@ -1,8 +1,8 @@
 """The machines boot together with their clocks a year ahead, as when a common time source errs. Then they are right.
 
 Promised (docs/guarantees.md): a hold expires soon after its lifetime. The page excepts a majority of wrong clocks.
-The replicas cannot tell this from a year's outage, so the ledger's time jumps. If it then stood still for a year, no new
-hold would expire.
+The replicas cannot tell this from a year's outage, so the ledger's time jumps. If it then stood still for a year,
+no new hold would expire.
 """
 
 import sys

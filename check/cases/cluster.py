@@ -48,7 +48,7 @@ class Cluster:
         return self
 
     def recover(self, *options):
-        """Runs `kestrel recover` until it advises a height, and follows that advice. Without `--closed` it then opens the cluster."""
+        """Runs `kestrel recover` as it advises, and then `kestrel open` unless `--closed` is among the options."""
         for _ in range(300):
             said = self.cli("recover", "--dir", self.dir)[1]
             if found := re.search(r"--continue-from (\d+)", said):

@@ -9,6 +9,8 @@
 //! Several are checked as one, with each chain of headers passing through every end that it reaches.
 //!
 //! A hole breaks the chain. The blocks below it hang on their own last certificate, and execution starts above it.
+//! A recovery gives up blocks that have certificates, so that one must also be of the last header's timeline, or
+//! of a part of an earlier one that the profile says was kept.
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
 
@@ -21,7 +23,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, FinalBlock, Header, Height, RulesSet, Verifier,
+    Block, ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet,
+    Timeline, Verifier,
 };
 use rayon::prelude::*;
 
@@ -122,17 +125,6 @@ impl<D: Disk> Part<D> {
         [self.manifest.first].into_iter().chain(starts).zip(ends).map(|(first, last)| first..=last)
     }
 
-    /// Drops the blocks that nothing proves. Those below them must end at a certificate.
-    fn retain_proven(&self, batch: &mut Vec<FinalBlock>) -> Result<()> {
-        let height = |block: &FinalBlock| block.executed.header.height;
-        batch.retain(|block| !self.holes.iter().any(|it| it.heights().contains(&height(block))));
-        for block in batch.iter().filter(|block| block.certificate.is_none()) {
-            let is_last = self.holes.iter().any(|it| it.unproven_from == height(block).next());
-            ensure!(!is_last, "nothing proves block {}, which lies below a hole", height(block));
-        }
-        Ok(())
-    }
-
     fn require_no_gap(&self, earlier: &Header) -> Result<()> {
         let (missing, first) = (earlier.height.next(), self.manifest.first);
         ensure!(first <= missing, "no backup holds blocks {missing} to {}", first.previous());
@@ -217,6 +209,9 @@ impl<D: Disk> Backup<D> {
         let chains = self.parts.iter().map(|part| self.pin(part, start, &mut ledger));
         let chains: Vec<_> = chains.collect::<Result<_>>()?;
         let ledger = ledger.context("it has no such snapshot")?;
+        if self.parts.iter().any(|part| !part.holes.is_empty()) {
+            self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
+        }
         let mut verified = Verified { ledger, requests: 0, certificates: 0 };
         let bar = progress("verifying", end.header.height.next().above(*first));
         let mut done = Vec::<RangeInclusive<Height>>::new();
@@ -226,7 +221,7 @@ impl<D: Disk> Backup<D> {
                 batch.iter().try_for_each(|block| chain.follow(&block.header))?;
                 let mut batch: Vec<_> =
                     batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
-                part.retain_proven(&mut batch)?;
+                self.retain_proven(&part.holes, &mut batch)?;
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
                 replay(&mut verified.ledger, &batch)?;
@@ -268,15 +263,43 @@ impl<D: Disk> Backup<D> {
             }
         }
         for header in part.passes.iter().chain([&end.header]) {
-            let height = header.height;
-            let is_lost = |it: &Hole| (*it.missing.start()..*it.missing.end()).contains(&height);
-            ensure!(
-                !part.holes.iter().any(is_lost),
-                "one backup ends at height {height}, where another has a hole, so nothing joins them"
-            );
-            chain.pin(height, header.hash())?;
+            chain.pin(header.height, header.hash())?;
         }
         Ok(chain)
+    }
+
+    /// Drops the blocks that nothing proves. Those below them must end at a certificate.
+    fn retain_proven(&self, holes: &[Hole], batch: &mut Vec<FinalBlock>) -> Result<()> {
+        let height = |block: &FinalBlock| block.executed.header.height;
+        batch.retain(|block| !holes.iter().any(|it| it.heights().contains(&height(block))));
+        let is_last =
+            |it: &&FinalBlock| holes.iter().any(|hole| hole.unproven_from == height(it).next());
+        for block in batch.iter().filter(is_last) {
+            let certificate = block.certificate.clone().with_context(|| {
+                format!("nothing proves block {}, which lies below a hole", height(block))
+            })?;
+            let header = block.executed.header;
+            self.require_kept(&Finality { header, descendants: Vec::new(), certificate })?;
+        }
+        Ok(())
+    }
+
+    /// Shows that a certified header is an ancestor of the last, where no chain of headers may join them.
+    fn require_kept(&self, finality: &Finality) -> Result<()> {
+        let [own, last] =
+            [finality, &self.manifest.end].map(|it| it.certificate.claim.block.term.timeline());
+        // A restore signs one chain of another cluster's headers, and nothing else does.
+        let is_inherited = finality.header.cluster != self.manifest.end.header.cluster;
+        let admits = |it: &Timeline| it.descends_from(last) && it.admits_final(finality);
+        ensure!(
+            is_inherited
+                || own == last
+                || own < last && self.verifier.timeline().is_some_and(admits),
+            "block {} lies below a hole, and a recovery may have given it up. If the profile is from \
+             before that recovery, use the new one",
+            finality.header.height
+        );
+        Ok(())
     }
 
     fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {

@@ -6,7 +6,7 @@ use kestrel_store::{
     RealDisk,
     backup::{BlockWriter, Hole, Manifest},
 };
-use kestrel_types::{Incarnation, RecoveryOrder, Seq};
+use kestrel_types::{Height, Incarnation, RecoveryOrder, Seq};
 
 use super::{
     lost_majority::{give_order, lose_disks, recover_as_advised},
@@ -134,7 +134,6 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
 
 /// Whoever takes the backups has one from before the recovery. Its blocks are put below a hole in a later one.
 #[tokio::test]
-#[should_panic(expected = "V2: payments that a recovery gave up pass the audit")]
 async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
     let cluster =
         Cluster::launch(spec(3).set("storage.snapshot_interval_blocks=10")).await.unwrap();
@@ -166,4 +165,51 @@ async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
     writer.finish(&after, &[Hole { unproven_from: hole, missing: hole..=hole }]).unwrap();
     let audit = run("audit after");
     assert!(audit.is_err(), "V2: payments that a recovery gave up pass the audit: {audit:?}");
+
+    // Nor does it help to name the older backup beside one that proves nothing below the hole.
+    let mut writer = BlockWriter::create(&after).unwrap();
+    writer.append(&blocks).unwrap();
+    writer.finish(&after, &[Hole { unproven_from: Height(1), missing: hole..=hole }]).unwrap();
+    run("audit after").unwrap();
+    let refusal = format!("{:#}", run("audit before after").unwrap_err());
+    assert!(refusal.contains("may have given it up"), "{refusal}");
+}
+
+/// The hole covers the recovery, and the end of a backup from before it.
+#[tokio::test]
+async fn blocks_that_a_recovery_kept_pass_an_audit_below_a_hole_and_increments_fill_it() {
+    let cluster =
+        Cluster::launch(spec(3).set("storage.snapshot_interval_blocks=10")).await.unwrap();
+    let run =
+        |words: &str| kestrel_json(&cluster.dir(), &format!("{words} --profile cluster.toml"));
+    let (lost, survivor) = ([FIRST, ReplicaId(1)], ReplicaId(2));
+    pay_singly(&cluster, 20, 1).await.unwrap();
+    let end = run("backup --out before").unwrap()["height"].as_u64().unwrap();
+    let paid = 20 + pay_singly(&cluster, 5, 1).await.unwrap();
+    assert_eq!(received(&cluster, survivor).await.unwrap(), paid);
+    lost.iter().for_each(|id| cluster.kill(*id));
+    lose_disks(&cluster, &lost).await.unwrap();
+    recover_as_advised(&cluster).await.unwrap();
+    pay_singly(&cluster, 100, 7).await.unwrap();
+    run("backup --out increment --after before").unwrap();
+    run("backup --out holed").unwrap();
+
+    // A rebuilt replica holds few certificates, so the blocks below the hole come from the first backup.
+    let [before, holed] =
+        ["before", "holed"].map(|it| RealDisk::new(cluster.dir().join(it)).unwrap());
+    let [mut blocks, later] = [&before, &holed].map(|disk| {
+        Vec::from_iter(Manifest::read(disk).unwrap().blocks(disk).unwrap().map(Result::unwrap))
+    });
+    let below =
+        blocks.iter().rposition(|it| it.certificate.is_some() && it.header.height.0 < end - 2);
+    blocks.truncate(below.unwrap() + 1);
+    let missing = blocks.last().unwrap().header.height.next()..=Height(end + 20);
+    blocks.extend(later.into_iter().filter(|it| it.header.height > *missing.end()));
+    let mut writer = BlockWriter::create(&holed).unwrap();
+    writer.append(&blocks).unwrap();
+    writer.finish(&holed, &[Hole { unproven_from: *missing.start(), missing }]).unwrap();
+    let missing = |words: &str| run(words).unwrap()["missing"].as_array().unwrap().len();
+    assert_eq!(missing("audit holed"), 1);
+    assert_eq!(missing("audit before increment holed"), 0);
+    assert_eq!(missing("restore before increment holed --dir new --replicas 1"), 0);
 }
