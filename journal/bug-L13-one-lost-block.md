@@ -18,13 +18,16 @@ peer has supplied the top of the gap, the replica fetches that block, verifies i
 A backup could not span a hole either, so it could hold nothing below one. With `--accept-missing` it now keeps the blocks on both sides, and lists its holes. An audit proves each run of blocks by its last
 certificate, and names what is missing. A restore keeps all that is proven. See [the guide](../docs/backup.md#blocks-that-are-missing).
 
-A review then put blocks that a recovery had given up below a hole, and they passed (V2). The certificate below a hole must now be of the timeline of the block above it, or of an ancestor by the profile
-(`blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole`).
-
 ## Test
 
 `the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same`, `one_lost_block_does_not_make_another_replica_give_up_all_below_it` and
 `a_block_below_a_hole_is_taken_only_on_a_certificate_that_verifies`. For backups, `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up`.
+
+## Review
+
+A reviewer put the blocks of a backup from before a recovery below a hole in a later one. Their certificates verified, so `audit` and `restore` took payments that the recovery had given up (V2).
+Now the certificate below each hole, and the end of each backup that is named with one, must be of the last header's timeline, or be kept according to the profile. That also lets an increment end inside
+another backup's hole, which was refused (V8). The tests are `blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole` and `blocks_that_a_recovery_kept_pass_an_audit_below_a_hole_and_increments_fill_it`.
 
 ## Cost
 
