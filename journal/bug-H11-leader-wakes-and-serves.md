@@ -36,3 +36,13 @@ seeds were not all run again. The cost is that a gateway which has stalled may a
 The gateways that were left had a few dozen busy members each, and asked them for about twice the interval that would have kept them within the free rate of messages. A gateway now asks for no more than that
 takes, down to half of what it asked before. `with_any_replicas_down_the_worst_site_is_within_10_ms_of_its_floor` passes, and its worst set went from 11.3 to 9.0 ms. Such a gateway reads up to
 twice as many messages as before.
+
+## Still open
+
+`no_client_starves_under_tiny_bounds` is still expected to fail. The scenarios of seeds 6017924 and 6029662 now pass with 500 dice each. That of 6069132 failed with 11 of 150, always at the
+simulator's deadline of 30 s, and never for going 15 s without progress. In it the nemesis repeats a plot that gives one client 40 to 80 more batches each time, however many it has open. That leaves
+it with up to 2,300, and the gateways have 2 KiB, of which a member may take half: about six batches. In the four runs that were traced, the cluster answered a steady 80 to 110 batches a second almost to the end. Over 300 dice
+the time grew with the backlog, at 7 to 26 ms for each batch, and the longest of those that were listed took 45 s.
+
+So the client is served all along, as fast as the gateways' bound allows. To meet the deadline, a member would have to get more memory than it leaves free, which protects the other members. We kept that rule, and
+the deadline too. A real gateway has 32 MiB.
