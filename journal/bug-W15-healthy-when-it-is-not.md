@@ -34,3 +34,6 @@ The review then hung only the history's syncs, and `status` stayed healthy. The 
 until then no sync hangs, and the replica is sound. Once one did hang, it was seen only if another block became final behind it, which on an idle
 ledger none does. The wait now also counts how long the archive worker has been in its current round.
 `status_sees_a_hung_sync_of_the_history_on_an_idle_ledger` shows it.
+
+A replica whose snapshots hung was not named either, and its log grew without bound. The wait now also counts a round of the snapshot worker that has lasted for over 5 s.
+`status_names_a_replica_whose_snapshots_hang` shows it.

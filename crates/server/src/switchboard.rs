@@ -17,6 +17,9 @@ use crate::{
     mailbox::Mailbox, metrics::Metrics, peers::Peers,
 };
 
+/// Planning the snapshot of a large ledger takes a while, but not this long.
+const SNAPSHOT_ROUND_MAX: Duration = Duration::from_secs(5);
+
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
 pub(crate) struct Epoch(pub(crate) Instant);
@@ -194,10 +197,13 @@ impl Switchboard {
 
     /// How long the oldest write to the log has waited, or final blocks with none entering the history.
     /// The archive worker's round counts too, since on an idle ledger no block waits behind its sync.
+    /// So does a long round of the snapshot worker, unless it may be loading what a catch-up has fetched.
     pub(crate) fn disk_wait(&self, status: &Status) -> Duration {
         let is_behind = status.archived < status.final_header.height;
         let archive = is_behind.then(|| self.archive_moved.lock().elapsed());
-        status.sync_wait.max(archive.unwrap_or_default()).max(self.archive.busy_for())
+        let snapshot = Some(self.snapshots.busy_for())
+            .filter(|it| *it > SNAPSHOT_ROUND_MAX && status.standing == Standing::Active);
+        status.sync_wait.max(archive.max(snapshot).unwrap_or_default()).max(self.archive.busy_for())
     }
 
     /// How long blocks have waited without any of them becoming final.

@@ -174,3 +174,21 @@ async fn status_sees_a_hung_sync_of_the_history_on_an_idle_ledger() -> Result<()
     status_says(&cluster, "0 more may fail").await;
     Ok(())
 }
+
+/// Only a snapshot lets the log be cut, so that grows until the disk is full.
+#[tokio::test]
+async fn status_names_a_replica_whose_snapshots_hang() -> Result<()> {
+    let cluster = Cluster::init(spec(3).set("storage.snapshot_interval_blocks=10"))?;
+    cluster.wire_power()?;
+    cluster.start_all()?;
+    let leader = cluster.ready().await?;
+    let hung = ReplicaId((leader.0 + 1) % 3);
+    cluster.jam_snapshots(hung)?;
+    let mut sender = client(&cluster)?.pinned(leader).sender().await?;
+    for _ in 0..30 {
+        let height = sender.number(one_cent()).send().await?.place.height;
+        cluster.status_until(hung, |it| it.replica.final_height() >= height).await?;
+    }
+    status_says(&cluster, &format!("Replica {hung} has waited")).await;
+    Ok(())
+}

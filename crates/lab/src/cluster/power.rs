@@ -157,6 +157,11 @@ impl Cluster {
         Ok(symlink("/history-", self.machine(id).notes().join("hung-syncs"))?)
     }
 
+    /// No sync of this replica's snapshots ends until its power is cut.
+    pub fn jam_snapshots(&self, id: ReplicaId) -> Result<()> {
+        Ok(symlink("/snapshot-", self.machine(id).notes().join("hung-syncs"))?)
+    }
+
     /// Reboots a replica, and [takes back](Machine::cut_power) what it had not synced.
     pub fn cut_power(&self, id: ReplicaId, kept: impl FnMut(u64) -> u64) -> Result<Lost> {
         if self.pid(id).is_none() {
