@@ -138,3 +138,62 @@ fn a_gateway_that_was_cut_off_does_not_send_the_batches_that_its_members_abandon
     assert!(!cluster.status(gateway).holds_batches);
     assert_eq!(cluster.status(gateway).final_header.requests_total, 5000);
 }
+
+/// The links have no limit. The one to the dead replica delivers nothing, and the others are only long.
+#[test]
+#[should_panic(expected = "Q2: the leader holds back")]
+fn a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link() {
+    let row =
+        |from| Vec::from_iter((0..7).map(|to| if from == to { "0" } else { "140" })).join(",");
+    let delays = Vec::from_iter((0..7).map(row)).join("\n").parse().unwrap();
+    let mut cluster = Cluster::with(Setup { delays, members: 70, ..seed::setup() });
+    cluster.run(5000 * MS, |it| it.offer(2000));
+    cluster.kill((cluster.leader(0).unwrap() + 1) % 7);
+    cluster.run(8000 * MS, |it| it.offer(2000));
+    cluster.run(5000 * MS, |it| it.offer(60_000));
+    let goodput = cluster.goodput(2000 * MS, |_| true);
+    assert!(goodput >= 50_000, "Q2: the leader holds back, with {goodput} answers a second");
+}
+
+/// Its members give up their batches there. That does not show that a leader has heard it.
+#[test]
+#[should_panic(expected = "Q3: the gateway has unseated")]
+fn a_gateway_that_is_at_fault_itself_unseats_one_leader_at_most_although_its_members_leave() {
+    let mut cluster = Cluster::with(Setup { members: 70, ..seed::setup() });
+    cluster.run(1000 * MS, |it| it.offer(200));
+    let term = cluster.status(6).term;
+    cluster.sites[0].sends_only_signals = true;
+    cluster.run(80_000 * MS, |it| it.offer(200));
+    let elections = cluster.status(6).term.0 - term.0;
+    assert!(elections <= 1, "Q3: the gateway has unseated {elections} leaders");
+}
+
+/// Each probe replaces the read's barrier. That does not show that a leader has heard it either.
+#[test]
+#[should_panic(expected = "Q3: the transfer has no answer")]
+fn a_gateway_that_is_at_fault_itself_does_not_prolong_the_stall_behind_a_blocked_leader() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[0].sends_only_signals = true;
+    cluster.read(0, Freshness::Linearizable);
+    cluster.run(160_000 * MS, |_| {});
+    let leader = cluster.leader(6).unwrap();
+    cluster.sites[leader].sends_only_signals = true;
+    let call = cluster.submit(6, 1, 1);
+    cluster.run(STALL_MAX, |_| {});
+    assert!(cluster.calls[call].latency().is_some(), "Q3: the transfer has no answer");
+}
+
+/// The host that they share freezes four times, for half a second. The links have no limit.
+#[test]
+#[should_panic(expected = "Q4: the leader holds back")]
+fn a_few_short_pauses_are_not_taken_for_a_full_link() {
+    let mut cluster = Cluster::with(Setup { members: 70, ..seed::setup() });
+    cluster.run(2000 * MS, |it| it.offer(60_000));
+    for _ in 0..4 {
+        (0..7).for_each(|site| cluster.pause(site, 500 * MS));
+        cluster.run(540 * MS, |it| it.offer(60_000));
+    }
+    cluster.run(5000 * MS, |it| it.offer(60_000));
+    let goodput = cluster.goodput(2000 * MS, |_| true);
+    assert!(goodput >= 50_000, "Q4: the leader holds back, with {goodput} answers a second");
+}

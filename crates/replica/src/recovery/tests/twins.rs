@@ -17,13 +17,15 @@ const NEW: usize = 5;
 struct Cluster {
     machines: Vec<Machine>,
     now: Duration,
+    /// A machine that the others do not dial. It still sends.
+    undialed: Option<usize>,
 }
 
 impl Cluster {
     /// All its processes have just restarted.
     fn new() -> Self {
         let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
-        Self { machines: (0..5).map(start).collect(), now: Duration::ZERO }
+        Self { machines: (0..5).map(start).collect(), now: Duration::ZERO, undialed: None }
     }
 
     fn clock(&self) -> Clock {
@@ -41,7 +43,8 @@ impl Cluster {
         }
         for envelope in &all {
             let id = envelope.route.to.replica.index();
-            for to in group.iter().filter(|it| **it == id || **it == NEW && id == OLD) {
+            let dialed = group.iter().filter(|it| Some(**it) != self.undialed);
+            for to in dialed.filter(|it| **it == id || **it == NEW && id == OLD) {
                 self.machines[*to].replica.handle(clock, Event::Message(envelope.clone()));
             }
         }
@@ -339,4 +342,21 @@ fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
     cluster.run(&[0, 1, OLD], 3);
     cluster.run(&[3, 4, NEW], 10);
     cluster.assert_one_history();
+}
+
+/// All machines have rebooted, so only a recovery round helps. Replica 2 has moved, and its old host has started it
+/// too. Nobody dials that process, so it challenges its peers for ever.
+#[test]
+#[should_panic(expected = "no recovery round has ended")]
+fn a_process_that_nobody_dials_does_not_keep_a_round_from_ending() {
+    let mut cluster = Cluster::new();
+    let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Unknown));
+    cluster.machines = (0..5).map(start).collect();
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(Unknown)));
+    // This stands for a network on which a round takes longer than the time between two heartbeats.
+    cluster.machines.iter_mut().for_each(|it| it.sync_time = 8 * STEP);
+    cluster.undialed = Some(OLD);
+    cluster.run(&[0, 1, OLD, 3, 4, NEW], 30);
+    let serving = [0, 1, 3, 4, NEW].map(|it| cluster.status(it).serving);
+    assert_eq!(serving, [true; 5], "no recovery round has ended");
 }
