@@ -19,6 +19,8 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 - Retention has a clock of its own, which is kept in the file `history-clock`. It goes on only while the replica runs, at twice the rate of the monotonic clock at most, and never passes the wall clock.
   That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block, and again at any older one that it copies (V5).
   At first the clock began anew at each start, from the last block's time, so a second start with wrong clocks still deleted.
+  Then it began at the very first block, which a new cluster may stamp before it knows the time. It stayed in 1970, and nothing ever aged. It now passes over such blocks
+  (`a_first_block_from_before_the_time_was_known_does_not_stop_retention`). If a cluster is created with clocks that are a month behind, retention by age is still a month late at first.
 
 ## Test
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_replica::{ArchiveJob, Clock, Command, Tick};
 use kestrel_store::{Disk, History, SimDisk};
-use kestrel_types::{Height, Timestamp};
+use kestrel_types::{FinalBlock, Height, Timestamp};
 
 use crate::rig::*;
 
@@ -118,4 +118,18 @@ fn the_newest_blocks_do_not_age_the_older_ones_that_follow_them() {
         history.expire(Height(99)).unwrap();
     }
     assert_eq!(history.reader().extent().oldest, Height(1));
+}
+
+#[test]
+fn a_first_block_from_before_the_time_was_known_does_not_stop_retention() {
+    let mut history = History::open(SimDisk::new(), host().options.history).unwrap();
+    for height in 1..=99 {
+        let (mut executed, now) = ((*chain(height).executed).clone(), Duration::from_secs(height));
+        let wall = Timestamp(A_YEAR_AHEAD.0 + now.as_micros() as u64);
+        executed.header.time = if height <= 3 { header(height).time } else { wall };
+        history.append(&FinalBlock { executed: executed.into(), certificate: None }).unwrap();
+        history.advance_clock(wall, now).unwrap();
+        history.expire(Height(99)).unwrap();
+    }
+    assert_eq!(history.reader().extent().oldest, Height(89));
 }

@@ -13,7 +13,7 @@ use std::{io, time::Duration};
 
 use kestrel_types::{Height, Timestamp};
 
-use super::{History, Salt};
+use super::{History, Salt, catalog::Catalog};
 use crate::{Disk, version::Format};
 
 const NAME: &str = "history-clock";
@@ -22,6 +22,8 @@ const FORMAT: Format = Format { kind: *b"KSTL-CLK", version: 1 };
 const SPEED_MAX: u32 = 2;
 /// It is written each time that it has gone on by this much.
 const SAVE_EVERY_US: u64 = 60_000_000;
+/// A new cluster counts its time from zero until its replicas' clocks have agreed. No true time is in January 1970.
+const TRUE_TIME_MIN: Timestamp = Timestamp(31 * 86_400_000_000);
 
 #[derive(Default)]
 pub(super) struct RetentionClock {
@@ -48,20 +50,28 @@ impl RetentionClock {
     }
 }
 
+/// The earliest time in the segments, and a true one if there is any. A segment ages by its last block, so even
+/// that block's time does not age it.
+fn oldest_time(catalog: &Catalog) -> Option<Timestamp> {
+    let summaries = || catalog.segments_from(Height(0)).map(|it| it.summary);
+    let times = || summaries().flat_map(|it| [it.first_time, it.last_time]);
+    times().find(|time| *time >= TRUE_TIME_MIN).or_else(|| times().next())
+}
+
 impl<D: Disk> History<D> {
     /// Moves the retention clock towards the wall clock, as far as the monotonic time `now` allows.
     /// Retention then counts ages up to the earliest of those two and the newest block's time.
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
         let elapsed = clock.as_of.replace(now).map_or(Duration::ZERO, |it| now.saturating_sub(it));
-        let oldest = catalog.segments_from(Height(0)).next().map(|it| it.summary);
-        if let Some(oldest) = oldest.filter(|_| clock.time.is_none() || clock.provisional.is_some())
+        if (clock.time < Some(TRUE_TIME_MIN) || clock.provisional.is_some())
+            && let Some(oldest) = oldest_time(&catalog)
         {
-            if clock.provisional.is_none_or(|began| oldest.first_time < began) {
-                (clock.time, clock.provisional) =
-                    (Some(oldest.first_time), Some(oldest.first_time));
+            let is_void = |time| time < TRUE_TIME_MIN && oldest >= TRUE_TIME_MIN;
+            if clock.time.is_none_or(is_void) || clock.provisional > Some(oldest) {
+                (clock.time, clock.provisional) = (Some(oldest), Some(oldest));
             }
-            clock.provisional.take_if(|_| oldest.first == catalog.floor.next());
+            clock.provisional.take_if(|_| catalog.segment(catalog.floor.next()).is_ok());
         }
         let Some(before) = clock.time else {
             catalog.age_until = Some(Timestamp(0));
