@@ -338,3 +338,4 @@ These have yet to be judged by someone who did not make them.
 | The cases wait for `/readyz` after `kestrel open`, and not before. `revoked_key_pays_after_restore` waits until the operator is served | A closed replica [is no longer ready](bug-Y2-closed-replica-says-that-it-serves.md) |
 | The storm runs `kestrel open` after every recovery, however it learns that the recovery has ended | The operator's requests settle in a closed cluster too |
 | The expected failures of Y1, Y2, Y4 and Z2 are ordinary tests | They are fixed, and are otherwise unchanged |
+| The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |

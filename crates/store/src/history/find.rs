@@ -55,8 +55,9 @@ impl<D: Disk> Finder<'_, D> {
                     // Blocks may be held below a gap that has expired, or below the floor at a peer.
                     let catalog = catalog.read();
                     if next <= catalog.floor {
-                        let is_missing = |it: &_| !matches!(it, Unavailable::Expired { .. });
-                        return Err(doubt.filter(is_missing).unwrap_or(given_up));
+                        let is_final = |it: &_| matches!(it, Unavailable::Expired { .. });
+                        let doubt = doubt.filter(|it| !is_final(it) || is_final(&given_up));
+                        return Err(doubt.unwrap_or(given_up));
                     }
                     doubt.get_or_insert(given_up);
                     catalog.held_below(next).min(next.previous())
