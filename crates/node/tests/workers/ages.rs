@@ -119,3 +119,18 @@ fn the_newest_blocks_do_not_age_the_older_ones_that_follow_them() {
     }
     assert_eq!(history.reader().extent().oldest, Height(1));
 }
+
+/// It keeps 70 s, and is restarted every 31 s. Each life is long enough to save the clock.
+#[test]
+#[should_panic(expected = "R4: retention by age never begins")]
+fn a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts() {
+    let [whole, holed] = [false, true].map(|has_hole| {
+        let mut host = host();
+        host.options.history.retention.age_max = Some(Duration::from_secs(70));
+        let first = host.files("history-0000000000");
+        first.iter().filter(|_| has_hole).for_each(|name| host.disk.remove(name).unwrap());
+        (0..10).map(|_| oldest_after(&host, 31)).max().unwrap()
+    });
+    assert!(whole > 20);
+    assert!(holed > 20, "R4: retention by age never begins");
+}

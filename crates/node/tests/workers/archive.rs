@@ -5,7 +5,8 @@ use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
 use kestrel_store::{
-    Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk, history::Unavailable,
+    Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk,
+    history::{StatementQuery, Unavailable},
 };
 use kestrel_types::*;
 use rand::{RngExt, SeedableRng};
@@ -664,4 +665,90 @@ fn a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block() {
     archives[2] = Archive::holding(1..=99);
     run(&mut archives, |_| {});
     archives[0].assert_whole();
+}
+
+/// What replica 0 makes of blocks 1 to 20 and 78 to 99, once its peers have answered.
+fn with_an_expired_gap(peer: Archive) -> [Archive; 3] {
+    let trimmed = Archive::above(77, options(), 78..=99);
+    let mut archives = [Archive::holding((1..=20).chain(78..=99)), peer, trimmed];
+    run(&mut archives, |_| {});
+    archives
+}
+
+/// Account 3 moves in block 18, and next in block 23.
+#[test]
+#[should_panic(expected = "R2: a period that is kept is called too old")]
+fn a_statement_below_an_expired_gap_is_not_too_old() {
+    let archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
+    let statement = |from| {
+        archives[0].reader.statement(&StatementQuery {
+            account: AccountId(3),
+            from: Place { height: Height(from), index: 0 },
+            through: Height(20),
+            limit: 100,
+            known: (Height(99), Balance(0)),
+        })
+    };
+    assert_eq!(statement(18).unwrap().entries.len(), 1);
+    let found = statement(19);
+    let is_too_old = matches!(found, Err(Unavailable::Expired { .. }));
+    assert!(!is_too_old, "R2: a period that is kept is called too old: {found:?}");
+}
+
+/// A page that runs into the gap drops the entries that it has found, and names height 78 as the oldest.
+#[test]
+#[should_panic(expected = "R2: the entries below the gap are called too old")]
+fn a_statement_gives_the_entries_below_an_expired_gap() {
+    let archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
+    let found = archives[0].reader.statement(&StatementQuery {
+        account: AccountId(3),
+        from: Place { height: Height(1), index: 0 },
+        through: Height(99),
+        limit: 100,
+        known: (Height(99), Balance(0)),
+    });
+    let is_too_old = matches!(found, Err(Unavailable::Expired { .. }));
+    assert!(!is_too_old, "R2: the entries below the gap are called too old: {found:?}");
+}
+
+/// The peer has lost block 24, whose certificate proved blocks 22 and 23. It still answers for those.
+#[test]
+#[should_panic(expected = "R3: it says too old of a block that a peer keeps")]
+fn a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old() {
+    let archives = with_an_expired_gap(Archive::holding((1..=23).chain(78..=99)));
+    let client = ClientId { member: MemberId(1), number: 0 };
+    let [own, peer] = [0, 1].map(|id| archives[id].reader.find(client, Seq(23)));
+    assert_eq!(peer.unwrap().map(|it| it.place.height), Some(Height(23)));
+    let is_too_old = matches!(own, Err(Unavailable::Expired { .. }));
+    assert!(!is_too_old, "R3: it says too old of a block that a peer keeps");
+}
+
+/// Block 1 is lost everywhere, so no peer shares its clock. The wall clocks are a year ahead. Two seconds pass.
+#[test]
+#[should_panic(expected = "R1: the newest blocks have aged the older ones")]
+fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
+    let oldest = [1, 2].map(|first| {
+        let keeping = HistoryOptions { segment_blocks_max: 2, ..HistoryOptions::default() };
+        let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
+        let options = HistoryOptions { retention, ..keeping };
+        let mut archives = [99, first, first].map(|first| Archive::with(options, first..=99));
+        let mut flying = Vec::new();
+        for _ in 0..20 {
+            for (id, archive) in archives.iter_mut().enumerate() {
+                let peers = (0..3).filter(|it| *it != id).map(|it| route(id, it)).collect();
+                archive.now += TICK;
+                archive.send(ArchiveJob::AgeUntil(Timestamp(365 * 86_400_000_000)));
+                flying.extend(archive.send(ArchiveJob::Tick(Tick { now: archive.now, peers })));
+            }
+            for Envelope { route, message, .. } in mem::take(&mut flying) {
+                let Message::Archive(bytes) = message else { panic!("{message:?}") };
+                let job = ArchiveJob::Message(route.reversed(), bytes);
+                flying.extend(archives[route.to.replica.index()].send(job));
+            }
+        }
+        assert!(archives[1].reader.block(Height(2)).is_ok());
+        archives[0].reader.extent().oldest.0
+    });
+    assert_eq!(oldest[0], 1);
+    assert_eq!(oldest[1], 1, "R1: the newest blocks have aged the older ones");
 }

@@ -586,3 +586,15 @@ fn a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts() {
     let starts = starts_after_losing_its_log_and(&["timeline", "copy-of-timeline"]);
     assert!(starts, "Y7: it refuses its own files");
 }
+
+/// The log and the other copy are sound.
+#[test]
+#[should_panic(expected = "R7: a bad sector in one copy stops every start")]
+fn a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start() {
+    let stops = ["timeline", "copy-of-timeline"].map(|name| {
+        let host = gone_on(5, 32);
+        host.disk.fail_reads_of(name, 0..512);
+        host.try_boot().is_err()
+    });
+    assert_eq!(stops, [false; 2], "R7: a bad sector in one copy stops every start");
+}

@@ -184,3 +184,42 @@ fn a_bad_copy_of_an_old_block_does_not_stop_an_upgrade() {
     let error = on(&host, || "2".into()).try_boot().err();
     assert!(error.is_none(), "V4: one replica's bad copy of a block stops a sound release");
 }
+
+/// The kept file is from a bad sector that was mended long ago. It can be read, and holds nothing of the gap.
+#[test]
+#[should_panic(expected = "R5: no other build starts")]
+fn an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=72).unwrap();
+    host.files("history-0000000001").iter().for_each(|name| host.disk.remove(name).unwrap());
+    on(&host.fork(), || "2".into()).boot();
+
+    let bytes = host.disk.read("history-0000000004.blocks").unwrap().unwrap();
+    host.disk.replace("unreadable-history-0000000004.blocks", &bytes).unwrap();
+    let mut rig = host.boot();
+    for now in (0..100).map(std::time::Duration::from_secs) {
+        rig.now = now;
+        let tick = kestrel_replica::Tick { now, peers: Vec::new() };
+        let job = kestrel_replica::ArchiveJob::Tick(tick);
+        rig.command(kestrel_replica::Command::Archive(job)).unwrap();
+    }
+    drop(rig);
+    let error = on(&host, || "2".into()).try_boot().err();
+    assert!(error.is_none(), "R5: no other build starts: {error:?}");
+}
+
+/// The service is not started again after 78, which is what `Unusable` exits with.
+#[test]
+#[should_panic(expected = "R6: a read error counts as an unusable disk")]
+fn a_read_error_during_the_check_is_a_failure_of_the_disk() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 30;
+    host.trusted().settle(1..=99).unwrap();
+    host.boot();
+    host.disk.fail_reads_of("history-0000000000.blocks", 4096..4608);
+    host.fork().boot();
+    let error = on(&host, || "2".into()).try_boot().err();
+    let is_final = matches!(error, Some(Fatal::Unusable(_)));
+    assert!(!is_final, "R6: a read error counts as an unusable disk: {error:?}");
+}
