@@ -723,12 +723,12 @@ fn a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old() {
     assert!(!is_too_old, "R3: it says too old of a block that a peer keeps");
 }
 
-/// Block 1 is lost everywhere, so no peer shares its clock. The wall clocks are a year ahead. Two seconds pass.
+/// The wall clocks are a year ahead, and two seconds pass. The peers share their clocks only if they hold block 1.
 #[test]
 #[should_panic(expected = "R1: the newest blocks have aged the older ones")]
 fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
     let oldest = [1, 2].map(|first| {
-        let keeping = HistoryOptions { segment_blocks_max: 2, ..HistoryOptions::default() };
+        let keeping = HistoryOptions { message_bytes_max: 40_000, ..options() };
         let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
         let options = HistoryOptions { retention, ..keeping };
         let mut archives = [99, first, first].map(|first| Archive::with(options, first..=99));
@@ -749,6 +749,5 @@ fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
         assert!(archives[1].reader.block(Height(2)).is_ok());
         archives[0].reader.extent().oldest.0
     });
-    assert_eq!(oldest[0], 1);
-    assert_eq!(oldest[1], 1, "R1: the newest blocks have aged the older ones");
+    assert_eq!(oldest, [1, 1], "R1: the newest blocks have aged the older ones");
 }
