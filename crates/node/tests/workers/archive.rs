@@ -746,8 +746,7 @@ fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
                 flying.extend(archives[route.to.replica.index()].send(job));
             }
         }
-        assert!(archives[1].reader.block(Height(2)).is_ok());
-        archives[0].reader.extent().oldest.0
+        archives.map(|it| it.reader.extent().oldest.0)
     });
-    assert_eq!(oldest, [1, 1], "R1: the newest blocks have aged the older ones");
+    assert_eq!(oldest, [[1; 3]; 2], "R1: the newest blocks have aged the older ones");
 }
