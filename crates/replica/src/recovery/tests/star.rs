@@ -1,5 +1,7 @@
 //! Three replicas of five, of which only the hub reaches both others. Another has the best log.
 
+mod delays;
+
 use std::{cell::Cell, time::Duration};
 
 use kestrel_types::{Provenance::Witnessed, *};
