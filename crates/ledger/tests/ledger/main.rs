@@ -3,6 +3,7 @@
 mod against_model;
 mod checkpoints;
 mod genesis;
+mod groups;
 mod limits;
 mod privacy;
 mod proofs;

@@ -16,7 +16,7 @@ fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
     (0..3).map(|id| (ReplicaId(id), SigningKey::from_bytes(&[id; 32])))
 }
 
-fn cluster_keys(header: &Header) -> ClusterKeys {
+pub(crate) fn cluster_keys(header: &Header) -> ClusterKeys {
     let keys = signers().map(|(_, key)| key.verifying_key()).collect();
     ClusterKeys { cluster: header.cluster, keys, timeline: None }
 }
