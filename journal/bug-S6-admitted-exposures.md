@@ -20,6 +20,10 @@ Proofs go through [a second tree](../crates/ledger/src/groups.rs), in which each
 Each subtree's root is hashed together with `rest`, which covers the whole state, before it joins the others. So all of the upper part changes whenever anything does, whoever paid whom.
 That takes a hash for each member in each block, where [fresh blinds for all accounts](hard-bounds.md#balance-proofs) would take millions. Verifiers need no change.
 
+A review found two faults in this. Each proof rebuilt the top of the tree while blocks waited, so members could slow everyone's transfers twentyfold (K4); the top is now kept from when its block was hashed.
+And one proof that a member handed over let a neighbour test for its group's root ever after (K3); each mask now has a secret salt too, which is new for each state. The tests are
+`a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten` and `one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment`.
+
 The first tree stays, because snapshots are checked against it chunk by chunk. No proof shows it.
 
 ### Floods

@@ -156,7 +156,7 @@ impl Checkpoint {
         });
         intervals.end(header.height, state.write().tables_mut().map(|table| table.take_dirty()));
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
-        let groups_root = forest.groups.final_root(forest.final_rest(lens));
+        let groups_root = forest.groups.final_root();
         let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots, groups_root });
         Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }

@@ -102,7 +102,7 @@ impl Forest {
     pub(crate) fn complete(&mut self, state: &State, lanes: Lanes) -> Digest {
         self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], lanes);
         let rest = self.final_rest(state.tables().map(AnyTable::final_len));
-        state_digest(self.groups.final_root(rest), rest)
+        state_digest(self.groups.seal(&self.charter, rest), rest)
     }
 
     /// Applies some blocks, and returns the state's digest after each.
@@ -125,7 +125,7 @@ impl Forest {
             let lens = block.each_ref().map(|changes| changes.len);
             let rest = charter.rest(lens, roots.each_ref().map(|roots| roots[nth]));
             groups.update(&block[ACCOUNTS]);
-            state_digest(groups.root(rest), rest)
+            state_digest(groups.seal(charter, rest), rest)
         });
         digests.collect()
     }

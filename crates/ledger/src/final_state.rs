@@ -219,7 +219,7 @@ impl<'a> FinalState<'a> {
         Some(BalanceProof {
             account: account.view(),
             blind: forest.charter.blind(account),
-            path: forest.groups.final_path(slot, rest),
+            path: forest.groups.final_path(slot),
             rest,
             finality: finality.clone(),
         })

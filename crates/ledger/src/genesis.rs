@@ -118,10 +118,15 @@ impl GenesisAccount {
     }
 }
 
+/// An unknown column's name is quoted only if it is no longer. A key has 64 digits.
+const TITLE_BYTES_MAX: usize = 40;
+
 /// A column that was passed over might be a misspelt `currency`, and a genesis is final.
 fn check_columns(header: &csv::StringRecord) -> Result<(), GenesisError> {
     for (at, title) in header.iter().map(str::trim).enumerate() {
         if !["account", "member", "balance", "currency"].contains(&title) {
+            // A long one may be a secret, if a key's file was named by mistake.
+            let title = if title.len() > TITLE_BYTES_MAX { "…" } else { title };
             return Err(GenesisError::UnknownColumn(at + 1, title.into()));
         } else if header.iter().take(at).any(|earlier| earlier.trim() == title) {
             return Err(GenesisError::RepeatedColumn(title.into()));

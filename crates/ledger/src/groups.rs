@@ -1,12 +1,12 @@
 //! The tree that balance proofs go through. It shows a member nothing of when others' accounts change.
 //!
 //! ```text
-//! root  <-  a mask for each group  <-  (the group's root, rest, rest, rest)  <-  its accounts' leaves
+//! root  <-  a mask for each group  <-  (the group's root, rest, rest, salt)  <-  its accounts' leaves
 //! ```
 //!
 //! A group holds accounts of one owner, so the lower part of a path shows only the owner's own. Every
-//! mask changes whenever the state does, because `rest` covers all of it. Without the group's root,
-//! which only its owner sees, two masks do not show whether that root changed too.
+//! mask changes whenever the state does, because `rest` covers all of it. Without the group's salt,
+//! which is new for each state and which only its owner sees, two masks do not show whether its root changed too.
 
 use std::{collections::VecDeque, mem};
 
@@ -17,6 +17,7 @@ use kestrel_types::{
 };
 
 use crate::{
+    digest::Charter,
     lanes::Lanes,
     rows::AccountRow,
     storage::{Changes, Slot, Tree},
@@ -67,8 +68,24 @@ struct Seat {
     index: u32,
 }
 
-/// How to take one block back.
+/// The part of one state's tree above the groups. It is kept, since blocks wait while a proof is made.
+#[derive(Default)]
+struct Top {
+    rest: Node,
+    salts: Vec<Node>,
+    /// From the masks up to the root.
+    levels: Vec<Vec<Node>>,
+}
+
+impl Top {
+    fn root(&self) -> Digest {
+        Digest(self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default())
+    }
+}
+
+/// How to take one block back, and what its proofs will need once it is final.
 struct Undo {
+    top: Top,
     accounts: usize,
     roots: Vec<Node>,
     /// By level, and within that sorted by seat.
@@ -86,6 +103,7 @@ pub(crate) struct Groups {
     roots: Vec<Node>,
     /// One for each speculative block, oldest first.
     undos: VecDeque<Undo>,
+    final_top: Top,
 }
 
 impl Groups {
@@ -108,7 +126,7 @@ impl Groups {
     /// together, a level at a time, so that many hashes are computed at once.
     pub(crate) fn update(&mut self, accounts: &Changes) {
         let (roots, overwritten) = (self.roots.clone(), Vec::new());
-        let mut undo = Undo { accounts: self.seats.len(), roots, overwritten };
+        let mut undo = Undo { top: Top::default(), accounts: self.seats.len(), roots, overwritten };
         for (&slot, leaf) in accounts.slots.iter().zip(&accounts.leaves) {
             if slot as usize == self.seats.len() {
                 self.seat(Account::owner_in(leaf));
@@ -164,31 +182,41 @@ impl Groups {
 
     /// Makes the oldest speculative block final.
     pub(crate) fn finalize(&mut self) {
-        self.undos.pop_front();
+        self.final_top = self.undos.pop_front().expect("there is a speculative block").top;
     }
 
-    /// The root after the newest block, given that state's `rest`.
-    pub(crate) fn root(&self, rest: Digest) -> Digest {
-        merkle::root(masks(&self.roots, rest))
+    /// Computes the top of the tree for the newest block, or else for the final state, and returns its root.
+    pub(crate) fn seal(&mut self, charter: &Charter, Digest(rest): Digest) -> Digest {
+        let mut salts = vec![Node::default(); self.roots.len()];
+        let mut stream = blake3::Hasher::new_keyed(&charter.secret);
+        stream.update(&rest).finalize_xof().fill(salts.as_flattened_mut());
+        let families = self.roots.iter().zip(&salts).map(|(root, salt)| [*root, rest, rest, *salt]);
+        let mut masks = vec![Node::default(); salts.len()];
+        merkle::hash_children(Vec::from_iter(families).iter(), &mut masks);
+        let top = self.undos.back_mut().map_or(&mut self.final_top, |undo| &mut undo.top);
+        *top = Top { rest, salts, levels: merkle::levels(masks) };
+        top.root()
     }
 
-    /// The root after the last final block, given that state's `rest`.
-    pub(crate) fn final_root(&self, rest: Digest) -> Digest {
-        merkle::root(masks(self.final_roots(), rest))
+    /// The root after the last final block.
+    pub(crate) fn final_root(&self) -> Digest {
+        self.final_top.root()
     }
 
     /// The way from a final account's leaf to the [`final_root`](Self::final_root).
-    pub(crate) fn final_path(&self, slot: Slot, rest: Digest) -> Path {
+    pub(crate) fn final_path(&self, slot: Slot) -> Path {
         let Seat { group, index } = self.seats[slot as usize];
         let node = |level, index| self.final_node(level, Seat { group, index: index as u32 });
         // Speculative blocks may have made the group higher.
         let is_root = |level: &usize| node(*level, 0) == self.final_roots()[group as usize];
         let height = (0..INDEX_LEVELS).find(is_root).expect("one level holds the root");
         let mut path = Path::through(index, height, node);
-        path.siblings.push([rest; ARITY - 1]);
+        let Top { rest, salts, levels } = &self.final_top;
+        path.siblings.push([*rest, *rest, salts[group as usize]].map(Digest));
         let position = u64::from(group) * (ARITY as u64).pow(path.siblings.len() as u32);
         path.index += u32::try_from(position).expect("no group is over its capacity");
-        path.siblings.append(&mut Path::of(group, masks(self.final_roots(), rest)).siblings);
+        path.siblings
+            .extend(Path::through(group, levels.len() - 1, |level, at| levels[level][at]).siblings);
         path
     }
 
@@ -225,11 +253,4 @@ impl Groups {
 /// a million or more for each of the first 1,024 groups.
 fn capacity(group: u32) -> usize {
     ARITY.pow((INDEX_LEVELS - 1 - merkle::height(group as usize + 1)) as u32)
-}
-
-fn masks(roots: &[Node], Digest(rest): Digest) -> Vec<Node> {
-    let families = Vec::from_iter(roots.iter().map(|root| [*root, rest, rest, rest]));
-    let mut masks = vec![Node::default(); roots.len()];
-    merkle::hash_children(families.iter(), &mut masks);
-    masks
 }

@@ -21,7 +21,12 @@ impl Model {
                 None => groups.push((account.owner, vec![*leaf])),
             }
         }
-        let mask = |(_, leaves)| root(vec![root(leaves), rest, rest, rest]);
+        let mut salts = blake3::Hasher::new_keyed(&self.secret).update(&rest).finalize_xof();
+        let mask = |(_, leaves)| {
+            let mut salt = [0; 32];
+            salts.fill(&mut salt);
+            root(vec![root(leaves), rest, rest, salt])
+        };
         let groups = root(groups.into_iter().map(mask).collect());
         Digest(hash("kestrel state v1", &[groups, rest].concat()))
     }

@@ -97,6 +97,17 @@ pub fn root(mut level: Vec<Node>) -> Digest {
     Digest(level.first().copied().unwrap_or_default())
 }
 
+/// Every level of the tree over `leaves`, the lowest first. All but the root's are padded to whole families.
+pub fn levels(leaves: Vec<Node>) -> Vec<Vec<Node>> {
+    let height = height(leaves.len());
+    let mut levels = vec![leaves];
+    for level in 0..height {
+        let parents = climb(&mut levels[level]);
+        levels.push(parents);
+    }
+    levels
+}
+
 /// Pads `level` to whole families, and returns the level above it.
 fn climb(level: &mut Vec<Node>) -> Vec<Node> {
     level.resize(level.len().next_multiple_of(ARITY), Node::default());
@@ -127,13 +138,8 @@ impl Path {
 
     /// The path of leaf `index` in the tree over `leaves`.
     pub fn of(index: u32, leaves: Vec<Node>) -> Self {
-        let height = height(leaves.len());
-        let mut levels = vec![leaves];
-        for level in 0..height {
-            let parents = climb(&mut levels[level]);
-            levels.push(parents);
-        }
-        Self::through(index, height, |level, position| levels[level][position])
+        let levels = levels(leaves);
+        Self::through(index, levels.len() - 1, |level, position| levels[level][position])
     }
 
     /// The root that `leaf` leads to, unless the index lies outside a tree of this height.

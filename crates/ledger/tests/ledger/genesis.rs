@@ -67,7 +67,6 @@ fn a_column_that_is_unknown_or_repeated_is_refused_by_name() {
 }
 
 #[test]
-#[should_panic(expected = "K1: the key is quoted")]
 fn a_key_that_is_taken_for_the_accounts_is_not_quoted() {
     let key = "0123456789abcdef".repeat(4);
     let error = GenesisAccount::from_csv(key.as_bytes()).unwrap_err().to_string();

@@ -95,7 +95,6 @@ fn groups_that_grow_are_the_same_after_a_rollback_and_after_a_restore() {
 
 /// Blocks wait while a proof is made. The quickest of many tries does not depend on the machine's load.
 #[test]
-#[should_panic(expected = "K4: a proof holds up blocks")]
 fn a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten() {
     let [few, many] = [10, 10_000].map(|members| {
         let ledger = Ledger::genesis(genesis(members, 10_000), Options { threads: 1 }).unwrap();

@@ -135,16 +135,18 @@ fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_bet
 
 /// The victim has shown the spy one proof. From then on the spy looks only at proofs of its own account.
 #[test]
-#[should_panic(expected = "K3: one proof shows when its owner next pays")]
 fn one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment() {
     let mut ledger = Neighbourhood::new();
     let (own, other) = (ledger.path(VICTIM)[0][0], ledger.path(SHOWN)[0][0]);
     // Both follow from either proof, which holds its own account and blind.
     let group = merkle::root(vec![other.0, own.0]).0;
+    let shown = ledger.path(VICTIM)[1][2];
     let mut is_recognised = |member, from, to| {
         ledger.settle(member, Operation::Transfer(transfer(from, to, 1)));
-        let [[Digest(rest), ..], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
-        masks.contains(&merkle::root(vec![group, rest, rest, rest]))
+        let [[first, second, third], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
+        // It tries what it was shown then, what it is shown now, and `rest` alone.
+        let guess = |last: Digest| merkle::root(vec![group, first.0, second.0, last.0]);
+        [shown, third, first].into_iter().any(|last| masks.contains(&guess(last)))
     };
     let (while_idle, after_paying) = (is_recognised(SPY, SPY, 3), is_recognised(VICTIM, VICTIM, 3));
     assert_eq!(while_idle, after_paying, "K3: one proof shows when its owner next pays");
