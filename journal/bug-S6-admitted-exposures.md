@@ -54,7 +54,7 @@ The machine was busy, and the earlier build had link-time optimisation and the l
 
 At 60,000 transfers a second that is a tenth to a fifth of a core more. The highest throughput will be lower, and was not measured again. A first form, which updated each group's tree by itself, took 13,500 at blocks of 120.
 Every block also takes a hash for each member that has an account, and an account takes about 184 bytes of memory where it took 122. The state's digest has changed, and with it the format of
-snapshots, so a start refuses an older snapshot or genesis by name.
+snapshots, so `start`, `salvage`, `audit` and `restore` refuse an older snapshot or genesis by name. Nothing carries an existing ledger across this change. An empty block takes about half a millisecond with 10,000 members.
 
 Whoever reads the network can tell which connections to a replica use the same key. Each public port may hold 1,024 more sockets, which members' connections can no longer use.
 While blocks become final, a replica reads the table of keys once a second.

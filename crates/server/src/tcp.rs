@@ -45,6 +45,13 @@ pub(crate) fn limit_unsent(listener: &std::net::TcpListener) {
     let _ = SockRef::from(listener).set_tcp_user_timeout(Some(UNREAD_MAX));
 }
 
+/// Has the kernel give up on bytes that stay unacknowledged for this long, even after the socket is closed.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn limit_unacknowledged(stream: &TcpStream, patience: Option<Duration>) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(stream).set_tcp_user_timeout(patience);
+}
+
 /// The memory that the kernel holds for a socket, in bytes.
 pub(crate) struct Queued {
     /// Received, in order or not.

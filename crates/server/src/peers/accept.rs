@@ -93,6 +93,8 @@ impl Peers {
     }
 
     pub(super) async fn greet(&self, stream: TcpStream) -> Result<Greeted, Broken> {
+        // No budget counts what a stranger's closed socket leaves with the kernel.
+        tcp::limit_unacknowledged(&stream, Some(HANDSHAKE_MAX));
         let mut stream = self.tls.accept_peer.accept(Capped::failing(stream)).await?;
         let greeting = Greeting::read(&mut stream).await;
         // Answered even if they share no version, so that the other end can say so too.
@@ -108,6 +110,7 @@ impl Peers {
         let session = session(stream.get_ref().1);
         wire::read_proof(&mut stream, &session, &self.identity.keys, greeting.replica).await?;
         wire::write(&mut stream, &self.identity.prove(&session)).await?;
+        tcp::limit_unacknowledged(&stream.get_ref().0.stream, None);
         tcp::widen(&stream.get_ref().0.stream)?;
         Ok((stream, greeting))
     }
