@@ -20,6 +20,10 @@ Proofs go through [a second tree](../crates/ledger/src/groups.rs), in which each
 Each subtree's root is hashed together with `rest`, which covers the whole state, before it joins the others. So all of the upper part changes whenever anything does, whoever paid whom.
 That takes a hash for each member in each block, where [fresh blinds for all accounts](hard-bounds.md#balance-proofs) would take millions. Verifiers need no change.
 
+A review found two faults in this. Each proof rebuilt the top of the tree while blocks waited, so members could slow everyone's transfers twentyfold (K4); the top is now kept from when its block was hashed.
+And one proof that a member handed over let a neighbour test for its group's root ever after (K3); each mask now has a secret salt too, which is new for each state. The tests are
+`a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten` and `one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment`.
+
 The first tree stays, because snapshots are checked against it chunk by chunk. No proof shows it.
 
 ### Floods
@@ -50,7 +54,7 @@ The machine was busy, and the earlier build had link-time optimisation and the l
 
 At 60,000 transfers a second that is a tenth to a fifth of a core more. The highest throughput will be lower, and was not measured again. A first form, which updated each group's tree by itself, took 13,500 at blocks of 120.
 Every block also takes a hash for each member that has an account, and an account takes about 184 bytes of memory where it took 122. The state's digest has changed, and with it the format of
-snapshots, so a start refuses an older snapshot or genesis by name.
+snapshots, so `start`, `salvage`, `audit` and `restore` refuse an older snapshot or genesis by name. Nothing carries an existing ledger across this change. An empty block takes about half a millisecond with 10,000 members.
 
 Whoever reads the network can tell which connections to a replica use the same key. Each public port may hold 1,024 more sockets, which members' connections can no longer use.
 While blocks become final, a replica reads the table of keys once a second.
