@@ -31,6 +31,9 @@ which has no such cap, took 0.07. A machine on which that load costs half as muc
 A replica notes each silence for which it would have taken a peer for gone, once that peer speaks again. If no majority is free of three such silences in ten seconds, it adds twice their length, up to 3 s,
 to the timeouts for a peer, for a leader and for an election. One outage or two add nothing, nor does a slow minority. Who may vote for whom is unchanged.
 
+At first the addition was doubled with the wait for an election's outcome, so a network that had flapped was left without a leader for up to 35 s. It is now added once, and only while it applies
+(`a_network_that_has_flapped_leaves_no_long_wait_for_an_election`).
+
 ## Test
 
 `a_cluster_whose_machines_are_all_starved_makes_progress`, in `crates/replica/src/recovery/tests/starved.rs`. Each replica waits half a second on average for the processor.

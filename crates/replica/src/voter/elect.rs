@@ -106,11 +106,7 @@ impl Election {
     pub(super) fn await_outcome(&mut self, term: Term, ballot: Option<Ballot>, cx: &Context<'_>) {
         let usual = match cx.peers.replicas() {
             1 => cx.tuning.pulse_interval,
-            _ => {
-                cx.tuning.election_timeout
-                    + cx.peers.longest_round_trip(cx.now)
-                    + cx.peers.stretch()
-            }
+            _ => cx.tuning.election_timeout + cx.peers.longest_round_trip(cx.now),
         };
         let seed = [cx.peers.me().incarnation.0, cx.now.as_micros() as u64];
         let draw = blake3::hash(seed.map(u64::to_le_bytes).as_flattened()).as_bytes()[0];
@@ -145,7 +141,7 @@ impl Election {
             Awaited::Outcome { term, ballot, since, patience }
                 if term == log.term() && ballot.is_none_or(|it| may_win(it, log, cx)) =>
             {
-                since + patience
+                since + patience + cx.peers.stretch()
             }
             _ => Duration::ZERO,
         }

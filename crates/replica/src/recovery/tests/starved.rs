@@ -1,6 +1,6 @@
 //! Seven replicas on machines that are short of processor time after their first two seconds. No message is lost.
 
-use std::{mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kestrel_types::{Provenance::Witnessed, *};
 
@@ -55,4 +55,50 @@ fn a_cluster_whose_machines_are_all_starved_makes_progress() {
         stalls.iter().all(|it| *it < 15 * SECOND),
         "T4: a starved cluster holds elections and makes no progress: {stalls:?}"
     );
+}
+
+/// For twenty seconds, the network of three replicas is down for a second or two at a time, and up for a
+/// moment in between. Returns how long it then takes until another block is final.
+fn stall_after_flapping(seed: u64) -> Duration {
+    const HEALED_AT: Duration = Duration::from_secs(23);
+    let start = |id| Machine::one_of(3, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+    let (mut machines, mut flying) = ([0, 1, 2].map(start), VecDeque::new());
+    let mut random = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+    let (mut now, mut is_up, mut until, mut height) = (Duration::ZERO, true, 3 * SECOND, 0);
+    loop {
+        now += STEP;
+        let clock = Clock { monotonic: now, wall: Timestamp(now.as_micros() as u64) };
+        if now >= until {
+            let mut draw = [0];
+            random.fill(&mut draw);
+            is_up = !is_up;
+            let least = if is_up { SECOND / 8 } else { SECOND };
+            until = now + least + least * u32::from(draw[0]) / 256;
+        }
+        for machine in &mut machines {
+            if now.subsec_millis() % 100 == 0 {
+                let read = Event::Read(CallId(clock.wall.0), Freshness::Linearizable);
+                machine.replica.handle(clock, read);
+            }
+            flying.extend(machine.step(clock).into_iter().map(|it| (now + 5 * STEP, it)));
+        }
+        while let Some((_, it)) = flying.pop_front_if(|(due, _)| *due <= now) {
+            if is_up || now >= HEALED_AT {
+                machines[it.route.to.replica.index()].replica.handle(clock, Event::Message(it));
+            }
+        }
+        let highest = machines.iter().map(|it| it.history.len()).max().unwrap_or_default();
+        if now <= HEALED_AT {
+            height = highest;
+        } else if highest > height || now > 4 * HEALED_AT {
+            return now - HEALED_AT;
+        }
+    }
+}
+
+/// The outages look like starvation, and take the ballots of several elections with them.
+#[test]
+fn a_network_that_has_flapped_leaves_no_long_wait_for_an_election() {
+    let stalls = Vec::from_iter((0..64).map(stall_after_flapping));
+    assert!(stalls.iter().all(|it| *it < 15 * SECOND), "{stalls:?}");
 }
