@@ -36,7 +36,7 @@ If members used only three gateways, the idle ones outvoted them, and the leader
 are at fault themselves cost one needless election (`two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_one_leader`).
 
 One gateway alone never unseated a leader, so members who could use no other waited for ever. Now it does after four times the wait, which is about 22 s, unless a message of more than one
-packet comes from another gateway meanwhile (`one_gateway_unseats_a_leader_that_no_large_message_reaches_in_the_end`). On a quiet ledger, a gateway that is at fault itself so costs one needless election.
+packet comes from another gateway meanwhile (`one_gateway_unseats_a_leader_that_no_large_message_reaches_in_the_end`). A gateway that is at fault itself so costs one needless election, unless others send large batches.
 
 A leader that had batches and no block in flight, but cut none, stayed too. It now steps down after the same wait as one whose blocks do not arrive (`a_leader_that_cuts_no_block_makes_way`).
 

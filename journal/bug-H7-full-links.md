@@ -51,10 +51,18 @@ The tests are `one_file_and_one_election_do_not_choke_thin_links_whose_rate_is_n
 `bulk_takes_half_of_a_thin_link_too`. In the simulator, a file of 300,000 transfers now drains in about 20 s across an election at 10 Mbit/s, whether or not the rate is configured.
 
 It costs a new wire version, 3, which does not speak 2: a heartbeat has one more number, and a small message follows every 16 KiB. A link that was idle takes 512 KiB in its
-first round trip, so a burst beyond that waits a round trip or two. A machine that stalls for long under load may take that for a thin link, and then needs up to half a minute to return to its
-peak rate.
+first round trip, so a burst beyond that waits a round trip or two. With three replicas down and blocks reaching a fourth 500 ms late, the simulator carries 24,000 transfers
+a second, where it carried 30,000.
+
+## Review
+
+[A review](review-of-link-windows.md) found that a rate which was measured wrongly crippled a healthy cluster: after a few pauses of all replicas for half a minute (Q4), and with a dead replica and long round trips
+for ever (Q2). Now time in which the process did not run is not counted, only a late link that delivers gives a measurement, and a heartbeat is allowed its round trip. And whatever caused a measurement, the rate
+grows for as long as sending at it delays no heartbeat, and is forgotten after about 2.5 s of that. The tests are the review's two, and `a_link_that_was_thin_for_a_while_carries_the_peak_again_within_seconds`,
+which gets 3,000 answers a second without that growth.
 
 ## Limits
 
-A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and up to ten elections, and happens again after a quiet minute.
+A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and about ten elections, and happens again after a quiet minute. At 5 Mbit/s next to nothing is answered for up to 12 s.
+Where the round trips to all peers vary by over 20 ms most of the time, a wrong rate grows only with its age, and so may last for half a minute.
 The first pull of a catch-up may still be put to a second peer while its answer is on its way.

@@ -5,7 +5,7 @@ A reviewer who had not written them attacked the fixes for [H7](bug-H7-full-link
 
 ## Findings
 
-| | What happens | Cause | Test, expected to fail |
+| | What happens | Cause | Test |
 |---|---|---|---|
 | Q4 | All replicas freeze for half a second, two or more times in a row, as on a shared host. The ledger then carries about 3,000 transfers a second, and needs 30 s to return to the peak. On real processes at 30,000 a second the p99 was 36 s, and 6 s before. | `Uplink::measure` counts time in which the process did not run as time that the link took. | `a_few_short_pauses_are_not_taken_for_a_full_link` |
 | Q2 | One replica is dead, and all round trips are 270 ms or more. The ledger carries about 400 transfers a second, and does not recover. Before, it carried 60,000. At 250 ms it holds. | The link to a dead replica is late for ever, and the limit on a heartbeat's answer leaves out the round trip. So the leader keeps taking its own pace for the link's rate. | `a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link` |
@@ -14,6 +14,9 @@ A reviewer who had not written them attacked the fixes for [H7](bug-H7-full-link
 | Q5 | Seed 8800772 fails. A wiped replica fetches one snapshot after another, each in 4 s, and by then its peers no longer keep the blocks that follow it. | That seed has a retention of 26 KB and a snapshot window of one byte. Nothing ties it to these fixes. | None |
 
 Q2 and Q3 were shown in the timed simulation only.
+
+Q1 to Q4 are fixed, and their tests are ordinary ones. [H7's page](bug-H7-full-links.md#review) has Q2 and Q4. For Q3, only an acknowledgement ends a gateway's count of the leaders that have not heard it.
+For Q1, a challenge ends a round only if it comes from the process that is believed, and one that is meant for another process is neither answered nor counted.
 
 ## What the windows cost
 

@@ -87,6 +87,11 @@ impl Peer {
     }
 }
 
+/// A challenge names no incarnation if its sender knows none.
+fn is_meant_for(me: Endpoint, to: Endpoint) -> bool {
+    to == me || to == Endpoint { incarnation: Incarnation(0), ..me }
+}
+
 /// What [`Peers::screen`] makes of a message.
 pub(crate) enum Screened {
     /// Both of its ends are current.
@@ -152,7 +157,7 @@ impl Peers {
                 peer.challenge.0 += 1;
                 return Screened::NewIncarnation(from.replica);
             }
-            Message::Hello(challenge) => {
+            Message::Hello(challenge) if is_meant_for(me, to) => {
                 commands.push(Command::Send(back.carry(Message::Welcome(challenge))));
             }
             _ => {}
@@ -165,6 +170,14 @@ impl Peers {
             true => Screened::Foreign(envelope),
             false => Screened::Dropped,
         }
+    }
+
+    /// Whether this is a challenge that will be answered, from the process that is believed.
+    pub(crate) fn is_challenge(&self, Envelope { route, message, .. }: &Envelope) -> bool {
+        let believed = self.peers.get(route.from.replica.index()).and_then(|it| it.incarnation);
+        matches!(message, Message::Hello(_))
+            && believed == Some(route.from.incarnation)
+            && is_meant_for(self.me, route.to)
     }
 
     /// Returns those that were known before.
@@ -411,7 +424,12 @@ impl Peers {
         samples.iter().min().copied().filter(|_| samples.len() >= SAMPLES_MIN)
     }
 
-    /// The same, but a peer that is not measured yet is taken to be far.
+    /// By how much the last round trip exceeded that.
+    pub(crate) fn queue_time(&self, id: ReplicaId) -> Option<Duration> {
+        Some(*self.peers[id.index()].round_trips.front()? - self.round_trip(id)?)
+    }
+
+    /// The least round trip, but a peer that is not measured yet is taken to be far.
     pub(crate) fn round_trip_or_far(&self, id: ReplicaId) -> Duration {
         self.round_trip(id).unwrap_or(UNMEASURED)
     }

@@ -8,11 +8,12 @@
 //! - one on which a mark is overdue is given nothing until it is empty;
 //! - and if the heartbeats to every peer are overdue too, the queue is at this site's own end, and the marks
 //!   show its rate. Sending is then paced to a little less, and probes for more ever faster, as in CUBIC.
+//!   The measurement may be wrong, so a pace that is used and delays no heartbeat is given up within seconds.
 //!
 //! What has no room stays with its sender, in Raft's log or at the gateway. So it is not sent at all if
 //! the term ends first.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kestrel_types::ReplicaId;
 
@@ -36,7 +37,11 @@ const SAMPLE_TIME_MIN: Duration = Duration::from_millis(200);
 const RATE_PART: f64 = 0.85;
 /// It has doubled after this long, and has grown sixteenfold after twice that.
 const DOUBLED_AFTER: Duration = Duration::from_secs(15);
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// Or after this much sending that has delayed no heartbeat by more than [`QUEUE_TIME_MIN`].
+const DOUBLED_AFTER_SENDING: Duration = Duration::from_millis(600);
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(20);
+/// It is forgotten after this many of either.
+const FORGOTTEN_AFTER: f64 = 4.0;
 /// In bytes a second. A link that is slower cannot carry the heartbeats either.
 pub(crate) const RATE_MIN: u64 = 128_000;
 /// How far sending may be ahead of its pace. The next heartbeat comes before the link runs dry.
@@ -45,14 +50,20 @@ const BURST_TIME: Duration = Duration::from_millis(60);
 pub(crate) struct Uplink {
     /// By peer.
     links: Vec<Link>,
-    /// The bytes that all links have delivered, and that count at the last review.
+    /// The bytes that all links have delivered.
     delivered: u64,
-    reviewed: u64,
+    reviewed_at: Duration,
+    /// Since then: whether a late link has delivered, and how much time the pace has charged.
+    has_drained: bool,
+    paced: Duration,
     /// While a backlog drains: when the first of it was seen to arrive, and `delivered` then.
     draining_since: Option<(Duration, u64)>,
     /// The bytes a second at which the last backlog drained, and when.
     measured: Option<(f64, Duration)>,
+    /// For how long it has sent at its pace since then with no queue, less twice as long as with one.
+    proven: Duration,
     configured: Option<u64>,
+    review_interval: Duration,
     /// When all that was sent will have left, at the rate that is measured or configured.
     busy_until: Duration,
 }
@@ -83,10 +94,14 @@ impl Uplink {
         Self {
             links: (0..replicas).map(|_| Link::default()).collect(),
             delivered: 0,
-            reviewed: 0,
+            reviewed_at: Duration::ZERO,
+            has_drained: false,
+            paced: Duration::ZERO,
+            proven: Duration::ZERO,
             draining_since: None,
             measured: None,
             configured: tuning.link_bytes_per_second,
+            review_interval: tuning.pulse_interval,
             busy_until: Duration::ZERO,
         }
     }
@@ -113,15 +128,18 @@ impl Uplink {
 
     /// The bytes of blocks and batches a second to keep to, if the site's link has lately been full.
     pub(crate) fn rate(&self, now: Duration) -> Option<u64> {
-        let (rate, at) = self.measured.filter(|(_, at)| now - *at < FORGOTTEN_AFTER)?;
-        let age = (now - at).div_duration_f64(DOUBLED_AFTER);
-        Some((rate.max(RATE_MIN as f64) * RATE_PART * (age * age).exp2()) as u64)
+        let (rate, at) = self.measured?;
+        let age = (now - at).div_duration_f64(DOUBLED_AFTER)
+            + self.proven.div_duration_f64(DOUBLED_AFTER_SENDING);
+        (age < FORGOTTEN_AFTER)
+            .then(|| (rate.max(RATE_MIN as f64) * RATE_PART * (age * age).exp2()) as u64)
     }
 
     /// Counts bytes that are sent to `peer`. Returns the mark that must follow them, if one is due.
     pub(crate) fn on_sent(&mut self, peer: ReplicaId, bytes: u64, now: Duration) -> Option<u64> {
         if let Some(rate) = self.rate(now).into_iter().chain(self.configured).min() {
             self.busy_until = self.busy_until.max(now) + time_for(bytes, rate);
+            self.paced += time_for(bytes, rate);
         }
         let link = &mut self.links[peer.index()];
         link.sent += bytes;
@@ -147,6 +165,7 @@ impl Uplink {
         let link = &mut self.links[peer.index()];
         let news = mark.min(link.marked).saturating_sub(link.acknowledged);
         link.acknowledged += news;
+        self.has_drained |= link.is_late && news > 0;
         link.is_late &= !link.is_drained();
         self.delivered += news;
     }
@@ -160,7 +179,7 @@ impl Uplink {
 
     /// Runs at every heartbeat. Returns the marks to send again, since they may have been lost.
     pub(crate) fn review(&mut self, peers: &Peers, now: Duration) -> Vec<(ReplicaId, u64)> {
-        let (mut repeats, mut do_heartbeats_pass) = (Vec::new(), false);
+        let (mut repeats, mut do_heartbeats_pass, mut is_clear) = (Vec::new(), false, false);
         for (peer, link) in peers.all().zip(&mut self.links) {
             let round_trip = peers.round_trip_or_far(peer).min(ROUND_TRIP_MAX);
             let is_old = |mark: &Mark| now - mark.sent_at > QUEUE_TIME_MAX + 2 * round_trip;
@@ -168,26 +187,42 @@ impl Uplink {
                 link.is_late |= mark.to > link.acknowledged;
             }
             let Some(heartbeat) = peers.live_heartbeat(peer, now) else { continue };
-            do_heartbeats_pass |= heartbeat.answers.is_some_and(|at| now <= at + QUEUE_TIME_MAX);
+            do_heartbeats_pass |=
+                heartbeat.answers.is_some_and(|at| now <= at + QUEUE_TIME_MAX + round_trip);
+            is_clear |= peers.queue_time(peer).is_some_and(|it| it <= QUEUE_TIME_MIN);
             if !link.is_drained()
                 && link.marks.back().is_none_or(|mark| now - mark.sent_at > round_trip)
             {
                 repeats.push((peer, link.marked));
             }
         }
-        self.measure(!do_heartbeats_pass && self.links.iter().any(|it| it.is_late), now);
+        let elapsed = now - mem::replace(&mut self.reviewed_at, now);
+        // Time in which this process did not run says nothing of the link.
+        let was_running = elapsed < self.review_interval + SAMPLE_TIME_MIN / 2;
+        let is_late = self.links.iter().any(|it| it.is_late);
+        self.measure(was_running && is_late && !do_heartbeats_pass, now);
+        // A leader with half of its followers down uses only half of its pace.
+        let credit = (2 * self.paced).min(elapsed);
+        self.paced = (self.paced - credit / 2).min(QUEUE_TIME_MAX);
+        self.proven = match is_clear && do_heartbeats_pass {
+            true => self.proven + credit,
+            false => self.proven.saturating_sub(2 * credit),
+        };
+        if self.rate(now).is_none() {
+            self.measured = None;
+        }
         repeats
     }
 
     fn measure(&mut self, is_backlogged: bool, now: Duration) {
-        let has_moved = std::mem::replace(&mut self.reviewed, self.delivered) < self.delivered;
+        let has_moved = mem::take(&mut self.has_drained);
         if !is_backlogged {
             self.draining_since = None;
         } else if has_moved {
             let (since, before) = *self.draining_since.get_or_insert((now, self.delivered));
             if now - since >= SAMPLE_TIME_MIN {
                 let rate = (self.delivered - before) as f64 / (now - since).as_secs_f64();
-                self.measured = Some((rate, now));
+                (self.measured, self.proven) = (Some((rate, now)), Duration::ZERO);
             }
         }
     }

@@ -289,9 +289,9 @@ impl Forwarder {
         self.stalls.filter(|_| self.is_stalled(now)).map_or(0, |(_, _, terms)| terms)
     }
 
+    /// Only an acknowledgement ends the count. A batch may also leave by being abandoned.
     fn count_stalls(&mut self, now: Duration) {
-        let oldest = self.outstanding.range(self.acknowledged..).next().map(|(number, _)| *number);
-        self.stalls.take_if(|(_, below, _)| oldest.is_none_or(|number| number >= *below));
+        self.stalls.take_if(|(_, below, _)| self.acknowledged >= *below);
         if let Some(Target { term, .. }) = self.target.filter(|_| self.is_stalled(now))
             && self.stalls.is_none_or(|(last, ..)| last != term)
         {

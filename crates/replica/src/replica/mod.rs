@@ -290,7 +290,7 @@ impl Replica {
     }
 
     fn on_message(&mut self, envelope: Envelope) {
-        if matches!(envelope.message, Message::Hello(_)) {
+        if self.shell.peers.is_challenge(&envelope) {
             self.on_challenge(envelope.route.from.replica);
         }
         let Envelope { route, message, .. } =

@@ -66,8 +66,7 @@ impl Replica {
     /// answered. That one's round may have found the same highest term, and so made the same generation.
     /// So a round must ask and raise each peer with no challenge in between, as with no restart.
     pub(super) fn on_challenge(&mut self, from: ReplicaId) {
-        let is_peer = self.shell.peers.others().any(|id| id == from);
-        if let Some(recovery) = self.mode.recovery_mut().filter(|_| is_peer) {
+        if let Some(recovery) = self.mode.recovery_mut() {
             recovery.on_restart(from, &mut self.disks, &mut self.log, &mut self.shell.context());
         }
     }

@@ -140,7 +140,6 @@ fn a_gateway_that_was_cut_off_does_not_send_the_batches_that_its_members_abandon
 
 /// The links have no limit. The one to the dead replica delivers nothing, and the others are only long.
 #[test]
-#[should_panic(expected = "Q2: the leader holds back")]
 fn a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link() {
     let row =
         |from| Vec::from_iter((0..7).map(|to| if from == to { "0" } else { "140" })).join(",");
@@ -156,7 +155,6 @@ fn a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link() {
 
 /// Its members give up their batches there. That does not show that a leader has heard it.
 #[test]
-#[should_panic(expected = "Q3: the gateway has unseated")]
 fn a_gateway_that_is_at_fault_itself_unseats_one_leader_at_most_although_its_members_leave() {
     let mut cluster = Cluster::with(Setup { members: 70, ..seed::setup() });
     cluster.run(1000 * MS, |it| it.offer(200));
@@ -169,7 +167,6 @@ fn a_gateway_that_is_at_fault_itself_unseats_one_leader_at_most_although_its_mem
 
 /// Each probe replaces the read's barrier. That does not show that a leader has heard it either.
 #[test]
-#[should_panic(expected = "Q3: the transfer has no answer")]
 fn a_gateway_that_is_at_fault_itself_does_not_prolong_the_stall_behind_a_blocked_leader() {
     let mut cluster = launch(&Tuning::default());
     cluster.sites[0].sends_only_signals = true;
@@ -184,7 +181,6 @@ fn a_gateway_that_is_at_fault_itself_does_not_prolong_the_stall_behind_a_blocked
 
 /// The host that they share freezes four times, for half a second. The links have no limit.
 #[test]
-#[should_panic(expected = "Q4: the leader holds back")]
 fn a_few_short_pauses_are_not_taken_for_a_full_link() {
     let mut cluster = Cluster::with(Setup { members: 70, ..seed::setup() });
     cluster.run(2000 * MS, |it| it.offer(60_000));
@@ -195,4 +191,18 @@ fn a_few_short_pauses_are_not_taken_for_a_full_link() {
     cluster.run(5000 * MS, |it| it.offer(60_000));
     let goodput = cluster.goodput(2000 * MS, |_| true);
     assert!(goodput >= 50_000, "Q4: the leader holds back, with {goodput} answers a second");
+}
+
+/// Whatever the cause of a measured rate, it must not outlast that cause for long.
+#[test]
+fn a_link_that_was_thin_for_a_while_carries_the_peak_again_within_seconds() {
+    let packets =
+        Packets { loss: Loss::default(), has_udp: false, uplink_bytes_per_second: 125_000_000 };
+    let mut cluster = Cluster::with(Setup { packets: Some(packets), members: 20, ..seed::setup() });
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(5_000_000 / 8));
+    cluster.run(10_000 * MS, |it| it.offer(12_000));
+    cluster.sites.iter_mut().for_each(|site| site.uplink = None);
+    cluster.run(4000 * MS, |it| it.offer(60_000));
+    let goodput = cluster.goodput(1000 * MS, |_| true);
+    assert!(goodput >= 50_000, "the leader holds back, with {goodput} answers a second");
 }

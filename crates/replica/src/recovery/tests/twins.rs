@@ -347,7 +347,6 @@ fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
 /// All machines have rebooted, so only a recovery round helps. Replica 2 has moved, and its old host has started it
 /// too. Nobody dials that process, so it challenges its peers for ever.
 #[test]
-#[should_panic(expected = "no recovery round has ended")]
 fn a_process_that_nobody_dials_does_not_keep_a_round_from_ending() {
     let mut cluster = Cluster::new();
     let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Unknown));
