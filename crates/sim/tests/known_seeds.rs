@@ -13,6 +13,13 @@ fn every_overload_drains_in_time_and_with_little_waste() {
     assert_eq!(failures(&[302, 953, 1186, 1280, 1302]), []);
 }
 
+/// A change to the protocol changes what every seed does, so the seeds above alone prove no fix.
+#[test]
+#[ignore = "takes over an hour of CPU time"]
+fn the_rest_of_sixteen_hundred_overloads_recover() {
+    assert_eq!(failures(&Vec::from_iter(40..1600)), []);
+}
+
 /// In each of these a leader wakes from a pause, far behind the others.
 #[test]
 fn latency_returns_to_normal_after_a_leader_was_paused_in_an_overload() {

@@ -217,7 +217,8 @@ async fn a_statement_with_no_start_leaves_out_nothing_in_silence_while_its_keepe
         Duration::from_secs(10),
         bank.statement(PAYEE, Period::default(), fresh),
     );
-    if let Ok(Ok(page)) = whole.await {
+    if let Ok(answer) = whole.await {
+        let page = answer.expect("no failure is final while the keepers may come back");
         assert_eq!(page.value.opening_balance.0, 0, "it leaves out payments that are retained");
     }
 }

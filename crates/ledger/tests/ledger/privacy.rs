@@ -141,6 +141,9 @@ fn one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment() {
     // Both follow from either proof, which holds its own account and blind.
     let group = merkle::root(vec![other.0, own.0]).0;
     let shown = ledger.path(VICTIM)[1][2];
+    let [[first, second, _], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
+    let mask = merkle::root(vec![group, first.0, second.0, shown.0]);
+    assert!(masks.contains(&mask), "the guesses below must fit the layout of the tree");
     let mut is_recognised = |member, from, to| {
         ledger.settle(member, Operation::Transfer(transfer(from, to, 1)));
         let [[first, second, third], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
