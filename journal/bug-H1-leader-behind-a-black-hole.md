@@ -50,3 +50,6 @@ packet size and keep to it, which was not attempted. `four_settle_although_large
 A leader that had stepped down was elected again at once if no other replica was ready, and then waited twice as long (`size-limit`, seed 693). It now waits 2 s more before it stands,
 in which another can catch up or [copy its log](bug-H4-no-leader-with-one-link-down.md). For half an hour, an election that only it can win takes that much longer. The test is
 `a_leader_that_stepped_down_because_its_blocks_do_not_arrive_lets_another_stand_first`.
+
+If such a leader also failed to reach some replica, it gave up after 2 s without finality, which did not count as being blocked, and it was elected again for ever (3 of 1,500 seeds). Any leader that has
+stood aside in the last 15 s now waits those 2 s too (`a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_first`).

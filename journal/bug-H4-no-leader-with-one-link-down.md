@@ -26,6 +26,11 @@ candidate then gives up only what a follower of any new leader would.
 - The simulator's [`star` seeds](simulator.md#harder-seeds), of which 82 in 1,000 stalled before.
 - [The model](model-check.md#a-candidate-that-copies-a-log) has the design, and finds three wrong versions of it, the audit's among them.
 
+## Review
+
+On a link of 10 Mbit/s a long copy never ended: each repeat of the question queued the same piece again. A piece now counts against [its link's window](bug-H7-full-links.md), and a question that finds no room
+is not answered. That holds for the copy in a recovery round too. The test is `no_piece_is_queued_twice_on_a_thin_link`.
+
 ## Cost
 
 Such an election takes a second longer than others, and the time to fetch the blocks that are not final at the peer. The candidate holds them in memory meanwhile, which is about one window, or 16 MiB.

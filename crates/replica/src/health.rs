@@ -29,6 +29,7 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
+    aside_until: Duration,
     /// How often it has given up the lead because large messages did not pass, and until when that counts.
     blocked: (u8, Duration),
     /// Added to timeouts while the whole cluster lags.
@@ -89,7 +90,12 @@ impl Health {
 
     /// It has given up the lead for its own fault.
     pub(crate) fn stand_aside(&mut self, now: Duration) {
-        self.slow_until = now + ASIDE_FOR;
+        (self.slow_until, self.aside_until) = (now + ASIDE_FOR, now + ASIDE_FOR);
+    }
+
+    /// Whether it has lately done so, or has given up because large messages did not pass.
+    pub(crate) fn stands_aside(&self, now: Duration) -> bool {
+        now < self.aside_until || self.times_blocked(now) > 0
     }
 
     /// It has given up the lead because large messages did not pass.

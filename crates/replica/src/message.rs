@@ -115,7 +115,8 @@ impl Message {
     pub(crate) fn payload_bytes(&self) -> u64 {
         match self {
             Self::Forward(batches) | Self::Relay(batches) => batches.bytes.len() as u64,
-            Self::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }) => {
+            Self::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. })
+            | Self::RollCall(RollCall::Tail { blocks, .. }) => {
                 blocks.iter().map(|block| block.bytes.len() as u64).sum()
             }
             _ => 0,

@@ -295,8 +295,14 @@ pub(crate) fn answer(from: ReplicaId, question: &RollCall, log: &mut Log, cx: &m
             let report = RollCall::Raised { call, term: log.term(), end: log.chain().end() };
             log.writer.send_after(log.writer.all_written(), from, Message::RollCall(report), cx);
         }
-        RollCall::AskTail { call, after } => send_tail(from, call, after, log, cx),
-        RollCall::Term { .. } | RollCall::Raised { .. } | RollCall::Tail { .. } => {}
+        // The question is repeated, also while the last answer is still on its way.
+        RollCall::AskTail { call, after } if cx.has_room(from) => {
+            send_tail(from, call, after, log, cx)
+        }
+        RollCall::AskTail { .. }
+        | RollCall::Term { .. }
+        | RollCall::Raised { .. }
+        | RollCall::Tail { .. } => {}
     }
 }
 

@@ -18,17 +18,19 @@ use crate::{
     message::{Message, RollCall},
 };
 
-/// The wait for a piece. It doubles with each question that has no answer, since the link may be only slow.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-const DOUBLINGS_MAX: u32 = 3;
+/// The time between repeats of a question. The owner answers none while its last answer is on its way.
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// While no piece comes, each owner is asked for this long in its turn.
+const TURN: Duration = Duration::from_secs(4);
+/// After this long without one, an unfinished copy makes way for another log that can be had.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct BetterLog {
     fetched: Option<Fetched>,
-    /// The questions since the last piece came.
-    unanswered: u32,
-    /// When it may ask again, once it has asked at all.
-    ask_due: Option<Duration>,
+    /// When the last piece came, or else when it first asked for one.
+    waiting_since: Option<Duration>,
+    ask_due: Duration,
 }
 
 /// The blocks that follow `parent` in the log that ends at `end`. There is at least one.
@@ -62,15 +64,17 @@ impl BetterLog {
         own: &Chain,
         cx: &mut Context<'_>,
     ) {
-        if self.ask_due > Some(cx.now) {
+        if cx.now < self.ask_due {
             return;
         }
+        let waited = cx.now - *self.waiting_since.get_or_insert(cx.now);
         let has_rest = |it: &Fetched| owners.iter().any(|(_, end)| *end == it.end);
-        let is_stuck = self.unanswered > DOUBLINGS_MAX;
-        self.fetched.take_if(|it| is_stuck || !has_rest(it) || !own.contains(it.parent));
-        let fits = |end: &BlockId| self.fetched.as_ref().is_none_or(|it| it.end == *end);
+        self.fetched.take_if(|it| !has_rest(it) || !own.contains(it.parent));
+        let fits = |end: &BlockId| {
+            waited >= STUCK_AFTER || self.fetched.as_ref().is_none_or(|it| it.end == *end)
+        };
         let mut in_turn = owners.iter().filter(|(_, end)| fits(end)).cycle();
-        if let Some((owner, _)) = in_turn.nth(self.unanswered as usize) {
+        if let Some(owner) = in_turn.nth(waited.div_duration_f64(TURN) as usize) {
             self.ask(*owner, own, cx);
         }
     }
@@ -84,23 +88,24 @@ impl BetterLog {
         cx: &mut Context<'_>,
     ) {
         let is_sound = !blocks.is_empty() && Block::form_chain(parent, &blocks, end.term);
+        let Some(since) = self.waiting_since.filter(|_| is_sound) else { return };
         match &mut self.fetched {
-            _ if !is_sound || self.ask_due.is_none() => return,
             Some(it) if (it.last(), it.end) == (parent, end) => it.blocks.extend(blocks),
-            None if own.contains(parent) => self.fetched = Some(Fetched { parent, blocks, end }),
+            Some(it) if it.end == end || cx.now - since < STUCK_AFTER => return,
+            _ if own.contains(parent) => self.fetched = Some(Fetched { parent, blocks, end }),
             _ => return,
         }
-        self.unanswered = 0;
+        self.waiting_since = Some(cx.now);
         if self.fetched.as_ref().is_some_and(|it| it.last() != end) {
-            self.ask(from, own, cx);
+            self.ask((from, end), own, cx);
         }
     }
 
-    fn ask(&mut self, owner: ReplicaId, own: &Chain, cx: &mut Context<'_>) {
-        let after = self.fetched.as_ref().map_or(own.final_height(), |it| it.last().height);
+    fn ask(&mut self, (owner, end): (ReplicaId, BlockId), own: &Chain, cx: &mut Context<'_>) {
+        let begun = self.fetched.as_ref().filter(|it| it.end == end);
+        let after = begun.map_or(own.final_height(), |it| it.last().height);
         // No recovery round has this number.
         cx.send(owner, Message::RollCall(RollCall::AskTail { call: 0, after }));
-        self.ask_due = Some(cx.now + ANSWER_TIMEOUT * (1 << self.unanswered.min(DOUBLINGS_MAX)));
-        self.unanswered += 1;
+        self.ask_due = cx.now + ASK_INTERVAL;
     }
 }

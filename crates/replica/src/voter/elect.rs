@@ -32,9 +32,9 @@ use crate::{
 const DOUBLINGS_MAX: u32 = 3;
 /// The replicas with better logs get this long to be elected, before one of those logs is copied.
 const COPY_AFTER: Duration = Duration::from_secs(1);
-/// A replica whose large messages have lately not passed waits this much longer before it stands. That
-/// leaves another the time to catch up, or to copy its log.
-const BLOCKED_WAIT: Duration = Duration::from_secs(2);
+/// A replica that has lately given up the lead for its own fault waits this much longer before it stands.
+/// That leaves another the time to catch up, or to copy its log.
+const ASIDE_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Election {
     awaited: Awaited,
@@ -217,7 +217,7 @@ impl Election {
         let since = *self.electable_since.insert(was_electable_since.unwrap_or(cx.now));
         let rank = candidates.iter().position(|id| *id == me).unwrap_or(candidates.len());
         let wait = cx.tuning.pulse_interval + cx.peers.longest_round_trip(cx.now);
-        let aside = BLOCKED_WAIT * u32::from(health.times_blocked(cx.now) > 0);
+        let aside = ASIDE_WAIT * u32::from(health.stands_aside(cx.now));
         (since + wait * rank as u32 + self.backoff + aside <= cx.now).then_some(Step::Vote(ballot))
     }
 

@@ -713,3 +713,18 @@ fn a_leader_that_stepped_down_because_its_blocks_do_not_arrive_lets_another_stan
     });
     assert_eq!(cluster.statuses()[1].leader, Some(ReplicaId(1)));
 }
+
+/// The second replica reaches the third, and the first does not. So the first gives up for want of
+/// finality, long before it would count as blocked.
+#[test]
+fn a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_first() {
+    let mut cluster = two_with_logs_of([5, 3], 0);
+    // The others are then slower to be ready than the leader is to stand again.
+    cluster.machines[2].sync_time = SECOND / 2;
+    cluster.run_with(10 * SECOND, |it| {
+        let (from, to) = (it.route.from.replica.0, it.route.to.replica.0);
+        let is_cut = from + to == 2;
+        (!is_cut && (from != 0 || appended(&it).is_none())).then_some(it)
+    });
+    assert!(cluster.statuses()[1].final_header.height > Height(3));
+}

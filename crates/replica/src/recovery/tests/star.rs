@@ -1,6 +1,6 @@
 //! Three replicas of five, of which only the hub reaches both others. Another has the best log.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::VecDeque, time::Duration};
 
 use kestrel_types::{Provenance::Witnessed, *};
 
@@ -42,17 +42,24 @@ impl Star {
 
     fn run(&mut self, seconds: u32, passes: impl Fn(ReplicaId, &Message) -> bool) {
         for _ in 0..(seconds * SECOND).div_duration_f64(STEP) as u32 {
-            self.now += STEP;
-            let clock = self.clock();
-            for envelope in Vec::from_iter(self.machines.iter_mut().flat_map(|it| it.step(clock))) {
-                let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
-                if (from == HUB || to == HUB)
-                    && let Some(machine) = self.machines.get_mut(to.index())
-                    && passes(from, &envelope.message)
-                {
-                    machine.replica.handle(clock, Event::Message(envelope));
-                }
-            }
+            let sent = self.step().into_iter();
+            sent.filter(|it| passes(it.route.from.replica, &it.message))
+                .for_each(|it| self.deliver(it));
+        }
+    }
+
+    /// Returns what is sent from or to the hub.
+    fn step(&mut self) -> Vec<Envelope> {
+        self.now += STEP;
+        let clock = self.clock();
+        let sent = self.machines.iter_mut().flat_map(|it| it.step(clock));
+        sent.filter(|it| it.route.from.replica == HUB || it.route.to.replica == HUB).collect()
+    }
+
+    fn deliver(&mut self, envelope: Envelope) {
+        let clock = self.clock();
+        if let Some(machine) = self.machines.get_mut(envelope.route.to.replica.index()) {
+            machine.replica.handle(clock, Event::Message(envelope));
         }
     }
 
@@ -98,4 +105,29 @@ fn a_long_log_comes_in_pieces_and_one_that_is_lost_is_asked_for_again() {
     });
     star.assert_hub_leads_with(block(2, 12));
     assert_eq!(pieces.get(), 4);
+}
+
+/// The link from the best log's owner carries 4 Mbit/s, in order. Heartbeats have a connection of their own.
+#[test]
+fn no_piece_is_queued_twice_on_a_thin_link() {
+    const BYTES_PER_SECOND: u32 = 500_000;
+    let (mut star, mut link) = (Star::new(15, 1 << 20), VecDeque::new());
+    let (mut busy_until, mut bytes) = (Duration::ZERO, 0);
+    while star.hub().leader != Some(HUB) {
+        assert!(star.now < 40 * SECOND, "{bytes} bytes were sent");
+        let (queued, mut arriving): (Vec<_>, Vec<_>) = star.step().into_iter().partition(|it| {
+            (it.route.from.replica, it.route.to.replica) == (BEST, HUB) && !it.message.is_signal()
+        });
+        for envelope in queued {
+            let size = codec::encode(&envelope).len() as u32;
+            bytes += u64::from(size);
+            busy_until = busy_until.max(star.now) + SECOND * size / BYTES_PER_SECOND;
+            link.push_back((busy_until, envelope));
+        }
+        while let Some((_, envelope)) = link.pop_front_if(|(due, _)| *due <= star.now) {
+            arriving.push(envelope);
+        }
+        arriving.into_iter().for_each(|it| star.deliver(it));
+    }
+    assert!(bytes < 17 << 20, "{bytes} bytes were sent");
 }
