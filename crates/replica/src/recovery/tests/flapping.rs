@@ -56,7 +56,6 @@ fn stall_after_flapping(seed: u64) -> Duration {
 
 /// The limit is the simulator's.
 #[test]
-#[should_panic(expected = "G1: an election is awaited long after the network is whole")]
 fn a_network_that_has_stopped_flapping_soon_has_a_leader() {
     let stalls = Vec::from_iter((0..32).map(stall_after_flapping));
     assert!(

@@ -8,21 +8,6 @@ use super::*;
 const LATECOMER: ReplicaId = ReplicaId(3);
 
 impl Star {
-    /// Returns what is sent from or to the hub in one step.
-    fn step(&mut self) -> Vec<Envelope> {
-        self.now += STEP;
-        let clock = self.clock();
-        let sent = self.machines.iter_mut().flat_map(|it| it.step(clock));
-        sent.filter(|it| involves(it, HUB)).collect()
-    }
-
-    fn deliver(&mut self, envelope: Envelope) {
-        let clock = self.clock();
-        if let Some(machine) = self.machines.get_mut(envelope.route.to.replica.index()) {
-            machine.replica.handle(clock, Event::Message(envelope));
-        }
-    }
-
     fn hub_end(&self) -> BlockId {
         BlockId { term: self.hub().ordered_term, height: self.hub().ordered }
     }
@@ -116,7 +101,6 @@ fn pieces_that_are_slow_enough_to_be_asked_for_twice_are_taken_once() {
 }
 
 #[test]
-#[should_panic(expected = "G2: repeated pieces choke the link")]
 fn a_long_log_is_copied_over_a_thin_link() {
     assert_eq!([10, 4].map(is_elected_over), [true; 2], "G2: repeated pieces choke the link");
 }
