@@ -21,7 +21,7 @@ written while a binding is on its way share the next. An opening checks the file
 
 A recovery keeps a first part of the log. So while the ledger has the one of a logbook's bindings that stands last in the log, the *anchor*, it has them all. The logbook
 looks the anchor up, linearizably, before it sends a payment and again before it believes the answer. If the anchor is gone, it checks the file as an opening does, binds what is
-missing in order, and sends the payment again. The binding that is sent before the loss is noticed may stand above another copy's, so an opening checks the last two, and goes on from the first gap.
+missing in order, and sends the payment again. A [later repair](bug-U1-logbook-after-a-recovery.md) has it ask for the timeline first, and look before it binds.
 
 | Option that lost | |
 |---|---|
@@ -44,6 +44,8 @@ For Python, `test_two_holders.py` and `test_forgetting.py` in `clients/python/te
 
 - A new name takes four round trips where it took one, and a known name three. Two of them are reads, which in Rust all waiting payments share. Each has the client's whole deadline.
   Python's `Logbook.seq` now waits for the ledger.
+- The reads are linearizable, and a member gets only [ten barriers a second](../docs/limits.md#linearizable-reads) at a gateway. In the [review's](review-of-the-edge.md) one run, on a busy machine with three replicas on
+  loopback, a Python logbook fell from 81 to 16 payments a second with one thread, and from 282 to 165 with 128.
 - A command without `--client` and `--seq` takes one more round trip, and leaves a refused request in the feed and the history, unless it takes a new client number. Its numbers go 1, 3, 5.
 - The member's feed and history get one more refused request for each group of names, which is one for each payment if they are sent one at a time. A logbook takes two ranges of numbers.
 - The logbook's format is version 3. A file of version 2 is refused, and left as it is.
@@ -70,4 +72,4 @@ The first two have no fix in a client, because nothing that is left knows of the
 - A payment that is on its way during a recovery can be applied after the recovery has forgotten its binding. If another copy binds first, the sender is told `conflict`, which says that the payment may have
   been made. If that copy has the same name under another number, it pays it a second time. Closing this would take a request that the ledger applies only if another is recorded, and it has none.
   `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is expected to fail.
-- A logbook that stays open and idle from before a recovery until its anchor's number is past retention cannot compare any more, and believes that the binding is its own.
+- A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.

@@ -16,7 +16,6 @@ from kestrel import (
     Recorded,
     TooOld,
     Transfer,
-    Unknown,
 )
 from kestrel.logbook import BINDINGS
 from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
@@ -146,7 +145,6 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(tmp_pat
     assert list(ledger.requests.values()).count(PAY) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=LogbookError, reason="U1: the loser binds before it looks")
 def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:
     ledger, active, standby = two_holders(tmp_path)
     with active, standby:
@@ -160,32 +158,66 @@ def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_
     Logbook(ledger, 7, tmp_path / "standby").close()
 
 
-@pytest.mark.xfail(strict=True, reason="U2: two stray bindings hide the other copy's below them")
 def test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries(
     tmp_path: Path,
 ) -> None:
     ledger, active, standby = two_holders(tmp_path)
     kept = dict(ledger.requests)
 
-    def fail() -> None:
-        raise Unknown
+    def recover() -> None:
+        ledger.requests = dict(kept)
+        ledger.before[BINDINGS + 2] = recover_again
+
+    def recover_again() -> None:
+        """It keeps the third binding, and loses the first, which was made anew after that."""
+        ledger.requests = dict(list(ledger.requests.items())[: len(kept) + 1])
+        standby.submit("x", PAY)
 
     with active, standby:
         active.submit("a", PAY)
         active.submit("b", PAY)
-        ledger.requests = dict(kept)
-        # It binds the third group, finds the loss, binds the first, and is cut off.
-        ledger.before[BINDINGS + 2] = fail
-        with pytest.raises(Unknown):
-            active.submit("c", PAY)
-        ledger.requests = dict(list(ledger.requests.items())[: len(kept) + 1])
+        ledger.before[BINDINGS + 3] = recover
+        for name in "ca":
+            with pytest.raises(LogbookError):
+                active.submit(name, PAY)
+    assert list(ledger.requests)[2:] == [BINDINGS + 3, BINDINGS + 1, 1, BINDINGS + 2]
+    with pytest.raises(LogbookError):
+        Logbook(ledger, 7, tmp_path / "active")
+
+
+def test_an_opening_that_a_recovery_overtakes_leaves_no_binding(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    kept, used = dict(ledger.requests), ledger._used
+
+    def used_and_recover(client: int) -> Any:
+        reply, ledger.requests, ledger._used = used(client), kept, used
         standby.submit("x", PAY)
+        return reply
+
+    with active:
+        for name in "abc":
+            active.submit(name, PAY)
+    ledger._used = used_and_recover
+    with standby:
         with pytest.raises(LogbookError):
-            active.submit("c", PAY)
-            active.submit("a", PAY)
+            Logbook(ledger, 7, tmp_path / "active")
+        assert standby.submit("y", PAY).settled
 
 
-@pytest.mark.xfail(strict=True, reason="U3: a star stays when its binding is found to be lost")
+def test_past_retention_a_copy_that_lost_and_stayed_open_stays_refused(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("a", PAY)
+        ledger.requests = kept
+        standby.submit("b", PAY)
+        for _ in range(2):
+            with pytest.raises(LogbookError):
+                active.submit("b", PAY)
+            ledger.requests = dict.fromkeys(ledger.requests)
+    assert 2 not in ledger.requests
+
+
 def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path: Path) -> None:
     ledger, active, standby = two_holders(tmp_path)
     with active, standby:
@@ -205,7 +237,7 @@ def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path)
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.requests = kept
+        ledger.before[BINDINGS + 2] = lambda: setattr(ledger, "requests", kept)
         assert active.submit("b", PAY).settled
         assert list(ledger.requests)[2:] == [BINDINGS + 2, BINDINGS + 1, 2]
 

@@ -16,6 +16,9 @@ pub enum Error {
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
+    ///
+    /// From a [logbook](crate::Logbook::number) it can also mean that a copy of the file has taken
+    /// over. The payment **may have settled** then, from either copy.
     #[error("conflict: this sequence number was already used for a different operation")]
     Conflict,
     /// The data, or any use of the number, lies before what the cluster still retains. A request

@@ -20,10 +20,10 @@ sent only once the one before it is recorded. Where two copies differ, the ledge
 binding and tells the other "conflict", so that one sends nothing from there on. The one that has
 won puts a star on the group's last line, for when the binding is past retention.
 
-A recovery keeps only a first part of the log, so it may forget bindings. The logbook therefore
-looks up the latest of its own, the anchor, before it sends a payment and before it believes the
-answer. If that is gone, it checks the file against the ledger as an opening does. A binding that
-was sent before that was noticed may stand above another copy's, so an opening checks the last two.
+A recovery keeps only a first part of the log, so it may forget bindings. Before the logbook sends
+a binding or a payment, and before it believes an answer, it therefore asks for the cluster's
+timeline. If that has changed, it looks up the latest of its bindings, the anchor. If that is gone,
+it checks the file against the ledger as an opening does, and takes back the stars of what is lost.
 """
 
 import contextlib
@@ -39,9 +39,13 @@ from blake3 import blake3
 from .client import Client
 from .errors import Conflict, LogbookError, Retired, TooOld
 from .model import Decision, Operation, Recorded, Transfer
+from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
 BINDINGS = 1 << 52
+# A binding that is on its way during a recovery may come to stand above another copy's. Each
+# recovery can leave one such, so an opening checks this many.
+BINDINGS_CHECKED = 8
 CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
 
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
@@ -70,6 +74,17 @@ class Known(NamedTuple):
     bound: int = 0
     # Of the claim and those bindings, the one that stands last in the log.
     anchor: Recorded | None = None
+    # The timeline in which the ledger had them.
+    timeline: int | None = None
+
+    def with_request(self, recorded: Recorded) -> Self:
+        if self.anchor and self.anchor.decision.place > recorded.decision.place:
+            return self
+        return self._replace(anchor=recorded)
+
+
+def _timeline_of(reply: GetClientResponse) -> int | None:
+    return reply.timeline if reply.HasField("timeline") else None
 
 
 class Logbook:
@@ -166,15 +181,16 @@ class Logbook:
             decision = self._client.submit(self._number, seq, remark)
         except Conflict:
             raise self._behind() from None
-        if known.anchor and known.anchor.decision.place > decision.place:
-            return known
-        return known._replace(anchor=Recorded(self._number, seq, remark, decision))
+        return known.with_request(Recorded(self._number, seq, remark, decision))
 
     def _open(self, openings: int = 1) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        known = Known(openings)
+        last_bound, timeline = self._last_bound()
+        known = self._check_bindings(Known(openings, timeline=timeline), last_bound)
+        if known.bound:
+            # A binding stands for the file's id too.
+            return known
         try:
-            last_bound = self._last_bound()
             # The second starts the range of the bindings, so that no limit stops an open logbook.
             for seq in [0] if self._seqs else [0, BINDINGS]:
                 known = self._remark(known, seq, f"logbook {self._id}")
@@ -184,30 +200,42 @@ class Logbook:
             # The ledger no longer knows whose the claim was, but names follow only a won claim.
             if not self._seqs:
                 raise self._behind() from None
-        bound = 0
+        return known
+
+    def _check_bindings(self, unbound: Known, last_bound: int) -> Known:
+        """Only reads. After a recovery, a binding that was sent again would be recorded anew."""
+        known = unbound
         for nth in range(last_bound, 0, -1):
+            if known.bound - nth >= BINDINGS_CHECKED:
+                break
             try:
-                known = self._bind(known, nth)
+                found = self._client.status(self._number, BINDINGS + nth, "linearizable")
             except Retired:
-                # The client number was retired before this group was bound.
-                bound = 0
-                continue
+                found = None
             except TooOld:
                 # The ledger can no longer compare, so the file must know that it won.
-                if bound or self._groups[nth - 1].has_star:
-                    return known._replace(bound=bound or nth)
+                if known.bound or self._groups[nth - 1].has_star:
+                    return known._replace(bound=known.bound or nth)
                 if self._is_retired:
                     continue
                 raise self._behind() from None
-            if bound:
-                break
-            bound = nth
-        return known._replace(bound=bound)
+            if not found:
+                # The client number was retired first, or a recovery has just lost it.
+                known = unbound
+            elif found.operation == Transfer(0, 0, 0, self._binding(nth)):
+                known = known.with_request(found)._replace(bound=known.bound or nth)
+            else:
+                self._unstar_above(0)
+                raise self._behind()
+        return known
 
-    def _last_bound(self) -> int:
-        """The last group that may be bound with no gap. Raises if the file lacks a used number."""
+    def _last_bound(self) -> tuple[int, int | None]:
+        """The last group that may be bound with no gap, and the timeline in which that is so.
+
+        Raises if the file lacks a used number.
+        """
         try:
-            used = self._client._used(self._number).used
+            reply = self._client._used(self._number)
         except Retired:
             if not self._seqs:
                 raise
@@ -217,34 +245,63 @@ class Logbook:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
                         raise self._behind() from None
-            return len(self._groups)
+            return len(self._groups), None
         last = BINDINGS
-        for it in used:
+        for it in reply.used:
             if it.last > (len(self._seqs) if it.first < BINDINGS else BINDINGS + len(self._groups)):
                 raise self._behind()
             if BINDINGS <= it.first <= last + 1:
                 last = it.last
-        return last - BINDINGS
+        return last - BINDINGS, _timeline_of(reply)
 
-    def _bind(self, known: Known, nth: int) -> Known:
-        """Binds a group, counted from 1. Threads may do so at once: they send the same request."""
+    def _binding(self, nth: int) -> str:
+        """Closes a group, counted from 1, and gives the reference of its binding."""
         with self._lock:
             if self._is_group_open and nth == len(self._groups):
                 # After a failed write, the file may have one more name in this group.
                 self._require_open()
                 self._is_group_open = False
-            link = self._groups[nth - 1].link
-        return self._remark(known, BINDINGS + nth, f"logbook names {link[:32]}")._replace(bound=nth)
+            return f"logbook names {self._groups[nth - 1].link[:32]}"
 
-    def _is_kept(self, anchor: Recorded | None) -> bool:
-        if not anchor:
-            return True
+    def _bind_next(self, known: Known) -> Known:
+        """Threads may do this at once: they send the same request."""
+        nth = known.bound + 1
+        return self._remark(known, BINDINGS + nth, self._binding(nth))._replace(bound=nth)
+
+    def _if_kept(self, known: Known) -> Known | None:
+        """`known` as of now, unless a recovery may have lost some of it."""
+        timeline = None
+        with contextlib.suppress(Retired):
+            timeline = _timeline_of(self._client._used(self._number))
+        # This needs no history, which only replicas that are down may have.
+        if timeline is not None and timeline == known.timeline:
+            return known
         try:
-            return self._client.status(self._number, anchor.seq, "linearizable") == anchor
-        except TooOld:
-            return True
-        except Retired:
-            return False
+            anchor = known.anchor
+            if anchor and self._client.status(self._number, anchor.seq, "linearizable") != anchor:
+                return None
+        except (Retired, TooOld):
+            return None
+        return known if timeline is None else known._replace(timeline=timeline)
+
+    def _reopen(self, before: Known) -> None:
+        try:
+            self._learn(before, self._open(before.openings + 1))
+        except LogbookError:
+            # The file may yet grow until it seems to have all the numbers that are used.
+            self._unstar_above(0)
+            raise
+
+    def _unstar_above(self, bound: int) -> None:
+        """Synced, since past retention nothing else shows that these groups are not bound."""
+        with self._lock, contextlib.suppress(OSError, ValueError):
+            starred = [n for n in range(bound, len(self._groups)) if self._groups[n].has_star]
+            for n in starred:
+                self._groups[n] = self._groups[n]._replace(has_star=False)
+            for n in starred:
+                os.pwrite(self._file.fileno(), NO_STAR, self._groups[n].star_offset)
+            if starred:
+                os.fsync(self._file.fileno())
 
     def _learn(self, before: Known, after: Known) -> None:
         """Moves on from `before`, unless another thread has."""
@@ -252,6 +309,8 @@ class Logbook:
             if self._known is not before or after is before:
                 return
             self._known = after
+            if after.openings > before.openings:
+                self._unstar_above(after.bound)
             if after.bound:
                 last = self._groups[after.bound - 1]
                 self._groups[after.bound - 1] = last._replace(has_star=True)
@@ -267,10 +326,17 @@ class Logbook:
 
         while True:
             before = self._known
-            after = before if covers(before) else self._bind(before, before.bound + 1)
-            is_kept = self._is_kept(before.anchor)
-            self._learn(before, after if is_kept else self._open(before.openings + 1))
-            if is_kept and covers(after):
+            # Look first. The binding of a copy that has lost would take a number of the winner's.
+            after = kept = self._if_kept(before)
+            if kept and not covers(kept):
+                after = self._bind_next(kept)
+                kept = self._if_kept(kept)
+            if not (kept and after):
+                self._reopen(before)
+                continue
+            self._learn(before, after)
+            # A recovery in between may have lost the new binding, which the next look shows.
+            if covers(after) and after.timeline == kept.timeline:
                 return after.openings
 
     def _require_open(self) -> None:

@@ -210,7 +210,6 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
 
 /// The standby has taken over, and the old primary comes back with one more invoice.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "U1: the copy that lost has stopped the one that won")]
 async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
     let cluster = with_a_survivor_behind().await.unwrap();
     let (bank, path) = (client(&cluster).unwrap(), |name| cluster.dir().join(name));
@@ -224,6 +223,8 @@ async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
     assert_eq!(pay_invoice(&mut loser, "new").await, Err(Error::Conflict));
     let second = pay_invoice(&mut winner, "second").await;
     assert_eq!(second, Ok(Outcome::Settled), "U1: the copy that lost has stopped the one that won");
+    let has_star = |name| fs::read_to_string(path(name)).unwrap().contains('*');
+    assert!(has_star("winner") && !has_star("loser"), "U3: past retention the loser would open");
 }
 
 /// The places of the entries from `cursor` on, up to that of the request at `last`.

@@ -7,13 +7,14 @@
 //! the other `conflict`, so that one sends nothing from there on. The one that has won puts a star on
 //! the group's last line, for when the binding is past retention.
 //!
-//! A recovery keeps only a first part of the log, so it may forget bindings. The binder therefore looks
-//! up the latest of its own, the *anchor*, before it sends a payment and before it believes the answer.
-//! If that is gone, it checks the file against the ledger as an opening does. A binding that was sent
-//! before that was noticed may stand above another copy's, so an opening checks the last two.
+//! A recovery keeps only a first part of the log, so it may forget bindings. Before the binder sends a
+//! binding or a payment, and before it believes an answer, it therefore asks for the cluster's timeline.
+//! If that has changed, it looks up the latest of its bindings, the *anchor*. If that is gone, it checks
+//! the file against the ledger as an opening does, and takes back the stars of what is lost.
 
 use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
 
+use kestrel_api::pb;
 use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -25,6 +26,10 @@ const CLAIM: Seq = Seq(0);
 
 /// Far above the number of any name, and exact in any JSON reader.
 const BINDINGS: u64 = 1 << 52;
+
+/// A binding that is on its way during a recovery may come to stand above another copy's. Each
+/// recovery can leave one such, so an opening checks this many.
+const BINDINGS_CHECKED: u64 = 8;
 
 pub(super) const STAR: char = '*';
 
@@ -91,6 +96,20 @@ impl Groups {
             self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
         }
     }
+
+    /// Synced, since past retention nothing else shows that these groups are not bound.
+    fn unstar_above(&mut self, groups: u64) {
+        let mut written = None;
+        for line in &mut self.ends[groups as usize..] {
+            if std::mem::take(&mut line.has_star)
+                && let Some(file) = &self.file
+            {
+                _ = file.write_all_at(b" ", line.star_offset);
+                written = Some(file);
+            }
+        }
+        _ = written.map(File::sync_data);
+    }
 }
 
 /// A payment that waits for the ledger to say that its name is bound.
@@ -148,6 +167,16 @@ struct Known {
     bound: u64,
     /// Of the claim and those bindings, the one that stands last in the log.
     anchor: Option<(Seq, Recorded)>,
+    /// The timeline in which the ledger had them.
+    timeline: Option<u64>,
+}
+
+impl Known {
+    fn add(&mut self, seq: Seq, recorded: Recorded) {
+        if self.anchor.as_ref().is_none_or(|(_, it)| it.decision.place < recorded.decision.place) {
+            self.anchor = Some((seq, recorded));
+        }
+    }
 }
 
 struct Task {
@@ -201,29 +230,51 @@ impl Task {
 
     /// Binds one more group if `seq` needs that, and says whether the ledger still has the anchor.
     async fn advance(&mut self, seq: Seq) -> Result<bool, Error> {
-        let mut known = self.known.clone();
-        if !self.covers(seq) {
-            self.bind(&mut known, self.known.bound + 1).await?;
-            known.bound += 1;
-        }
+        // Look first. The binding of a copy that has lost would take a number of the winner's.
         if self.has_anchor().await? {
-            self.learn(known);
-            return Ok(true);
+            if self.covers(seq) {
+                return Ok(true);
+            }
+            let mut known = Known { bound: self.known.bound + 1, ..self.known.clone() };
+            let (seq, binding) =
+                (Seq(BINDINGS + known.bound), self.groups.lock().binding(known.bound));
+            self.record(&mut known, seq, binding).await?;
+            if self.has_anchor().await? {
+                // A recovery in between may have lost the new binding, which the next look shows.
+                let is_same_timeline = known.timeline == self.known.timeline;
+                self.learn(known);
+                return Ok(is_same_timeline);
+            }
         }
         match self.open().await {
             Ok(_) => Ok(false),
             Err(LogbookError::Ledger(error)) => Err(error),
-            Err(_) => Err(Error::Conflict),
+            Err(_) => {
+                // The file may yet grow until it seems to have all the numbers that are used.
+                self.groups.lock().unstar_above(0);
+                Err(Error::Conflict)
+            }
         }
     }
 
-    async fn has_anchor(&self) -> Result<bool, Error> {
-        let Some((seq, anchor)) = &self.known.anchor else { return Ok(true) };
-        match self.client.status(self.number, *seq, Freshness::Linearizable).await {
-            Err(Error::TooOld) => Ok(true),
-            Err(Error::Retired) => Ok(false),
-            found => Ok(found?.as_ref() == Some(anchor)),
+    /// False if a recovery may have lost it.
+    async fn has_anchor(&mut self) -> Result<bool, Error> {
+        let timeline = match self.client.used(self.number).await {
+            Err(Error::Retired) => None,
+            used => used?.timeline,
+        };
+        // The timeline needs no history, which only replicas that are down may have.
+        if (timeline.is_none() || timeline != self.known.timeline)
+            && let Some((seq, anchor)) = &self.known.anchor
+        {
+            match self.client.status(self.number, *seq, Freshness::Linearizable).await {
+                Ok(found) if found.as_ref() == Some(anchor) => {}
+                Ok(_) | Err(Error::Retired | Error::TooOld) => return Ok(false),
+                Err(error) => return Err(error),
+            }
         }
+        self.known.timeline = timeline;
+        Ok(true)
     }
 
     fn learn(&mut self, known: Known) {
@@ -234,11 +285,25 @@ impl Task {
     /// Checks that the client number is this file's, and that the file has all that the ledger has.
     /// Says whether the client number is retired.
     async fn open(&mut self) -> Result<bool, LogbookError> {
-        let (last, is_retired) = self.last_bound().await?;
-        let (mut known, is_empty) = (Known::default(), self.groups.lock().len() == 0);
+        let used = self.client.used(self.number).await;
+        let timeline = used.as_ref().ok().and_then(|it| it.timeline);
+        let (last, is_retired) = self.last_bound(used).await?;
+        let mut known = Known { timeline, ..self.check_bindings(last, is_retired).await? };
+        // A binding stands for the file's id too.
+        if known.bound == 0 {
+            self.claim(&mut known).await?;
+        }
+        self.groups.lock().unstar_above(known.bound);
+        self.learn(known);
+        self.openings += 1;
+        Ok(is_retired)
+    }
+
+    async fn claim(&self, known: &mut Known) -> Result<(), LogbookError> {
+        let is_empty = self.groups.lock().len() == 0;
         // The second starts the range of the bindings, so that no limit stops an open logbook.
         for seq in [CLAIM].into_iter().chain(is_empty.then_some(Seq(BINDINGS))) {
-            match self.record(&mut known, seq, self.claim.clone()).await {
+            match self.record(known, seq, self.claim.clone()).await {
                 Ok(()) => {}
                 // The ledger no longer knows whose the claim was, but names follow only a won claim.
                 Err(Error::TooOld) if !is_empty => {}
@@ -247,31 +312,49 @@ impl Task {
                 Err(error) => return Err(error.into()),
             }
         }
+        Ok(())
+    }
+
+    /// Only reads. After a recovery, a binding that was sent again would be recorded anew.
+    async fn check_bindings(&self, last: u64, is_retired: bool) -> Result<Known, LogbookError> {
+        let mut known = Known::default();
         for nth in (1..=last).rev() {
-            match self.bind(&mut known, nth).await {
-                Ok(()) | Err(Error::TooOld) if known.bound > 0 => break,
-                Ok(()) => known.bound = nth,
-                // The client number was retired before this group was bound.
-                Err(Error::Retired) => known.bound = 0,
+            if known.bound >= nth + BINDINGS_CHECKED {
+                break;
+            }
+            let seq = Seq(BINDINGS + nth);
+            let found = self.client.status(self.number, seq, Freshness::Linearizable).await;
+            let mut groups = self.groups.lock();
+            match found {
+                Ok(Some(found)) if found.operation == groups.binding(nth) => {
+                    known.bound = known.bound.max(nth);
+                    known.add(seq, found);
+                }
+                Ok(Some(_)) => {
+                    groups.unstar_above(0);
+                    return Err(LogbookError::Behind);
+                }
+                // The client number was retired first, or a recovery has just lost it.
+                Ok(None) | Err(Error::Retired) => known = Known::default(),
                 // The ledger can no longer compare, so the file must know that it won.
-                Err(Error::TooOld) if self.groups.lock().ends[nth as usize - 1].has_star => {
-                    known.bound = nth;
+                Err(Error::TooOld) if known.bound > 0 || groups.ends[nth as usize - 1].has_star => {
+                    known.bound = known.bound.max(nth);
                     break;
                 }
                 Err(Error::TooOld) if is_retired => {}
-                Err(Error::Conflict | Error::TooOld) => return Err(LogbookError::Behind),
+                Err(Error::TooOld) => return Err(LogbookError::Behind),
                 Err(error) => return Err(error.into()),
             }
         }
-        self.learn(known);
-        self.openings += 1;
-        Ok(is_retired)
+        Ok(known)
     }
 
     /// The last group that may be bound with no gap, and whether the client number is retired. Fails
     /// if the file lacks a number that is used.
-    async fn last_bound(&self) -> Result<(u64, bool), LogbookError> {
-        let used = self.client.used(self.number).await;
+    async fn last_bound(
+        &self,
+        used: Result<pb::GetClientResponse, Error>,
+    ) -> Result<(u64, bool), LogbookError> {
         let groups = self.groups.lock().len();
         let (last_name, last_binding) = (self.groups.lock().last_seq(groups).0, BINDINGS + groups);
         match used {
@@ -300,16 +383,9 @@ impl Task {
         }
     }
 
-    async fn bind(&self, known: &mut Known, nth: u64) -> Result<(), Error> {
-        let binding = self.groups.lock().binding(nth);
-        self.record(known, Seq(BINDINGS + nth), binding).await
-    }
-
     async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
         let decision = self.client.submit(self.number, seq, operation.clone()).await?;
-        if known.anchor.as_ref().is_none_or(|(_, it)| it.decision.place < decision.place) {
-            known.anchor = Some((seq, Recorded { operation, decision }));
-        }
+        known.add(seq, Recorded { operation, decision });
         Ok(())
     }
 }

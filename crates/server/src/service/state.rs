@@ -105,7 +105,7 @@ impl Service {
         key: &MemberKey,
         request: pb::GetClientRequest,
     ) -> Result<pb::GetClientResponse, Problem> {
-        self.view(key, request.token, move |view| {
+        let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
             if view.state.is_retired(client) {
@@ -117,9 +117,13 @@ impl Service {
                 .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
                 .collect();
             let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
-            Ok(pb::GetClientResponse { next_seq, used, height: view.height().0 })
-        })
-        .await
+            Ok(pb::GetClientResponse { next_seq, used, height: view.height().0, timeline: None })
+        };
+        let timeline = || self.gateway.current_status().timeline.first_term.0;
+        let before = timeline();
+        let found = self.view(key, request.token, look).await?;
+        // A read that a recovery overtook may be of either timeline.
+        Ok(pb::GetClientResponse { timeline: (timeline() == before).then_some(before), ..found })
     }
 
     pub(crate) async fn list_balances(
