@@ -15,8 +15,7 @@ therefore looked like a repeat. The request does not say whether it was for all 
 The history does keep it. A command without `--amount` that finds its number used reads the member's feed backwards from the recorded confirmation, to the hold that this ended.
 If that hold was confirmed in full, the command is a repeat. If only in part, it is a conflict, whether or not a later hold is open.
 
-The search ends at retention, or after 1,024 pages. The command then says `conflict` if a later hold of that id is open, and otherwise gives the first answer. Both come with a note that
-says what was confirmed, and where.
+The search ends at retention, and the command then [says that it cannot tell](bug-U6-confirmation-guessed.md).
 
 `hold release` fills nothing in. `member keys add` is the only other command that does, and it already sends the recorded request only for the same member and key.
 
@@ -26,7 +25,7 @@ says what was confirmed, and where.
 
 ## Cost
 
-A repeat without `--amount` reads the member's feed for as long as the hold was open. If that is beyond the search and the id is in use again, a true repeat is told `conflict`.
+A repeat without `--amount` reads the member's feed for as long as the hold was open.
 
 ## What no command can tell
 

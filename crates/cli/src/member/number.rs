@@ -53,10 +53,16 @@ impl Numbering {
         session.wait("the request", status).await
     }
 
-    /// Ends a command that has found its [first use](Self::first_use) to be about something else.
-    pub(super) fn report_conflict(&self, session: &Session, note: String) -> Result<ExitCode> {
+    /// Ends a command that has found its [first use](Self::first_use) to be about something else, or
+    /// cannot tell.
+    pub(super) fn report_unsent(
+        &self,
+        session: &Session,
+        error: Error,
+        note: String,
+    ) -> Result<ExitCode> {
         let (client, seq) = self.given().expect("only a given number has a first use");
-        Submitted { client, seq, result: Err(Error::Conflict) }.report(session, &[("note", note)])
+        Submitted { client, seq, result: Err(error) }.report(session, &[("note", note)])
     }
 
     /// Ends a command that could not read what it needs for its request. If it is a repeat, its

@@ -17,9 +17,6 @@ use super::{
     session::{Connection, FIRST_MEMBER, Session},
 };
 
-/// How much of the feed is searched for a hold that has ended. A page has up to 1,024 transfers.
-const SEARCH_PAGES_MAX: u32 = 1024;
-
 #[derive(clap::Args)]
 struct Payment {
     /// The paying account.
@@ -127,7 +124,9 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             let numbering = &args.numbering;
             let (held, note) = match confirming(&session, numbering, id, amount.is_none()).await {
                 Ok(Confirming::Hold(held, note)) => (held, note.map(|text| ("note", text))),
-                Ok(Confirming::Conflict(note)) => return numbering.report_conflict(&session, note),
+                Ok(Confirming::Unsent(error, note)) => {
+                    return numbering.report_unsent(&session, error, note);
+                }
                 Err(error) => return numbering.give_up(&session, error),
             };
             let transfer = Transfer { amount: amount.unwrap_or(held.amount), reference, ..held };
@@ -150,8 +149,8 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
 enum Confirming {
     /// The accounts, the amount for a command that names none, and a note on what the answer is about.
     Hold(Transfer, Option<String>),
-    /// Not what its number was used for, as the note says.
-    Conflict(String),
+    /// Not what its number was used for, or nothing shows any more whether it is. The note says more.
+    Unsent(Error, String),
 }
 
 /// Takes the accounts and amount from the open hold, or from the first run, which may itself have
@@ -190,28 +189,34 @@ async fn confirming(
         // The request does not say whether it was for all of its hold, as a repeat's first run was.
         match session.wait("the hold's amount", reserved(session, id, decision.place)).await? {
             Some(amount) if amount == first.transfer.amount => {}
-            None if later.is_none() => return Ok(Confirming::Hold(first.transfer, Some(note))),
-            _ => return Ok(Confirming::Conflict(note)),
+            Some(_) => return Ok(Confirming::Unsent(Error::Conflict, note)),
+            None => {
+                note += &format!(
+                    ". The history no longer shows whether that was all of its hold. To repeat that \
+                     request, give --amount {}",
+                    first.transfer.amount
+                );
+                return Ok(Confirming::Unsent(Error::TooOld, note));
+            }
         }
     }
     Ok(Confirming::Hold(first.transfer, later.map(|_| note)))
 }
 
 /// The amount of the hold that the request at `end` confirmed. Only the history knows it, so this
-/// reads ever longer spans of the feed, backwards. `None` if that is too far back.
+/// reads ever longer spans of the feed, backwards. `None` if the hold is past retention.
 async fn reserved(session: &Session, id: HoldId, mut end: Place) -> Result<Option<Amount>, Error> {
     // A cursor's index names its timeline.
     let index = session.client.feed_from_now().await?.cursor().index;
-    let (mut blocks, mut pages_left) = (1, SEARCH_PAGES_MAX);
+    let mut blocks = 1;
     while end > (Place { height: Height(1), index: 0 }) {
         let height = Height(end.height.0.saturating_sub(blocks).max(1));
         let (mut feed, mut amount) = (session.client.feed(Place { height, index }), None);
         let span = async {
-            while pages_left > 0 {
-                pages_left -= 1;
+            loop {
                 for entry in feed.next().await? {
                     if entry.place >= end {
-                        return Ok(true);
+                        return Ok(());
                     }
                     if let Some(Sent { request, outcome: Outcome::Settled, .. }) = entry.sent
                         && let Operation::Hold(hold) = request.operation
@@ -221,13 +226,12 @@ async fn reserved(session: &Session, id: HoldId, mut end: Place) -> Result<Optio
                     }
                 }
             }
-            Ok(false)
         };
         match span.await {
-            Ok(true) if amount.is_some() => return Ok(amount),
-            Ok(true) => (end, blocks) = (Place { height, index: 0 }, 2 * blocks),
+            Ok(()) if amount.is_some() => return Ok(amount),
+            Ok(()) => (end, blocks) = (Place { height, index: 0 }, 2 * blocks),
             Err(Error::TooOld) if blocks > 1 => blocks = blocks.div_ceil(4),
-            Ok(false) | Err(Error::TooOld) => break,
+            Err(Error::TooOld) => break,
             Err(error) => return Err(error),
         }
     }
