@@ -46,4 +46,4 @@ trip, and costs the replica one signature. That client cannot reach a replica of
 ## What remains
 
 A certificate that an earlier build issued has all the names, and its key is in the clear. It stays valid until the authority is replaced, so a cluster that was made by such a build must do that
-once. A replica still starts with one, or that could not be done without stopping, and it warns.
+once. A start [refuses such a file](bug-U5-unsealed-tls-key.md), and says so.

@@ -341,3 +341,4 @@ These have yet to be judged by someone who did not make them.
 | `test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries` and `test_a_sole_holder_binds_its_names_again_after_each_recovery` have the recovery strike while a binding is on its way | A logbook now [looks before it binds](bug-U1-logbook-after-a-recovery.md), so an earlier recovery leaves no stray binding to test with. Both reach the same state of the ledger as before. The first fails if an opening checks only two bindings |
 | The expected failures of U1, U3 and U4 are ordinary tests | They are fixed. U1's Rust test also checks the stars |
 | The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
+| The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |

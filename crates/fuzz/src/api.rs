@@ -55,7 +55,8 @@ fn start() -> anyhow::Result<(Runtime, Router)> {
     _ = fs::remove_dir_all(&home);
     kestrel_node::save_snapshot(&RealDisk::new(&home)?, "genesis", &genesis().checkpoint(), None)?;
     let authority = Authority::generate(ClusterId::default())?;
-    let issued = authority.issue(ReplicaId(0), Vec::new(), 10)?;
+    let public_key = SigningKey::from_bytes(&SIGNING_KEY).verifying_key();
+    let issued = authority.issue_sealed(ReplicaId(0), &public_key, Vec::new(), 10)?;
     for (name, text) in [
         ("replica.toml", settings()),
         ("signing.key", hex::encode(SIGNING_KEY)),

@@ -18,7 +18,8 @@ fn home() -> TempDir {
     let stranger = Authority::generate(CLUSTER).unwrap().credentials().unwrap();
     write("stranger.pem", &stranger.certificate, 0o644);
     for id in 0..2 {
-        let issued = authority.issue(ReplicaId(id), Vec::new(), 10).unwrap();
+        let public_key = SigningKey::from_bytes(&[id; 32]).verifying_key();
+        let issued = authority.issue_sealed(ReplicaId(id), &public_key, Vec::new(), 10).unwrap();
         write(&format!("tls-{id}.pem"), &issued.certificate, 0o644);
         write(&format!("tls-{id}.key"), &issued.key, 0o600);
         write(&format!("signing-{id}.key"), &hex::encode([id; 32]), 0o600);
@@ -114,5 +115,18 @@ fn sealed_credentials_open_only_with_the_replicas_signing_key() {
     assert_eq!(load_with(0, |key| key), Ok(()));
     for refused in [load_with(1, |key| key), load_with(0, |key| key[..key.len() - 201].into())] {
         assert!(refused.unwrap_err().contains("its sealed line"));
+    }
+}
+
+#[test]
+fn a_tls_key_of_the_older_format_is_refused_by_name() {
+    let (home, authority) = (home(), Authority::generate(CLUSTER).unwrap());
+    let older = authority.issue(ReplicaId(0), vec!["replica-0.kestrel".into()], 10).unwrap();
+    fs::write(home.path().join("ca.pem"), authority.credentials().unwrap().certificate).unwrap();
+    fs::write(home.path().join("tls-0.pem"), older.certificate).unwrap();
+    fs::write(home.path().join("tls-0.key"), older.key).unwrap();
+    let said = load(&home, "id=0").map(drop).unwrap_err().to_string();
+    for words in ["tls.key", "older format", "certificate renew", "replace the authority"] {
+        assert!(said.contains(words), "{said}");
     }
 }

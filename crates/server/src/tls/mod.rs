@@ -98,13 +98,16 @@ impl Tls {
     ) -> Result<Self, ConfigError> {
         let with = |own| Self::new(cluster, id, authorities, own, require_member_certificates);
         let for_peers = with(own)?;
-        let Some(sealed) = sealed::find(&own.key) else {
-            tracing::warn!(
-                "tls.key is not sealed, so that file alone can pose as this replica to clients: \
-                 replace the authority, as docs/operating.md describes"
+        let sealed = sealed::find(&own.key).ok_or_else(|| {
+            let problem = "it has no sealed line. Either a tool that rewrites PEM files has dropped \
+                           that, or the file is of an older format, which alone can pose as this \
+                           replica to clients";
+            let remedy = format!(
+                "{REISSUE}. If an earlier build issued the file, go on to replace the authority, as \
+                 docs/operating.md describes"
             );
-            return Ok(for_peers);
-        };
+            ConfigError::new("tls.key", problem, remedy)
+        })?;
         let opened = sealed::open(sealed, signing_key);
         let for_clients = opened.as_ref().and_then(|it| with(it).ok()).ok_or_else(|| {
             let problem = "its sealed line is damaged, or is not for this replica's signing key";
