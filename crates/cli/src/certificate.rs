@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
-use kestrel_server::{Authority, is_certified_by};
+use kestrel_server::{Authority, is_certified_by, sync_parent};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 
@@ -184,11 +184,12 @@ fn publish(layout: &Layout, profile: &Profile) -> Result<Vec<PathBuf>> {
     Ok(written)
 }
 
-/// An interruption leaves the old contents or the new.
+/// Durably writes a file. An interruption leaves the old contents or the new.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("new");
     let mut file = fs::File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    Ok(fs::rename(draft, path)?)
+    fs::rename(draft, path)?;
+    Ok(sync_parent(path)?)
 }

@@ -22,6 +22,7 @@ use serde_json::json;
 
 use crate::{
     bootstrap,
+    certificate::replace,
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
@@ -223,7 +224,7 @@ pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String
     let credentials = authority.credentials()?;
     create_private_dir(dir)?;
     write_secret(&dir.join("ca.key"), &credentials.key)?;
-    fs::write(dir.join("ca.pem"), &credentials.certificate)?;
+    replace(&dir.join("ca.pem"), &credentials.certificate)?;
     Ok(credentials.certificate)
 }
 
@@ -243,7 +244,7 @@ pub(crate) fn certify(
     let public_key = &profile.replicas[id.index()].public_key;
     let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
     write_secret(&dir.join("tls.key"), &credentials.key)?;
-    Ok(fs::write(dir.join("tls.pem"), credentials.certificate)?)
+    replace(&dir.join("tls.pem"), &credentials.certificate)
 }
 
 /// Writes a member's client certificate and its private key, in one file as `curl --cert` takes them.
@@ -258,7 +259,7 @@ pub(crate) fn certify_member(
     write_secret(&layout.certificate(member), &format!("{certificate}{key}"))?;
     // That file is handed over and deleted, and `retire-authorities` must know who signed it.
     create_private_dir(&layout.issued())?;
-    Ok(fs::write(layout.issued().join(format!("member-{member}.pem")), certificate)?)
+    replace(&layout.issued().join(format!("member-{member}.pem")), &certificate)
 }
 
 fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {

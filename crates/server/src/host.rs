@@ -33,13 +33,20 @@ impl DirectoryLock {
     }
 }
 
-/// Writes a file that only its owner can read, in place of any that is there.
+/// Durably writes a file that only its owner can read, in place of any that is there.
 pub fn write_secret(path: &Path, secret: &str) -> io::Result<()> {
     let draft = path.with_extension("new");
     _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     file.write_all(secret.as_bytes())?;
-    fs::rename(draft, path)
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    sync_parent(path)
+}
+
+/// Makes a file's entry in its directory durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 /// The default place is in a directory that anyone can write to, where another user might have

@@ -51,7 +51,7 @@ pub use diagnosis::{Diagnosis, Health, name_replicas};
 pub use failure::Failure;
 pub use gate::{gate_order, mark_closed};
 pub use gateway::{Gateway, Submitted};
-pub use host::{DirectoryLock, write_secret};
+pub use host::{DirectoryLock, sync_parent, write_secret};
 pub use peers::Transcript;
 pub use process::{embed, run, salvage};
 pub use report::{Counters, Happening, LinkDown, Report, Versions};

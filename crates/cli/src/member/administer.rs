@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_client::{Decision, Error, Freshness, Member, Position};
+use kestrel_server::sync_parent;
 use kestrel_types::{
     AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation, Outcome,
 };
@@ -275,6 +276,9 @@ impl StoredKey {
         if is_new {
             let key = MemberKey { identity, secret: rand::random() };
             write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
+        } else if path.is_file() {
+            // A run that was killed may have left it unsynced. Some read-only mounts refuse a sync.
+            _ = File::open(&path).and_then(|file| file.sync_all()).and(sync_parent(&path));
         }
         let key = read_key(&path)?;
         let is_the_members = key.identity.member == identity.member;
@@ -309,7 +313,8 @@ fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
     path.parent().map_or(Ok(()), create_private_dir)?;
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     writeln!(file, "{}", key.reveal())?;
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    Ok(sync_parent(path)?)
 }
 
 fn describe(member: &Member) -> String {

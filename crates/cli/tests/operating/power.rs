@@ -43,3 +43,28 @@ async fn a_backup_and_what_is_restored_from_it_survive_a_power_cut() -> Result<(
     run_and_cut(&disk, &["backup", profile, "--deadline-ms=120000", "--out=a/b/backup"])?;
     run_and_cut(&disk, &["restore", profile, "a/b/backup", "--dir=c/d/cluster"])
 }
+
+#[test]
+fn new_certificates_and_their_keys_survive_a_power_cut() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let disk = scratch.path().join("disk");
+    fs::create_dir(&disk)?;
+    fs::write(disk.join("accounts.csv"), "account,member,balance\n10,1,5\n")?;
+    run_and_cut(&disk, &["init", "--genesis=accounts.csv", "--dir=cluster", "--replicas=1"])?;
+    for step in ["add-authority", "renew --replica=0", "member 1", "retire-authorities"] {
+        let arguments = format!("certificate {step} --dir=cluster");
+        run_and_cut(&disk, &Vec::from_iter(arguments.split(' ')))?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_the_ledger_has_taken_survives_a_power_cut() -> Result<()> {
+    let cluster = Cluster::launch(Spec::with_accounts(1, &[(10, 1, 5)])).await?;
+    cluster.client(MemberId(1))?.header(None).await?;
+    let disk = cluster.dir().join("disk");
+    fs::create_dir(&disk)?;
+    let arguments = "member keys add 1 --out=new.key --client=1 --seq=1 --profile=../cluster.toml \
+                     --deadline-ms=120000";
+    run_and_cut(&disk, &Vec::from_iter(arguments.split(' ')))
+}
