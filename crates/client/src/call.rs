@@ -23,7 +23,7 @@ pub enum Freshness {
     /// It includes everything that this client has been told: its own acknowledged transfers and
     /// its earlier reads. The nearest replica answers alone. But the first such read is linearizable,
     /// so that it includes what earlier runs were told, and so is the first after an error that
-    /// tells of the ledger, such as a conflict.
+    /// tells of the ledger, such as a conflict. After a recovery it includes what was kept.
     #[default]
     Session,
     /// It includes everything acknowledged to anyone before the read began. It takes as long as a
@@ -62,8 +62,38 @@ impl Client {
         })
     }
 
+    /// Makes a read, whose request `message` builds from a token. A recovery can leave the session's
+    /// token above the ledger's height. The read is then made again, linearizably.
+    pub(crate) async fn read<M: Clone, R, F>(
+        &self,
+        freshness: Freshness,
+        message: impl Fn(Option<u64>) -> M,
+        method: impl Fn(Channel, Request<M>) -> F,
+    ) -> Result<(ReadStart, R), Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let read = self.begin_read(freshness);
+        match self.call(message(read.token), &method).await {
+            Err(Error::Invalid(_)) if freshness == Freshness::Session && read.token.is_some() => {
+                let mut again = self.begin_read(Freshness::Linearizable);
+                again.refused = read.token;
+                Ok((again, self.call(message(None), &method).await?))
+            }
+            response => Ok((read, response?)),
+        }
+    }
+
     /// Notes that a read has found the state at `height`.
     pub(crate) fn finish_read(&self, read: ReadStart, height: u64) -> Height {
+        if let Some(void) = read.refused.filter(|token| height < *token) {
+            // The void token has hidden the heights that were told meanwhile. So no read may rely on
+            // the lower one, until a linearizable read that begins after this has raised it.
+            let shared = &self.0.shared;
+            shared.coverage.miss();
+            _ = shared.token.compare_exchange(void, height, Ordering::SeqCst, Ordering::SeqCst);
+            shared.coverage.miss();
+        }
         let height = self.observe(height);
         self.0.shared.coverage.finish(read);
         height

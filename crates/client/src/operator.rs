@@ -121,10 +121,10 @@ impl Client {
 
     /// A page of all balances. The first page's cursor is zero.
     pub async fn balances(&self, cursor: u64, freshness: Freshness) -> Result<BalancePage, Error> {
-        let read = self.begin_read(freshness);
-        let request = pb::ListBalancesRequest { cursor, token: read.token };
-        let page =
-            self.call(request, |to, it| async { operator(to).list_balances(it).await }).await?;
+        let request = |token| pb::ListBalancesRequest { cursor, token };
+        let (read, page) = self
+            .read(freshness, request, |to, it| async { operator(to).list_balances(it).await })
+            .await?;
         let accounts = page.accounts.into_iter().map(AccountId);
         Ok(BalancePage {
             balances: accounts.zip(page.balances.into_iter().map(Balance)).collect(),

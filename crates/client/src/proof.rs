@@ -25,11 +25,11 @@ impl Client {
         account: AccountId,
         freshness: Freshness,
     ) -> Result<BalanceProof, Error> {
-        let read = self.begin_read(freshness);
-        let token = read.token;
-        let request = pb::GetBalanceProofRequest { account: account.0, token };
-        let proof = self.call(request, |to, it| async { ledger(to).get_balance_proof(it).await });
-        let proof = check_balance_proof(proof.await?, account, token.map(Height), &self.0.keys)?;
+        let request = |token| pb::GetBalanceProofRequest { account: account.0, token };
+        let (read, proof) = self
+            .read(freshness, request, |to, it| async { ledger(to).get_balance_proof(it).await })
+            .await?;
+        let proof = check_balance_proof(proof, account, read.token.map(Height), &self.0.keys)?;
         self.finish_read(read, proof.finality.header.height.0);
         Ok(proof)
     }

@@ -100,20 +100,20 @@ impl Client {
         id: AccountId,
         freshness: Freshness,
     ) -> Result<Read<Account>, Error> {
-        let read = self.begin_read(freshness);
-        let request = pb::GetAccountRequest { account: id.0, token: read.token };
-        let response =
-            self.call(request, |to, it| async { ledger(to).get_account(it).await }).await?;
+        let request = |token| pb::GetAccountRequest { account: id.0, token };
+        let (read, response) = self
+            .read(freshness, request, |to, it| async { ledger(to).get_account(it).await })
+            .await?;
         let value = response.account.ok_or(Invalid("the account is missing"))?.try_into()?;
         Ok(Read { value, height: self.finish_read(read, response.height) })
     }
 
     /// A member with its keys, caps and limits. Only the operator may name another than itself.
     pub async fn member(&self, id: MemberId, freshness: Freshness) -> Result<Read<Member>, Error> {
-        let read = self.begin_read(freshness);
-        let request = pb::GetMemberRequest { member: Some(id.0), token: read.token };
-        let response =
-            self.call(request, |to, it| async { ledger(to).get_member(it).await }).await?;
+        let request = |token| pb::GetMemberRequest { member: Some(id.0), token };
+        let (read, response) = self
+            .read(freshness, request, |to, it| async { ledger(to).get_member(it).await })
+            .await?;
         let member = response.member.ok_or(Invalid("the member is missing"))?;
         let position = |position: pb::Position| {
             currency(&position.currency).map(|currency| Position {
@@ -138,9 +138,9 @@ impl Client {
 
     /// One of the member's open holds.
     pub async fn hold(&self, id: HoldId, freshness: Freshness) -> Result<Read<OpenHold>, Error> {
-        let read = self.begin_read(freshness);
-        let request = pb::GetHoldRequest { id: id.0, member: None, token: read.token };
-        let hold = self.call(request, |to, it| async { ledger(to).get_hold(it).await }).await?;
+        let request = |token| pb::GetHoldRequest { id: id.0, member: None, token };
+        let (read, hold) =
+            self.read(freshness, request, |to, it| async { ledger(to).get_hold(it).await }).await?;
         let value = OpenHold {
             id: HoldId(hold.id),
             from: AccountId(hold.from),
@@ -161,11 +161,11 @@ impl Client {
         seq: Seq,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let read = self.begin_read(freshness);
-        let token = read.token;
-        let request = pb::GetRequestRequest { client: number, seq: seq.0, member: None, token };
-        let response =
-            self.call(request, |to, it| async { ledger(to).get_request(it).await }).await?;
+        let request =
+            |token| pb::GetRequestRequest { client: number, seq: seq.0, member: None, token };
+        let (read, response) = self
+            .read(freshness, request, |to, it| async { ledger(to).get_request(it).await })
+            .await?;
         self.finish_read(read, response.height);
         let Some((request, answer)) = response.request.zip(response.answer) else {
             return Ok(None);

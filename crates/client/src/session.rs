@@ -19,6 +19,8 @@ pub(crate) struct ReadStart {
     pub(crate) token: Option<u64>,
     /// What its height will cover.
     covers: u64,
+    /// The session's token, if the cluster has just refused that.
+    pub(crate) refused: Option<u64>,
 }
 
 impl Coverage {
@@ -39,7 +41,7 @@ impl Coverage {
 
     pub(crate) fn begin(&self, token: Option<u64>) -> ReadStart {
         let covers = if token.is_none() { self.told.load(Ordering::SeqCst) } else { 0 };
-        ReadStart { token, covers }
+        ReadStart { token, covers, refused: None }
     }
 
     /// The token must already have been raised to the read's height.

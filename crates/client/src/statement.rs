@@ -83,8 +83,7 @@ impl Client {
         period: Period,
         freshness: Freshness,
     ) -> Result<Read<Statement>, Error> {
-        let read = self.begin_read(freshness);
-        let request = pb::GetStatementRequest {
+        let request = |token| pb::GetStatementRequest {
             account: account.0,
             from_height: period.from_height.map(|height| height.0),
             to_height: period.to_height.map(|height| height.0),
@@ -92,10 +91,11 @@ impl Client {
             to_time_us: period.to_time.map(|time| time.0),
             cursor: period.cursor.map(Into::into),
             limit: period.limit.unwrap_or_default(),
-            token: read.token,
+            token,
         };
-        let page =
-            self.call(request, |to, it| async { ledger(to).get_statement(it).await }).await?;
+        let (read, page) = self
+            .read(freshness, request, |to, it| async { ledger(to).get_statement(it).await })
+            .await?;
         let entry = |entry: pb::StatementEntry| Entry {
             place: Place { height: Height(entry.height), index: entry.index },
             leg: entry.leg,

@@ -6,7 +6,7 @@ import re
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from google.protobuf.message import Message
 
@@ -35,7 +35,8 @@ Freshness = Literal["session", "linearizable"] | int
 
 `"session"` includes everything that this client has been told, and its gateway answers
 alone. But the first such read is linearizable, so that it includes what earlier runs were
-told, and so is the first after an error that tells of the ledger, such as a conflict.
+told, and so is the first after an error that tells of the ledger, such as a conflict. After
+a recovery it includes what was kept.
 `"linearizable"` includes everything acknowledged to anyone, and takes as long as a
 transfer. A number is a height to reach at least, such as another client's `token`.
 """
@@ -138,27 +139,31 @@ class Client:
     def balance(self, account: int, freshness: Freshness = "session") -> Account:
         """An account with its balance. Another member's is `NotFound`."""
         request = ledger_pb2.GetAccountRequest(account=account, token=self._token_for(freshness))
-        reply = self._read("Ledger/GetAccount", request, ledger_pb2.GetAccountResponse)
+        reply = self._read_at(
+            freshness, "Ledger/GetAccount", request, ledger_pb2.GetAccountResponse
+        )
         return model.account(reply.account, self._observe(reply.height))
 
     def hold(self, id: int, freshness: Freshness = "session") -> OpenHold:
         """One of the member's open holds. One that has ended is `NotFound`."""
         request = ledger_pb2.GetHoldRequest(id=id, token=self._token_for(freshness))
-        reply = self._read("Ledger/GetHold", request, ledger_pb2.GetHoldResponse)
+        reply = self._read_at(freshness, "Ledger/GetHold", request, ledger_pb2.GetHoldResponse)
         self._observe(reply.height)
         return model.open_hold(reply)
 
     def member_details(self, member: int | None = None, freshness: Freshness = "session") -> Member:
         """The member's keys, positions and limits. Only the operator may name another member."""
         request = ledger_pb2.GetMemberRequest(member=member, token=self._token_for(freshness))
-        reply = self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
+        reply = self._read_at(freshness, "Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
         return model.member(reply.member, self._observe(reply.height))
 
     def status(self, client: int, seq: int, freshness: Freshness = "session") -> Recorded | None:
         """What became of a number. `None` means unused so far: an attempt may be on its way."""
         token = self._token_for(freshness)
         request = ledger_pb2.GetRequestRequest(client=client, seq=seq, token=token)
-        reply = self._read("Ledger/GetRequest", request, ledger_pb2.GetRequestResponse)
+        reply = self._read_at(
+            freshness, "Ledger/GetRequest", request, ledger_pb2.GetRequestResponse
+        )
         self._observe(reply.height)
         if not reply.HasField("answer"):
             return None
@@ -197,11 +202,11 @@ class Client:
         """A proof of a balance, checked against the profile's keys."""
         token, told = self._token_for(freshness), self._told
         request = ledger_pb2.GetBalanceProofRequest(account=account, token=token)
-        wire = self._read("Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
+        wire = self._read_at(freshness, "Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
         proof = BalanceProof(wire, self._profile)
-        if proof.account.id != account or proof.account.height < (token or 0):
+        if proof.account.id != account or proof.account.height < request.token:
             raise errors.InvalidProof("the proof is of another account or an earlier height")
-        self._observe(proof.account.height, covers=told if token is None else 0)
+        self._observe(proof.account.height, covers=0 if request.HasField("token") else told)
         return proof
 
     def statement(
@@ -226,8 +231,10 @@ class Client:
             token=self._token_for(freshness),
         )
         while True:
-            page = self._read("Ledger/GetStatement", request, ledger_pb2.GetStatementResponse)
-            request.token = self._observe(page.height)
+            page = self._read_at(
+                freshness, "Ledger/GetStatement", request, ledger_pb2.GetStatementResponse
+            )
+            request.token = freshness = self._observe(page.height)
             yield model.statement(page)
             if not page.HasField("next"):
                 return
@@ -259,8 +266,11 @@ class Client:
         """For the operator: every balance. On a busy ledger later pages are of later heights."""
         request = ledger_pb2.ListBalancesRequest(token=self._token_for(freshness))
         while True:
-            page = self._read("Operator/ListBalances", request, ledger_pb2.ListBalancesResponse)
-            request.cursor, request.token = page.next, self._observe(page.height)
+            page = self._read_at(
+                freshness, "Operator/ListBalances", request, ledger_pb2.ListBalancesResponse
+            )
+            request.token = freshness = self._observe(page.height)
+            request.cursor = page.next
             yield BalancePage(dict(zip(page.accounts, page.balances, strict=True)), page.height)
             if not page.HasField("next"):
                 return
@@ -276,6 +286,25 @@ class Client:
         if is_linearizable and hasattr(response, "height"):
             self._observe(response.height, covers=told)
         return response
+
+    def _read_at(self, freshness: Freshness, method: str, request: Any, reply: type[M]) -> M:
+        """A recovery can leave the session's token above the ledger's height.
+
+        The token is then lowered, and the request is sent again without one.
+        """
+        try:
+            return self._read(method, request, reply)
+        except errors.Invalid:
+            if freshness != "session" or not request.HasField("token"):
+                raise
+        own = ledger_pb2.GetMemberRequest()
+        height = self._read("Ledger/GetMember", own, ledger_pb2.GetMemberResponse).height
+        with self._token_lock:
+            if height < request.token == self._token:
+                # It has hidden the heights that were told meanwhile, so those are not covered.
+                self._token, self._told = height, self._told + 1
+        request.ClearField("token")
+        return self._read(method, request, reply)
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):

@@ -227,6 +227,27 @@ async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
     assert!(has_star("winner") && !has_star("loser"), "U3: past retention the loser would open");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_stays_open_through_a_recovery_reads_on() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let bank = client(&cluster)?;
+    for seq in (1..200).map(Seq) {
+        _ = bank.submit(1, seq, one_cent()).await?;
+    }
+    bank.balance(PAYEE, Freshness::Session).await?;
+    let void = bank.token();
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    for paid in 1..4 {
+        assert_eq!(bank.balance(PAYEE, Freshness::Session).await?.balance.0, paid);
+        _ = bank.submit(2, Seq(paid as u64), one_cent()).await?;
+    }
+    assert!(bank.token() < void);
+    let named = bank.balance(PAYEE, Freshness::AtLeast(void)).await;
+    assert!(matches!(named, Err(Error::Invalid(_))), "{named:?}");
+    Ok(())
+}
+
 /// The places of the entries from `cursor` on, up to that of the request at `last`.
 async fn read_feed(bank: &Client, cursor: Place, last: Place) -> Result<Vec<Place>, Error> {
     let (mut feed, mut places) = (bank.feed(cursor), Vec::new());
