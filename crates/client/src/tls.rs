@@ -3,7 +3,7 @@
 //! A certificate stays valid after it was replaced. So the replica must also prove its signing key,
 //! before it is shown the member's key.
 
-use std::{error::Error as StdError, io, sync::Arc};
+use std::{error::Error as StdError, io, sync::Arc, time::Duration};
 
 use hyper_util::rt::TokioIo;
 use kestrel_types::{
@@ -16,7 +16,12 @@ use rustls::{
     crypto::ring,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
 };
-use tokio::{io::AsyncReadExt, net::TcpStream};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::transport::{self, Channel};
 
@@ -26,6 +31,13 @@ use crate::{Error, Profile};
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// Many streams' worth, so that feeds that nobody reads cannot hold up the answers to batches.
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+/// The kernel repeats a SYN ever more rarely, so after this long a new dial finds a machine sooner.
+const SYN_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A client that waits for a handshake sends nothing. Only a TCP keep-alive then draws the reset from a
+/// machine that has lost power and come back. The kernel of a replica that is merely slow answers it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Together they outlast the longest that the client waits for a handshake.
+const PROBES_MAX: u32 = 15;
 
 /// The way to one replica.
 #[derive(Clone)]
@@ -83,15 +95,23 @@ impl Endpoint {
             let (address, name, tls) = (address.clone(), name.clone(), tls.clone());
             let keys = keys.clone();
             async move {
-                let tcp = TcpStream::connect(&*address).await?;
-                tcp.set_nodelay(true)?;
-                let mut stream = tls.connect(name, tcp).await?;
+                let mut stream = tls.connect(name, connect_tcp(&address).await?).await?;
                 check_proof(&mut stream, &keys, id).await?;
                 io::Result::Ok(TokioIo::new(stream))
             }
         });
         http.connect_with_connector(dial).await
     }
+}
+
+async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    let addresses = Vec::from_iter(lookup_host(address).await?);
+    let tcp = timeout(SYN_WAIT_MAX, TcpStream::connect(&addresses[..])).await;
+    let tcp = tcp.map_err(|_| io::ErrorKind::TimedOut)??;
+    tcp.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&tcp).set_tcp_keepalive(&probes.with_retries(PROBES_MAX))?;
+    Ok(tcp)
 }
 
 async fn check_proof(
