@@ -1,7 +1,7 @@
 """Real `kestrel` processes on loopback, driven through HTTP and the command line. Run from the project's root.
 
 `run` gives each case a network of its own. For a case that is run by hand, $PORT moves the ports (21 of them, from
-21000 by default), and KEEP=1 keeps the files.
+11000 by default), and KEEP=1 keeps the files. Other tests take ports at random from 12000 up.
 """
 
 import atexit
@@ -19,7 +19,7 @@ from pathlib import Path
 
 KESTREL = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
-PORT = int(os.environ.get("PORT", 21000))
+PORT = int(os.environ.get("PORT", 11000))
 PATIENCE_S = 60
 PASSING = ("overloaded", "catching_up", "stalled")
 signal.signal(signal.SIGTERM, lambda *_: exit(143))
@@ -43,7 +43,14 @@ class Cluster:
     def found(self, is_restored=False):
         """The first start. A build that has no `bootstrap` needs none."""
         self.start(*range(self.replicas))
-        subprocess.run([KESTREL, "bootstrap", "--dir", self.dir], capture_output=True, timeout=60)
+        try:
+            subprocess.run([KESTREL, "bootstrap", "--dir", self.dir], capture_output=True, timeout=60)
+        except subprocess.TimeoutExpired:
+            # It waits for every replica, and one whose port is taken has exited.
+            for i, process in self.running.items():
+                lines = (self.home / f"{i}.log").read_text().splitlines()
+                print(f"Replica {i} has the exit code {process.poll()}. Its log ends:", *lines[-10:], sep="\n")
+            raise
         assert not is_restored or self.cli("open", "--dir", self.dir)[0] == 0
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
         return self
