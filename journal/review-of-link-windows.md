@@ -11,7 +11,7 @@ A reviewer who had not written them attacked the fixes for [H7](bug-H7-full-link
 | Q2 | One replica is dead, and all round trips are 270 ms or more. The ledger carries about 400 transfers a second, and does not recover. Before, it carried 60,000. At 250 ms it holds. | The link to a dead replica is late for ever, and the limit on a heartbeat's answer leaves out the round trip. So the leader keeps taking its own pace for the link's rate. | `a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link` |
 | Q3 | One gateway whose large packets are lost unseats one leader after another, at 23, 65, 147 and 310 s. Each doubles the wait, so a leader that then really is blocked stays for 80 s or more. Before, that took 5 s. | `Forwarder::count_stalls` takes a batch that was abandoned, or a barrier that was replaced, for one that got through. | The two named `a_gateway_that_is_at_fault_itself…` |
 | Q1 | A second process of a replica, which sends but which nobody dials, ends every recovery round. On real processes it cost only more rounds: nine, against two before. | Any challenge ends a round, whichever process it is from or for. | `a_process_that_nobody_dials_does_not_keep_a_round_from_ending` |
-| Q5 | Seed 8800772 fails. A wiped replica fetches one snapshot after another, each in 4 s, and by then its peers no longer keep the blocks that follow it. | That seed has a retention of 26 KB and a snapshot window of one byte. Nothing ties it to these fixes. | None |
+| Q5 | Seed 8800772 fails. A wiped replica fetches one snapshot after another, each in 4 s, and by then its peers no longer keep the blocks that follow it. | That seed has a retention of 26 KB and a snapshot window of one byte. Nothing ties it to these fixes. | See [its page](bug-Q5-snapshot-chase.md) |
 
 Q2 and Q3 were shown in the timed simulation only.
 

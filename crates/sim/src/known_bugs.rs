@@ -33,3 +33,18 @@ fn gateways_let_in_no_more_than_a_narrow_window_soon_orders() {
     });
     assert_eq!(failures.collect::<Vec<_>>(), []);
 }
+
+/// In the scenario of this seed, retention keeps fewer blocks than are added while a snapshot is fetched.
+/// A wiped replica must still find the blocks that follow its snapshot. It takes a slow fetch to show
+/// that, which about one run in a hundred has.
+#[test]
+#[should_panic(expected = "Q5: a replica never catches up")]
+fn the_blocks_after_a_snapshot_outlast_its_fetch() {
+    let stuck = (0..600u64).into_par_iter().find_map_any(|dice| {
+        let mut world = World::new(8_800_772, Trace::new(false));
+        world.dice = Dice::new(dice);
+        let violation = world.run().err()?;
+        violation.evidence.contains("replicas down or suspect").then_some((dice, violation))
+    });
+    assert_eq!(stuck, None, "Q5: a replica never catches up");
+}
