@@ -27,7 +27,7 @@ Seeds 302, 953, 1186, 1280 and 1302 all have gateways on which a message costs t
 these could not read enough to reach the threshold. So they asked for no interval, and thousands of tiny messages piled up unread. A client that then moved left those behind, to be ordered
 and looked up one by one.
 
-Now the interval is no less than the time by which most members' keep-alives are late. The tests are `every_overload_drains_in_time_and_with_little_waste` and
+Now the interval is no less than the time by which most members' keep-alives are late. At first a lone member counted as most, so that one late keep-alive made a test of a single stream fail on a busy machine. The tests are `every_overload_drains_in_time_and_with_little_waste` and
 `a_gateway_that_is_late_for_most_members_asks_for_a_pause_but_not_for_one_member`. All 33 seeds below 1,600 that combine such gateways, two cores, 900 flooding members and a fault pass. The other
 seeds were not all run again. The cost is that a gateway which has stalled may ask for up to 30 ms until its next review, 50 ms later.
 
