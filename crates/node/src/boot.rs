@@ -30,7 +30,8 @@ use kestrel_store::{
     snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{
-    Certificate, Finality, Header, Height, Promise, Provenance, Record, Timeline, Verifier,
+    BlockId, Certificate, Finality, Header, Height, Promise, Provenance, Record, Term, Timeline,
+    Verifier,
 };
 
 use crate::{
@@ -44,6 +45,7 @@ use crate::{
 
 /// Fetching this many accounts takes about as long as pulling and executing one block.
 const ACCOUNTS_PER_BLOCK: u64 = 2048;
+const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
 /// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
@@ -77,9 +79,9 @@ pub fn boot<D: Disk>(
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
     // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
     let replaces_through = match scanned.provenance(&disk, &witness, &life)? {
-        Provenance::Witnessed => Height(u64::MAX),
-        Provenance::Unknown => scanned.contents().end().unwrap_or_default().height,
-        Provenance::WentBack => Height(0),
+        Provenance::Witnessed => ANY_BLOCK,
+        Provenance::Unknown => scanned.contents().end().unwrap_or_default(),
+        Provenance::WentBack => BlockId::default(),
     };
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
@@ -191,7 +193,7 @@ pub fn boot<D: Disk>(
         log.give_up_cut_off()?;
     }
     if provenance != Provenance::WentBack {
-        history.replace_bad_sectors_through(Height(u64::MAX));
+        history.replace_bad_sectors_through(ANY_BLOCK);
     }
     if let Some(builds) = builds {
         builds.record(&disk, start.height, &mut execution);

@@ -197,7 +197,7 @@ fn a_kept_file_counts_only_for_the_heights_that_it_may_hold() {
 #[test]
 fn a_bad_sector_does_not_stop_the_repair_of_other_damage_in_its_file() {
     let (disk, mut history) = with_bad_bytes(12288..12800);
-    history.replace_bad_sectors_through(Height(90));
+    history.replace_bad_sectors_through(header(90).id());
     disk.flip_bit(LONG, 8 * 200);
     assert!(history.reader().block(Height(1)).is_err());
     history.repair().unwrap();
@@ -222,4 +222,14 @@ fn after_a_reboot_only_a_bad_sector_among_the_newest_blocks_stops_a_start() {
         host.try_boot().is_ok()
     });
     assert_eq!(starts, [true, true, false]);
+}
+
+/// A log that is cut short may end in a deposed leader's blocks, at heights that others have taken since.
+#[test]
+fn a_long_log_of_an_earlier_term_does_not_excuse_a_bad_sector() {
+    let (disk, mut history) = with_bad_bytes(12288..12800);
+    history.replace_bad_sectors_through(BlockId { term: Term(1), height: Height(99) });
+    disk.flip_bit(LONG, 8 * 200);
+    assert!(history.reader().block(Height(1)).is_err());
+    assert!(history.repair().is_err());
 }

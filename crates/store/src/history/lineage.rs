@@ -35,7 +35,7 @@ pub struct Lineage<'a> {
     /// The height of any state of this cluster, such as a snapshot or the genesis.
     pub own_height: Option<Height>,
     /// A bad sector's blocks count as missing if their file can hold none above this. Otherwise the check fails.
-    pub replaces_through: Height,
+    pub replaces_through: BlockId,
 }
 
 /// Who made one block of a file.

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{Header, Height};
+use kestrel_types::{BlockId, Header, Height, Term};
 
 use super::{
     Extent, History, StoredBlock,
@@ -57,13 +57,21 @@ pub(super) struct Scrub {
     /// The heights that each file which was replaced may hold, once that is known.
     spans: BTreeMap<String, RangeInclusive<Height>>,
     /// See [`History::replace_bad_sectors_through`].
-    pub(super) replaces_through: Height,
+    pub(super) replaces_through: BlockId,
 }
 
 impl Scrub {
     pub(super) fn new(random: u64) -> Self {
         let (heights, due_at, retries, revisit_at, spans) = Default::default();
-        Self { heights, due_at, random, retries, revisit_at, spans, replaces_through: Height(0) }
+        Self {
+            heights,
+            due_at,
+            random,
+            retries,
+            revisit_at,
+            spans,
+            replaces_through: BlockId::default(),
+        }
     }
 
     /// Whether this is a file that was replaced, and may hold a block of one of these gaps.
@@ -150,9 +158,9 @@ impl<D: Disk> History<D> {
     }
 
     /// Has [`History::read_mending`] and repairs, which cannot wait, take the blocks in a bad sector for
-    /// missing, if their file can hold none above this height. Otherwise they fail on them.
-    pub fn replace_bad_sectors_through(&mut self, height: Height) {
-        self.scrub.replaces_through = height;
+    /// missing, if their file can hold none above this one, nor of a later term. Otherwise they fail on them.
+    pub fn replace_bad_sectors_through(&mut self, last: BlockId) {
+        self.scrub.replaces_through = last;
     }
 
     /// Has the next repair take up the files whose reads keep failing. Says whether there was one.
@@ -282,7 +290,7 @@ impl<D: Disk> History<D> {
 /// Deals with a file that a start or a repair has failed to read, if the same pages then fail twice more. It removes the
 /// index, which can be made again. It also replaces the file of blocks, if that can hold none above `through`.
 /// Says whether it did either.
-pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: Height) -> io::Result<bool> {
+pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: BlockId) -> io::Result<bool> {
     let name = serial.blocks_file();
     let read = || {
         Ok::<_, io::Error>((Pages::read(disk, &name)?, Pages::read(disk, &serial.index_file())?))
@@ -291,11 +299,12 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: Height) ->
     if blocks.bad != again.0.bad || index.bad != again.1.bad {
         return Ok(false);
     }
+    let is_within = |it: BlockId| it.term <= through.term && it.height <= through.height;
     let is_device_suspect = blocks.are_all_bad() && blocks.bad.len() > 1;
     let is_mended = match blocks.bad.is_empty() {
         true => !index.bad.is_empty(),
         false => {
-            highest(disk, serial, &blocks) <= through
+            is_within(highest(disk, serial, &blocks))
                 && !is_device_suspect
                 && replace(disk, &name, &blocks.bytes)?
         }
@@ -308,19 +317,22 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: Height) ->
     Ok(is_mended)
 }
 
-/// The highest block that a file may hold. Higher blocks are written later, so it is the highest that can be read,
-/// unless a bad page follows that.
-fn highest(disk: &impl Disk, serial: Serial, pages: &Pages) -> Height {
+/// The highest block that a file may hold. A block that follows a lower one was the highest when it was written.
+/// So it is the highest that can be read, if that follows another and no bad page follows it.
+fn highest(disk: &impl Disk, serial: Serial, pages: &Pages) -> BlockId {
     if let Ok(Head::Segment(summary, _)) = IndexFile::open(disk, serial).and_then(|it| it.head())
         && summary.bytes as usize == pages.bytes.len()
     {
-        return summary.last;
+        return BlockId { term: summary.last_origin.term, height: summary.last };
     }
     let scan = Scan::of(&serial.blocks_file(), &pages.bytes, Manifest::salt(disk).ok().flatten());
     let blocks = scan.iter().flat_map(|scan| scan.blocks().flatten());
-    let top = blocks.map(|(block, at)| (block.header.height, u64::from(at.offset))).max();
-    let top = top.filter(|(_, offset)| pages.bad.range(offset..).next().is_none());
-    top.map_or(Height(u64::MAX), |(height, _)| height)
+    let blocks = blocks.map(|(block, at)| (block.header.id(), u64::from(at.offset)));
+    let top = blocks.enumerate().max_by_key(|(_, (id, _))| id.height);
+    match top {
+        Some((1.., (id, offset))) if pages.bad.range(offset..).next().is_none() => id,
+        _ => BlockId { term: Term(u64::MAX), height: Height(u64::MAX) },
+    }
 }
 
 /// Puts these bytes in the place of a file, which is kept. Returns whether the disk had room for that, and for
