@@ -19,6 +19,8 @@ if it is new to the disk, it computes the hash of the requests and outcomes. If 
 At first a new build checked only the last 1,024 blocks, and only their hashes. That missed an old release that was built again, a wrong hash further down, and every wrong verdict.
 
 A review found that a passing read error switched the check off for good (V3). A start that cannot read what it must check now fails (`a_read_error_during_the_check_does_not_excuse_a_wrong_verdict`).
+At first any kept file beside any gap caused that, and a read error exited with 78, which is not restarted (R5 and R6: `an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade`,
+`a_read_error_during_the_check_is_a_failure_of_the_disk`).
 
 ## Test
 

@@ -128,7 +128,7 @@ pub fn boot<D: Disk>(
     let builds = options.build.map(|name| Builds::read(&disk, name()));
     if let Some(builds) = &builds {
         builds.check(
-            (&disk, &history),
+            (&disk, &mut history),
             start.height,
             options.ledger_at_boot,
             genesis,

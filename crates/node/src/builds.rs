@@ -51,13 +51,15 @@ impl Builds {
     /// the last of them again. Of the others, whose states are gone, it hashes the requests and outcomes.
     pub(crate) fn check<D: Disk>(
         &self,
-        (disk, history): (&D, &History<D>),
+        (disk, history): (&D, &mut History<D>),
         snapshot: Height,
         options: Options,
         genesis: impl Fn() -> Result<Ledger, Fatal>,
         reporter: &Reporter<D>,
     ) -> Result<(), Fatal> {
         let Some(began) = self.others_began() else { return Ok(()) };
+        // This also finds out which heights each file that was replaced may hold.
+        history.revisit()?;
         let reader = &history.reader();
         let first = began.next().max(reader.extent().oldest);
         tracing::info!(from = %first, through = %snapshot, "checking what another build certified");
@@ -76,9 +78,15 @@ impl Builds {
         for (first, last) in [(first, base), (reached.next(), snapshot)] {
             wrong = wrong.or_else(|| hash(reader, first, last, options.threads));
         }
-        if wrong.is_none() && (history.has_failed_reads() || history.may_regain_through(snapshot)) {
+        if wrong.is_none() && history.has_failed_reads() {
             let why = "a part of the history cannot be read, so this build cannot check it. The build \
-                       that last ran can mend that. Or delete the file `builds`, and nothing is checked";
+                       that last ran can mend that";
+            return Err(Fatal::Disk(io::Error::other(why)));
+        }
+        if wrong.is_none() && history.may_regain_through(snapshot) {
+            let why = "this build cannot check blocks that only a file `unreadable-*` or `tail-*` may \
+                       hold. The build that last ran fetches them, if a peer has them. To go on without \
+                       them, move that file out of the data directory";
             return Err(Fatal::Unusable(why.into()));
         }
         let Some(header) = wrong else { return Ok(()) };

@@ -187,7 +187,6 @@ fn a_bad_copy_of_an_old_block_does_not_stop_an_upgrade() {
 
 /// The kept file is from a bad sector that was mended long ago. It can be read, and holds nothing of the gap.
 #[test]
-#[should_panic(expected = "R5: no other build starts")]
 fn an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade() {
     let mut host = on(&Host::new(0), || "1".into());
     host.options.history.segment_blocks_max = 8;
@@ -211,7 +210,6 @@ fn an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade() {
 
 /// The service is not started again after 78, which is what `Unusable` exits with.
 #[test]
-#[should_panic(expected = "R6: a read error counts as an unusable disk")]
 fn a_read_error_during_the_check_is_a_failure_of_the_disk() {
     let mut host = on(&Host::new(0), || "1".into());
     host.options.history.segment_blocks_max = 30;

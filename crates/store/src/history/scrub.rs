@@ -232,7 +232,7 @@ impl<D: Disk> History<D> {
     }
 
     /// Fills gaps from the files that were replaced, as far as they can now be read and the chain proves them.
-    fn revisit(&mut self) -> io::Result<()> {
+    pub fn revisit(&mut self) -> io::Result<()> {
         let (disk, gaps) = (self.shared.disk.clone(), self.reader().gaps());
         if gaps.is_empty() {
             return Ok(());
