@@ -16,7 +16,7 @@ A replica that enters a timeline also writes it to `copy-of-timeline`, so it tak
 
 ## Test
 
-`a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts`, and `disk_that_loses_its_timeline_is_refused.py` in `check/cases`.
+`a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts`, and `a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start` (R7).
 
 ## Cost
 
@@ -26,4 +26,4 @@ One more small file.
 
 A disk that loses the log and both files is still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
 Its other files do not record where the timeline branched, so a start cannot tell them from files that were put back. To ask its peers, it would have to run without opening them, which was not built.
-The expected failure is `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts`.
+The expected failures are `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.

@@ -1,9 +1,9 @@
-"""After a recovery, a replica whose log and file `timeline` are both lost refuses its own snapshots.
+"""After a recovery, a replica whose log and both copies of its timeline are lost refuses its own snapshots.
 
 Promised (docs/guarantees.md): a disk "with synced data damaged or missing" costs only time. And (docs/operating.md):
 "A replica mends its own directory when it starts, from its peers if need be."
 
-What happens: with neither file it takes itself to be in the first timeline. It exits with 78 at every start, and blames
+What happens: with none of them it takes itself to be in the first timeline. It exits with 78 at every start, and blames
 files that nobody has put back.
 """
 
@@ -26,7 +26,8 @@ cluster.stop(2)
 cluster.reboot(2)
 for log in cluster.data(2).glob("log-*"):
     log.unlink()
-(cluster.data(2) / "timeline").write_bytes(b"")
+for name in "timeline", "copy-of-timeline":
+    (cluster.data(2) / name).write_bytes(b"")
 cluster.start(2)
 if cluster.ready(2):
     assert cluster.balance(2) == 100_000_000 - 40

@@ -589,7 +589,6 @@ fn a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts() {
 
 /// The log and the other copy are sound.
 #[test]
-#[should_panic(expected = "R7: a bad sector in one copy stops every start")]
 fn a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start() {
     let stops = ["timeline", "copy-of-timeline"].map(|name| {
         let host = gone_on(5, 32);

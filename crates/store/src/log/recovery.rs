@@ -90,8 +90,14 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
 
 /// The first that is sound. They are written in this order, so it is also the newest.
 pub(super) fn copy_of_timeline(disk: &impl Disk, owner: Owner) -> io::Result<Option<Timeline>> {
-    let [first, second] = TIMELINES.map(|name| owner.read(disk, &TIMELINE_FORMAT, name));
-    Ok(first?.or(second?))
+    match TIMELINES.map(|name| owner.read(disk, &TIMELINE_FORMAT, name)) {
+        [Ok(Some(sound)), Err(error)] | [Err(error), Ok(Some(sound))]
+            if error.kind() != io::ErrorKind::Unsupported =>
+        {
+            Ok(Some(sound))
+        }
+        [first, second] => Ok(first?.or(second?)),
+    }
 }
 
 /// There are none if the file is missing or damaged.
