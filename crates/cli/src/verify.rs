@@ -185,6 +185,11 @@ impl<D: Disk> Backup<D> {
         missing
     }
 
+    /// Whether the profile shows that a recovery has given up its last header.
+    pub fn is_given_up(&self) -> bool {
+        self.manifest.end.verify_kept(&*self.verifier).is_err()
+    }
+
     /// Verifying from here is quickest.
     pub fn newest_snapshot(&self) -> Height {
         self.manifest.snapshots[self.manifest.snapshots.len() - 1]

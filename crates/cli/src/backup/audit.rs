@@ -6,7 +6,7 @@ use anyhow::Result;
 use kestrel_cli::{Backup, Verified};
 use serde_json::json;
 
-use super::name_missing;
+use super::{name_missing, warn_if_given_up};
 use crate::{member::session::Cluster, output::show};
 
 #[derive(clap::Args)]
@@ -27,8 +27,12 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         if args.from_snapshot { backup.newest_snapshot() } else { backup.oldest_snapshot() };
     let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
     let (first, end) = (backup.manifest.first, ledger.final_header());
+    warn_if_given_up(&backup);
     let missing = backup.missing();
     let verdict = match missing.is_empty() {
+        true if backup.is_given_up() => {
+            "The backup is intact, but ends in another timeline.".into()
+        }
         true => "The backup is sound.".into(),
         false => {
             format!("The backup is sound, but not whole: it lacks {}.", name_missing(&missing))
@@ -37,6 +41,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let summary = json!({
         "first_height": first,
         "missing": missing,
+        "given_up": backup.is_given_up(),
         "executed_after": start,
         "height": end.height,
         "state": end.state.to_string(),

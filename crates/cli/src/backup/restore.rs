@@ -27,7 +27,7 @@ use kestrel_types::{
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::name_missing;
+use super::{name_missing, warn_if_given_up};
 use crate::{
     init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
     layout::{Layout, create_private_dir},
@@ -80,6 +80,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 
     let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
     let dir = layout.0.display();
+    warn_if_given_up(&backup);
     let missing = backup.missing();
     if !missing.is_empty() {
         eprintln!(
@@ -94,6 +95,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replicas": Vec::from_iter(layout.configs()),
         "first_height": first,
         "missing": missing,
+        "given_up": backup.is_given_up(),
         "restored_height": height,
     });
     let text = format!(

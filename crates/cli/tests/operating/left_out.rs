@@ -151,6 +151,8 @@ async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
     pay_singly(&cluster, 100, 7).await.unwrap();
     run("backup --out after").unwrap();
     run("audit before after").unwrap_err();
+    assert_eq!(run("audit before").unwrap()["given_up"], true);
+    assert_eq!(run("audit after").unwrap()["given_up"], false);
 
     let [before, after] =
         ["before", "after"].map(|it| RealDisk::new(cluster.dir().join(it)).unwrap());
