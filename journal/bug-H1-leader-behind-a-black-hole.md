@@ -40,11 +40,6 @@ packet comes from another gateway meanwhile (`one_gateway_unseats_a_leader_that_
 
 A leader that had batches and no block in flight, but cut none, stayed too. It now steps down after the same wait as one whose blocks do not arrive (`a_leader_that_cuts_no_block_makes_way`).
 
-## Still open
-
-With three replicas down, every block must reach all four that are left. If large packets do not pass to or from one of those, nothing settles, whoever leads. A fix would have to find the path's
-packet size and keep to it, which was not attempted. `four_settle_although_large_packets_do_not_reach_one_of_them` is expected to fail.
-
 ## Found by the harder simulator
 
 A leader that had stepped down was elected again at once if no other replica was ready, and then waited twice as long (`size-limit`, seed 693). It now waits 2 s more before it stands,
@@ -53,3 +48,11 @@ in which another can catch up or [copy its log](bug-H4-no-leader-with-one-link-d
 
 If such a leader also failed to reach some replica, it gave up after 2 s without finality, which did not count as being blocked, and it was elected again for ever (3 of 1,500 seeds). Any leader that has
 stood aside in the last 15 s now waits those 2 s too (`a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_first`).
+
+## Still open
+
+With three replicas down, every block must reach all four that are left. If large packets do not pass to or from one of those, nothing settles, whoever leads. A fix would have to find the path's
+packet size and keep to it, which was not attempted. `four_settle_although_large_packets_do_not_reach_one_of_them` is expected to fail.
+
+A leader also stays if single blocks trickle through to a majority, since each counts as progress, although its backlog grows. About one `size-limit` seed in a thousand fails so. A limit on the age of
+the backlog would end that, but would also unseat leaders on links that are slow at every site, and was not attempted. `a_leader_whose_blocks_only_trickle_through_makes_way` is expected to fail.

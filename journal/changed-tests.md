@@ -339,3 +339,5 @@ These have yet to be judged by someone who did not make them.
 | The storm runs `kestrel open` after every recovery, however it learns that the recovery has ended | The operator's requests settle in a closed cluster too |
 | The expected failures of Y1, Y2, Y4 and Z2 are ordinary tests | They are fixed, and are otherwise unchanged |
 | The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
+| On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, which no real link lets them do, and the owner now sends no piece twice | Yes. The limits are the same, and both tests still fail without what they guard |
+| In the `long-pause` seeds, a replica that starts after the pause may keep more than its retention for as long as the pause lasted | That is [how retention's clock catches up](bug-L4-wrong-clocks.md) | Other seeds are judged as before. The replica must truly hold the blocks that others refer to |

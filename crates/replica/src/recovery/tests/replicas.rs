@@ -728,3 +728,22 @@ fn a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_fi
     });
     assert!(cluster.statuses()[1].final_header.height > Height(3));
 }
+
+/// One block in three seconds counts as progress, although either of the others could order them all at once.
+#[test]
+#[should_panic(expected = "H1: the leader stays")]
+fn a_leader_whose_blocks_only_trickle_through_makes_way() {
+    let mut cluster = two_with_logs_of([60, 1], 40_000);
+    cluster.run_with(SECOND, |it| (is_of_the_two(&it) && appended(&it).is_none()).then_some(it));
+    assert_eq!(cluster.statuses()[1].leader, Some(ReplicaId(0)));
+    for passing in 2..12 {
+        cluster.run_with(3 * SECOND, |it| {
+            let is_later = |all: &[Block]| all.iter().any(|it| it.id.height.0 > passing);
+            let is_lost =
+                it.route.from.replica == ReplicaId(0) && appended(&it).is_some_and(is_later);
+            (!is_lost).then_some(it)
+        });
+    }
+    let [_, follower, _] = cluster.statuses();
+    assert!(follower.final_header.term > Term(1), "H1: the leader stays");
+}

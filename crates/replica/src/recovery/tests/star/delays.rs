@@ -72,14 +72,16 @@ fn late_votes_for_one_log_do_not_let_the_hub_copy_another() {
 }
 
 /// Whether the hub is elected for a log of 15 MiB within four times as long as the owner's link takes to
-/// carry that. Pieces wait for each other there, and nothing else does. Those that find it full are lost.
-fn is_elected_over(megabits: u32) -> bool {
+/// carry that. Pieces wait for each other there, and so do the marks that follow them, as on a real link.
+/// Those that find it full are lost. With `repeats`, each piece is followed by all earlier ones again.
+fn is_elected_over(megabits: u32, repeats: bool) -> bool {
     let time_for = |bytes: u32| SECOND * bytes / (megabits * 125_000);
     let (mut star, mut link) = (Star::new(15, 1 << 20), VecDeque::new());
-    let mut busy_until = Duration::ZERO;
+    let (mut busy_until, mut earlier) = (Duration::ZERO, Vec::new());
     while star.now < 2 * SECOND + 4 * time_for(15 << 20) && star.hub().leader != Some(HUB) {
         for envelope in star.step() {
-            match bytes_of_piece(&envelope) {
+            let is_mark = matches!(envelope.message, Message::Mark(_));
+            match bytes_of_piece(&envelope).or(is_mark.then_some(0)) {
                 None => star.deliver(envelope),
                 Some(_) if busy_until > star.now + time_for(48 << 20) => {}
                 Some(bytes) => {
@@ -89,18 +91,26 @@ fn is_elected_over(megabits: u32) -> bool {
             }
         }
         if let Some((_, piece)) = link.pop_front_if(|(due, _)| *due <= star.now) {
-            star.deliver(piece);
+            star.deliver(piece.clone());
+            if repeats && bytes_of_piece(&piece).is_some() {
+                earlier.iter().rev().cloned().for_each(|it| star.deliver(it));
+                earlier.push(piece);
+            }
         }
     }
     star.hub().leader == Some(HUB)
 }
 
 #[test]
-fn pieces_that_are_slow_enough_to_be_asked_for_twice_are_taken_once() {
-    assert!(is_elected_over(40));
+fn pieces_that_arrive_twice_are_taken_once() {
+    assert!(is_elected_over(40, true));
 }
 
 #[test]
 fn a_long_log_is_copied_over_a_thin_link() {
-    assert_eq!([10, 4].map(is_elected_over), [true; 2], "G2: repeated pieces choke the link");
+    assert_eq!(
+        [10, 4].map(|megabits| is_elected_over(megabits, false)),
+        [true; 2],
+        "G2: repeated pieces choke the link"
+    );
 }
