@@ -343,3 +343,5 @@ These have yet to be judged by someone who did not make them.
 | The expected failures of U1, U3 and U4 are ordinary tests | They are fixed. U1's Rust test also checks the stars |
 | The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
 | The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |
+| On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, which no real link lets them do, and the owner now sends no piece twice | Yes. The limits are the same, and both tests still fail without what they guard |
+| In the `long-pause` seeds, a replica that starts after the pause may keep more than its retention for as long as the pause lasted | That is [how retention's clock catches up](bug-L4-wrong-clocks.md) | Other seeds are judged as before. The replica must truly hold the blocks that others refer to |
