@@ -15,14 +15,33 @@ and a floor above this gap would drop the last copy of the older blocks.
 
 ## Fix
 
-On the same evidence as for a gap at the start, the replica marks the gap as expired, and keeps the older blocks. It no longer counts as missing, and what depends on it is too old. A retry is still looked up below it.
-The mark is only in memory, and the replica goes on asking, so it takes the blocks if a peer turns out to have them.
+None. One was tried and undone, because it caused wrong answers, and this bug causes only retryable ones.
+
+On the same evidence as for a gap at the start, the replica marked the gap as expired in memory, kept the older blocks, and stopped counting the gap as missing. What depended on the gap was `too old`.
+That passed both tests below. But `too old` tells a client that everything before a height is gone, and that was no longer true:
+
+- A statement that ran into the gap dropped the entries that it had found, and called them too old. A statement of a period below the gap was too old if the account's next movement lay beyond that period,
+  since the balance is sought there. `kestrel feed` with no cursor showed nothing (R2).
+- A peer that held blocks of the gap above its last certificate counted as lacking them. So a retry was too old at one replica and answered at another (R3).
+- `kestrel status` said healthy while every whole backup failed. Damage to the blocks of their only keeper also turned healthy within seconds, with no metric or alert (R9).
+- The simulator's oracle rejected the answers on 12 of 2,500 seeds, and had to be loosened.
+
+A sound fix needs all of these:
+
+- An answer that names both ends of the gap, in the API and in both clients.
+- Statements and the feed return what they have found, and go on at the gap. A balance below a gap is found from the blocks below it.
+- A peer says exactly which heights it holds, proven or not, and only those that none holds are given up.
+- `kestrel status` and a metric report the blocks that were given up, and retention is told apart from damage.
+
+A whole backup could still not span the gap: see [L13](bug-L13-one-lost-block.md).
 
 ## Test
 
-`a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block`, and `gap_that_every_peer_let_expire_stays_open.py` in `check/cases`.
+`gap_that_every_peer_let_expire_stays_open.py` in `check/cases` and `a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block` are expected to fail.
 
-## Cost
+Three tests that failed with the undone fix guard the next attempt: `a_statement_below_an_expired_gap_is_not_too_old`, `a_statement_that_runs_into_an_expired_gap_is_not_too_old` and
+`a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old`.
 
-After each start the gap counts as missing until all peers have answered. A backup that spans it is not whole, and needs `--accept-missing` ([L13](bug-L13-one-lost-block.md)).
-A block that damage has taken from its only keeper is now too old as well, with a warning in that replica's log.
+## Still open
+
+All of it.

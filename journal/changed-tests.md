@@ -338,8 +338,8 @@ These have yet to be judged by someone who did not make them.
 | The cases wait for `/readyz` after `kestrel open`, and not before. `revoked_key_pays_after_restore` waits until the operator is served | A closed replica [is no longer ready](bug-Y2-closed-replica-says-that-it-serves.md) |
 | The storm runs `kestrel open` after every recovery, however it learns that the recovery has ended | The operator's requests settle in a closed cluster too |
 | The expected failures of Y1, Y2, Y4 and Z2 are ordinary tests | They are fixed, and are otherwise unchanged |
-| The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
 | `test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries` and `test_a_sole_holder_binds_its_names_again_after_each_recovery` have the recovery strike while a binding is on its way | A logbook now [looks before it binds](bug-U1-logbook-after-a-recovery.md), so an earlier recovery leaves no stray binding to test with. Both reach the same state of the ledger as before. The first fails if an opening checks only two bindings |
 | The expected failures of U1, U3 and U4 are ordinary tests | They are fixed. U1's Rust test also checks the stars |
 | The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
 | The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |
+| Y6's case and its test in `workers` are expected to fail again, and the three tests of R2 and R3 are ordinary tests | No. The fix for [Y6](bug-Y6-gap-that-every-peer-let-expire.md) caused wrong answers, and was undone | Their assertions are unchanged, and the simulator's oracle is as it was before that fix. One test is now named for what it asserts |

@@ -311,8 +311,8 @@ impl World {
         if let Some(height) = places.max().filter(|it| *it > self.answers.revealed()) {
             self.check_acknowledged(height)?;
         }
-        let expired = self.may_call_too_old(replica);
-        self.answers.check_batch((&self.chain, &expired), batch, answers, &mut self.marks)
+        let oldest = self.too_old_below(replica);
+        self.answers.check_batch((&self.chain, oldest), batch, answers, &mut self.marks)
     }
 
     fn take_answers(&mut self, client: usize, errand: ErrandId, batch: &Batch, answers: &[Answer]) {

@@ -85,10 +85,6 @@ impl Service {
                 let encoded = match stored {
                     // The next page will meet the same failure, and these blocks are not lost with it.
                     Err(_) if !blocks.is_empty() => break,
-                    // Too old would tell the backup to start again above all that it has copied.
-                    Err(_) if history.gaps().iter().any(|gap| gap.contains(&Height(from))) => {
-                        return Err(Unavailable::Missing(Height(from)));
-                    }
                     stored => codec::encode(&stored?),
                 };
                 bytes += encoded.len();

@@ -1,6 +1,6 @@
 //! When a history may forget a block, and when it may say that it lacks one.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use kestrel_store::{
     History, HistoryOptions, HistoryReader, Retention, SimDisk,
@@ -101,7 +101,7 @@ impl World {
 
     /// However old its news of its peers, a replica may call a block too old only if it has given it up,
     /// and all others each have a retention or have at some time lacked that block or a later one.
-    fn too_old_below(&self, replica: ReplicaId) -> Height {
+    pub(crate) fn too_old_below(&self, replica: ReplicaId) -> Height {
         let process = self.machines[replica.index()].process.as_ref().expect("it is running");
         let own = process.node.history.extent().oldest;
         let bound = |id: ReplicaId| match id != replica && self.keeps_everything(id) {
@@ -109,17 +109,6 @@ impl World {
             false => own,
         };
         self.replicas().map(bound).min().unwrap_or(own)
-    }
-
-    /// Those blocks, and any gap whose top some replica has rightly given up, and none holds.
-    pub(crate) fn may_call_too_old(&self, replica: ReplicaId) -> Vec<Range<Height>> {
-        let process = self.machines[replica.index()].process.as_ref().expect("it is running");
-        let history = &process.node.history;
-        let gaps = history.gaps().into_iter();
-        let gone =
-            gaps.filter(|gap| *gap.end() <= self.past_retention && self.may_stay(history, gap));
-        let gone = gone.map(|gap| *gap.start()..gap.end().next());
-        gone.chain([Height(1)..self.too_old_below(replica)]).collect()
     }
 
     /// How many of the blocks that it has given up a replica gives the wrong answer for. It must refer
@@ -159,8 +148,7 @@ impl World {
             (self.process(replica).node.history.clone(), &self.machines[replica.index()]);
         let is_true = match why {
             Unavailable::Expired { oldest } => {
-                let expired = self.may_call_too_old(replica);
-                needed < *oldest && expired.iter().any(|it| it.contains(&oldest.previous()))
+                needed < *oldest && *oldest <= self.too_old_below(replica)
             }
             Unavailable::Elsewhere(height) => needed.max(*height) < history.extent().oldest,
             // A block's proof may lie beyond the newest that has been archived.

@@ -77,8 +77,6 @@ pub(super) struct Catalog {
     pub(super) skips: Skips,
     /// This height and all below it are given up. It never falls.
     pub(super) floor: Height,
-    /// Gaps above the floor that are past retention at every peer. Each life learns them anew.
-    pub(super) expired_gaps: Vec<RangeInclusive<Height>>,
     /// The first height that some peer may keep, unless there is no peer.
     pub(super) kept_elsewhere: Option<Height>,
     /// Likewise, of the peers that are in touch.
@@ -114,16 +112,8 @@ impl Catalog {
                 Err(Unavailable::Expired { oldest: self.oldest_anywhere() })
             }
             _ if height <= self.floor => Err(Unavailable::Elsewhere(height)),
-            _ => Err(match self.expired_gaps().find(|gap| gap.contains(&height)) {
-                Some(gap) => Unavailable::Expired { oldest: gap.end().next() },
-                None => Unavailable::Missing(height),
-            }),
+            _ => Err(Unavailable::Missing(height)),
         }
-    }
-
-    /// Those into which no block has come after all.
-    fn expired_gaps(&self) -> impl Iterator<Item = &RangeInclusive<Height>> {
-        self.expired_gaps.iter().filter(|gap| self.lacks(*gap.start(), *gap.end()))
     }
 
     /// The segments that do not end before this height, lowest first.
@@ -197,12 +187,6 @@ impl Catalog {
         self.newest().above(self.floor).saturating_sub(self.held_blocks)
     }
 
-    /// How many of the missing blocks may yet come.
-    pub(super) fn awaited_blocks(&self) -> u64 {
-        let expired = self.expired_gaps().map(|gap| gap.end().next().above(*gap.start()));
-        self.missing_blocks().saturating_sub(expired.sum())
-    }
-
     /// The runs of missing heights, lowest first.
     pub(super) fn gaps(&self) -> impl Iterator<Item = RangeInclusive<Height>> {
         let summaries = || self.segments.iter().map(|segment| &segment.summary);
@@ -220,7 +204,7 @@ impl Catalog {
         Extent {
             oldest: self.floor.next(),
             newest: self.newest(),
-            missing_blocks: self.awaited_blocks().max(self.has_unsynced_fill.into()),
+            missing_blocks: self.missing_blocks().max(self.has_unsynced_fill.into()),
             bytes: self.segment_bytes + self.skips.bytes(),
         }
     }

@@ -162,7 +162,7 @@ impl<D: Disk> History<D> {
     /// whole, because no log holds them.
     pub fn finish_filling(&mut self) -> io::Result<()> {
         let catalog = self.shared.catalog.read();
-        let is_due = catalog.has_unsynced_fill && catalog.awaited_blocks() == 0;
+        let is_due = catalog.has_unsynced_fill && catalog.missing_blocks() == 0;
         drop(catalog);
         if is_due { self.sync() } else { Ok(()) }
     }

@@ -52,15 +52,7 @@ impl<D: Disk> Finder<'_, D> {
                 }
                 Ok((summary, None)) => summary.first.previous(),
                 Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
-                    // Blocks may be held below a gap that has expired, or below the floor at a peer.
-                    let catalog = catalog.read();
-                    if next <= catalog.floor {
-                        let is_final = |it: &_| matches!(it, Unavailable::Expired { .. });
-                        let doubt = doubt.filter(|it| !is_final(it) || is_final(&given_up));
-                        return Err(doubt.unwrap_or(given_up));
-                    }
-                    doubt.get_or_insert(given_up);
-                    catalog.held_below(next).min(next.previous())
+                    return Err(doubt.unwrap_or(given_up));
                 }
                 Err(error) => {
                     doubt = Some(error);

@@ -1,6 +1,6 @@
 //! Giving up the oldest history.
 
-use std::{io, ops::RangeInclusive};
+use std::io;
 
 use kestrel_types::{Header, Height, Timestamp};
 
@@ -71,16 +71,6 @@ impl<D: Disk> History<D> {
         }
         let serials = self.shared.catalog.write().give_up_through(height);
         self.delete_below_floor(serials)
-    }
-
-    /// Has readers call this gap expired, and stops counting it as missing. The blocks below it stay.
-    pub fn give_up_gap(&self, gap: RangeInclusive<Height>) {
-        let gaps = &mut self.shared.catalog.write().expired_gaps;
-        if !gaps.contains(&gap) {
-            tracing::warn!(first = %gap.start(), last = %gap.end(), "no replica keeps these blocks");
-            gaps.retain(|it| it.end() < gap.start() || it.start() > gap.end());
-            gaps.push(gap);
-        }
     }
 
     fn delete_below_floor(&mut self, serials: Vec<Serial>) -> io::Result<()> {

@@ -25,7 +25,10 @@ use std::{
 };
 
 use kestrel_replica::{Message, Route};
-use kestrel_store::{Disk, History, HistoryOptions, history::StoredBlock};
+use kestrel_store::{
+    Disk, History, HistoryOptions,
+    history::{StoredBlock, Unavailable},
+};
 use kestrel_types::{Height, ReplicaId, Timestamp, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
@@ -199,11 +202,11 @@ impl Backfill {
         let Some(window) = &mut self.window else { return Ok(()) };
         refused.iter().for_each(|last| window.on_failure(peer, *last));
         match window.range().filter(|gap| refused.contains(gap.end())) {
-            Some(gap) => {
+            Some(gap) if *gap.start() == history.reader().extent().oldest => {
                 self.peers_lacking.insert(peer, (*gap.end(), now));
-                self.concede(history, *gap.end())
+                self.concede(history)
             }
-            None => Ok(()),
+            _ => Ok(()),
         }
     }
 
@@ -273,14 +276,12 @@ impl Backfill {
         }
     }
 
-    /// Gives up the gap that ends at `top` once some peer has, and no other holds it.
+    /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
     /// While one is silent, or a file here cannot be read, the blocks may still come.
-    fn concede<D: Disk>(&self, history: &mut History<D>, top: Height) -> io::Result<()> {
+    fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
         history.fill_from_tails()?;
         let reader = history.reader();
-        let Some(gap) = reader.gaps().into_iter().find(|gap| *gap.end() == top) else {
-            return Ok(());
-        };
+        let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
         let expired =
             |peer: &ReplicaId| self.peers_oldest.get(peer).is_some_and(|it| it.0 > *gap.end());
         let useless = |peer: &_| {
@@ -290,12 +291,12 @@ impl Backfill {
         let peers = || (0..replicas as u8).map(ReplicaId);
         let hopeless = peers().filter(useless).count() + 1 >= replicas;
         let past_retention = peers().any(|peer| expired(&peer));
-        if hopeless && past_retention && !history.may_regain_through(top) {
-            // A floor above older blocks would delete what may be their last copy.
-            match *gap.start() == reader.extent().oldest {
-                true => history.give_up_through(top)?,
-                false => history.give_up_gap(gap),
-            }
+        if hopeless
+            && past_retention
+            && *gap.start() == reader.extent().oldest
+            && !history.may_regain_through(*gap.end())
+        {
+            history.give_up_through(*gap.end())?;
         }
         Ok(())
     }
@@ -311,7 +312,7 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
                 bytes += stored.size();
                 blocks.push(stored);
             }
-            Err(_) if blocks.is_empty() && *wanted.end() < reader.extent().oldest => {
+            Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)) if blocks.is_empty() => {
                 return Some(Note::Expired { oldest: reader.extent().oldest });
             }
             _ if blocks.is_empty() => {
