@@ -20,7 +20,7 @@ each small file get their names only after a sync has succeeded, and are otherwi
 ## Test
 
 `blocks_whose_sync_failed_are_durable_after_the_next_start` in the store, and `a_failed_sync_anywhere_loses_nothing_at_a_later_power_cut`, which
-does the same to a whole node. With the fix undone, 300 seeds of the cluster's simulation still passed, so these two tests are what guards it.
+does the same to a whole node. With the fix undone, ordinary seeds of the cluster's simulation still pass, but a fifth of [the `failed-syncs` seeds](simulator.md#harder-seeds) fail.
 
 ## Cost
 
