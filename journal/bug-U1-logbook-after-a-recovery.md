@@ -18,6 +18,7 @@ A [review](review-of-the-edge.md) of the repair to [W3](bug-W3-two-holders.md) f
 - It takes back the stars of groups that it finds lost, and all its stars once it has lost to a copy, and syncs that. An anchor that is past retention no longer counts as kept: the stars decide.
 - `GetClient` now gives the name of the cluster's timeline, from the replica's memory. While that stays the same nothing has been lost, and the logbook reads no history.
   An opening sends the claim, the oldest of its requests, only if no binding vouches for the file.
+- Each binding [names that timeline](bug-W3-two-holders.md#a-payment-that-outlived-its-binding), so one that is on its way during a recovery is refused. The eight matter only for replicas that name none.
 
 | Option that lost | |
 |---|---|
@@ -32,7 +33,8 @@ U4 is `check/cases/idle_logbook_stalls_while_a_keeper_is_down.py`.
 
 ## Cost
 
-`GetClientResponse` has one more field. An opening takes up to nine linearizable reads. A file that has lost to a copy is changed: its stars become spaces.
+`GetClientResponse` has one more field. A payment takes as many round trips as before: one thread in Python made 18 a second, in one run like the review's.
+An opening takes up to nine linearizable reads. A file that has lost to a copy is changed: its stars become spaces.
 
 ## What remains
 

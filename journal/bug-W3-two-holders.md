@@ -62,6 +62,18 @@ A review broke the first version in three ways. `clients/python/tests/test_forge
   counts as torn unless the ledger has bound it, and it is cut off only when a new name takes its place.
 - At the limit on ranges, a logbook opened and then could not pay. A new one now takes both its ranges when it opens.
 
+## A payment that outlived its binding
+
+A payment that was on its way during a recovery could be applied after the recovery had lost its binding. A copy that gave the same name another number then paid it a second time.
+
+No client can prevent that alone, since the copy cannot know of the payment, and the sender may be stalled after its last look. But the ledger's rules need not change either. A batch can now name a
+timeline, as a *fencing token*, and a gateway refuses it in any later one. A stream that has carried such a batch ends when its replica enters a new timeline, and the replica already fails the batches that it holds then.
+Both logbooks name, in each binding and payment, the timeline in which they last checked the file. After a refusal they check it again, and send again only what is bound.
+So a binding cannot go astray either, and needs no look after it.
+
+The tests are `check/cases/payment_outlives_its_binding.py`, `no_payment_is_applied_without_its_binding_after_a_recovery` in `crates/cli/tests/operating`, and
+`test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too`. The cost is one more optional field in `Batch`. A replica of an earlier build ignores it.
+
 ## What remains
 
 The first two have no fix in a client, because nothing that is left knows of the first use.
@@ -69,7 +81,7 @@ The first two have no fix in a client, because nothing that is left knows of the
 - A recovery forgets a lease's last claims, *and* the lease's machine is rolled back or cloned, with its seal, to just that point. Ledger and machine are then exactly as they were
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
-- A payment that is on its way during a recovery can be applied after the recovery has forgotten its binding. If another copy binds first, the sender is told `conflict`, which says that the payment may have
-  been made. If that copy has the same name under another number, it pays it a second time. Closing this would take a request that the ledger applies only if another is recorded, and it has none.
-  `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is expected to fail.
+- An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
+- The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
+  A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.

@@ -343,3 +343,4 @@ These have yet to be judged by someone who did not make them.
 | The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
 | The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |
 | The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
+| `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is an ordinary test, and its model of the ledger has timelines | The fix is [a fence at the gateway](bug-W3-two-holders.md#a-payment-that-outlived-its-binding), which the model must have too. The assertion is the same, and `payment_outlives_its_binding.py` makes it of real replicas |

@@ -10,6 +10,7 @@ import pytest
 from kestrel import (
     Conflict,
     Decision,
+    Invalid,
     Logbook,
     LogbookError,
     Place,
@@ -54,8 +55,26 @@ class Ledger:
         return GetClientResponse(used=[SeqRange(first=it, last=it) for it in sorted(self.requests)])
 
 
-def two_holders(home: Path) -> tuple[Any, Logbook, Logbook]:
-    ledger: Any = Ledger()
+class LedgerWithTimelines(Ledger):
+    """As replicas are now. `Ledger` names no timeline, like those of an earlier build."""
+
+    timeline = 0
+
+    def recover(self, kept: dict[int, Transfer | None]) -> None:
+        self.requests, self.timeline = dict(kept), self.timeline + 1
+
+    def _submit_in(self, timeline: int, client: int, seq: int, operation: Transfer) -> Decision:
+        self.before.pop(seq, lambda: None)()
+        if timeline < self.timeline:
+            raise Invalid
+        return self.submit(client, seq, operation)
+
+    def _used(self, client: int) -> GetClientResponse:
+        return GetClientResponse(used=super()._used(client).used, timeline=self.timeline)
+
+
+def two_holders(home: Path, kind: type[Ledger] = Ledger) -> tuple[Any, Logbook, Logbook]:
+    ledger: Any = kind()
     active = Logbook(ledger, 7, home / "active")
     (home / "standby").write_bytes((home / "active").read_bytes())
     return ledger, active, Logbook(ledger, 7, home / "standby")
@@ -129,20 +148,37 @@ def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
         Logbook(ledger, 7, tmp_path / "active")
 
 
-@pytest.mark.xfail(strict=True, reason="W3: a payment cannot be made to depend on its binding")
-def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
+@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
+def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
+    tmp_path: Path, on_its_way: int
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
     kept = dict(ledger.requests)
 
     def recover() -> None:
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("c", PAY)
 
-    with active, standby, pytest.raises(LogbookError):
+    with active, standby:
         active.submit("a", PAY)
-        ledger.before[2] = recover
-        active.submit("c", PAY)
-    assert list(ledger.requests.values()).count(PAY) == 1
+        ledger.before[on_its_way] = recover
+        with pytest.raises(LogbookError):
+            active.submit("c", PAY)
+        assert list(ledger.requests.values()).count(PAY) == 1
+        assert standby.submit("d", PAY).settled
+
+
+@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
+def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
+    tmp_path: Path, on_its_way: int
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    kept = dict(ledger.requests)
+    with active, standby:
+        active.submit("a", PAY)
+        ledger.before[on_its_way] = lambda: ledger.recover(kept)
+        assert active.submit("b", PAY).settled
+    assert list(ledger.requests)[2:] == [BINDINGS + 1, BINDINGS + 2, 2]
 
 
 def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Client, Error,
-    protocol::{Completion, Decision, Sink},
+    protocol::{Completion, Decision, Origin, Sink},
 };
 
 /// Submits requests at the cost of a lock and a push each, and reports their ends to a callback.
@@ -33,7 +33,7 @@ impl Submitter {
         operation: Operation,
         tag: u64,
     ) -> Result<(), Error> {
-        self.client.enqueue(&self.sink, number, Request { seq, operation }, tag)
+        self.client.enqueue(&self.sink, number.into(), Request { seq, operation }, tag)
     }
 }
 
@@ -58,17 +58,33 @@ impl Client {
         seq: Seq,
         operation: Operation,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        self.submit_from(number.into(), seq, operation)
+    }
+
+    /// Likewise, but it is [`Error::Invalid`] once a recovery has ended the timeline of `origin`.
+    pub(crate) fn submit_from(
+        &self,
+        origin: Origin,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
         let waiters = &self.0.waiters;
         let (tag, result) = waiters.add();
-        if let Err(error) = self.enqueue(&waiters.sink, number, Request { seq, operation }, tag) {
+        if let Err(error) = self.enqueue(&waiters.sink, origin, Request { seq, operation }, tag) {
             (waiters.sink)(&[Completion { tag, result: Err(error) }]);
         }
         async { result.await.expect("the client's runtime outlives its calls") }
     }
 
-    fn enqueue(&self, sink: &Sink, number: u64, request: Request, tag: u64) -> Result<(), Error> {
+    fn enqueue(
+        &self,
+        sink: &Sink,
+        origin: Origin,
+        request: Request,
+        tag: u64,
+    ) -> Result<(), Error> {
         check(&request)?;
-        if self.0.shared.enqueue(Instant::now(), sink, number, request, tag)? {
+        if self.0.shared.enqueue(Instant::now(), sink, origin, request, tag)? {
             self.nudge();
         }
         Ok(())

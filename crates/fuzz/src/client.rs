@@ -31,6 +31,7 @@ pub(crate) fn submissions() -> Vec<Vec<u8>> {
         id: batch.client.member.0,
         client: batch.client.number,
         requests: batch.requests.iter().map(Into::into).collect(),
+        timeline: None,
     };
     let all: Vec<_> = batches().iter().map(batch).collect();
     let seed = |batches: &[pb::Batch]| {

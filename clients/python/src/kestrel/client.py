@@ -127,6 +127,14 @@ class Client:
         ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
 
+    def _submit_in(self, timeline: int, client: int, seq: int, operation: Operation) -> Decision:
+        """As `submit`, but it is `Invalid` once a recovery has ended `timeline`."""
+        wire = [model.wire_request(seq, operation)]
+        [end] = self._driver.submit(operator.index(client), wire, self._deadline_s, timeline)
+        if isinstance(result := self._result(seq, end), errors.KestrelError):
+            raise result
+        return result
+
     def _result(self, seq: int, answer: End) -> Decision | errors.KestrelError:
         if isinstance(answer, errors.KestrelError):
             return self._note_error(answer)

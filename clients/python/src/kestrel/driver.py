@@ -107,15 +107,25 @@ class Driver:
         gateway = self._route.gateway
         return gateway.id if gateway else None
 
-    def submit(self, client: int, requests: Sequence[Request], deadline_s: float) -> list[End]:
+    def submit(
+        self,
+        client: int,
+        requests: Sequence[Request],
+        deadline_s: float,
+        timeline: int | None = None,
+    ) -> list[End]:
         """Sends a batch until each of its requests has an end."""
-        return shielded(lambda deadline: self._submit(client, requests, deadline), deadline_s)
+        return shielded(
+            lambda deadline: self._submit(client, requests, timeline, deadline), deadline_s
+        )
 
-    def _submit(self, client: int, requests: Sequence[Request], deadline: Deadline) -> list[End]:
+    def _submit(
+        self, client: int, requests: Sequence[Request], timeline: int | None, deadline: Deadline
+    ) -> list[End]:
         with self._lock:
             if not self._outbox.batches:
                 self._got_busy.notify()
-            batch = self._outbox.add(client, requests)
+            batch = self._outbox.add(client, requests, timeline)
             self._advance()
         try:
             while (left_s := deadline.left_s()) and not batch.is_done.is_set():

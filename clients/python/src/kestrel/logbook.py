@@ -20,10 +20,14 @@ sent only once the one before it is recorded. Where two copies differ, the ledge
 binding and tells the other "conflict", so that one sends nothing from there on. The one that has
 won puts a star on the group's last line, for when the binding is past retention.
 
-A recovery keeps only a first part of the log, so it may forget bindings. Before the logbook sends
-a binding or a payment, and before it believes an answer, it therefore asks for the cluster's
-timeline. If that has changed, it looks up the latest of its bindings, the anchor. If that is gone,
-it checks the file against the ledger as an opening does, and takes back the stars of what is lost.
+A recovery keeps only a first part of the log, so it may forget bindings. Each binding and each
+payment therefore names the timeline in which the file was last checked, and the cluster refuses it
+in a later one. Before it sends either, and before it believes an answer, the logbook asks for the
+timeline. If that has changed, it checks the file as an opening does, and takes back the stars of
+what is lost.
+
+A retired client number is told no timeline, and a replica of an earlier build tells none. The
+logbook then looks up the latest of its bindings, the anchor.
 """
 
 import contextlib
@@ -37,13 +41,13 @@ from typing import NamedTuple, Self
 from blake3 import blake3
 
 from .client import Client
-from .errors import Conflict, LogbookError, Retired, TooOld
+from .errors import Conflict, Invalid, LogbookError, Retired, TooOld
 from .model import Decision, Operation, Recorded, Transfer
 from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
 BINDINGS = 1 << 52
-# A binding that is on its way during a recovery may come to stand above another copy's. Each
+# A binding that names no timeline may outlive a recovery, and stand above another copy's. Each
 # recovery can leave one such, so an opening checks this many.
 BINDINGS_CHECKED = 8
 CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
@@ -175,10 +179,16 @@ class Logbook:
             f"{self._number}. {FIND_THEM}"
         )
 
+    def _send(self, timeline: int | None, seq: int, operation: Operation) -> Decision:
+        if timeline is None:
+            return self._client.submit(self._number, seq, operation)
+        return self._client._submit_in(timeline, self._number, seq, operation)
+
     def _remark(self, known: Known, seq: int, reference: str) -> Known:
         remark = Transfer(0, 0, 0, reference)
         try:
-            decision = self._client.submit(self._number, seq, remark)
+            # A claim relies on nothing before it.
+            decision = self._send(known.timeline if seq > BINDINGS else None, seq, remark)
         except Conflict:
             raise self._behind() from None
         return known.with_request(Recorded(self._number, seq, remark, decision))
@@ -238,7 +248,7 @@ class Logbook:
             reply = self._client._used(self._number)
         except Retired:
             if not self._seqs:
-                raise
+                raise LogbookError(UNKNOWN_NAME) from None
             self._is_retired = True
             # This finds most old copies, but an unused number says nothing of those after it.
             for seq in len(self._seqs) + 1, BINDINGS + len(self._groups) + 1:
@@ -263,26 +273,29 @@ class Logbook:
                 self._is_group_open = False
             return f"logbook names {self._groups[nth - 1].link[:32]}"
 
-    def _bind_next(self, known: Known) -> Known:
-        """Threads may do this at once: they send the same request."""
+    def _bind_next(self, known: Known) -> Known | None:
+        """`None` after a recovery. Threads may do this at once: they send the same request."""
         nth = known.bound + 1
-        return self._remark(known, BINDINGS + nth, self._binding(nth))._replace(bound=nth)
-
-    def _if_kept(self, known: Known) -> Known | None:
-        """`known` as of now, unless a recovery may have lost some of it."""
-        timeline = None
-        with contextlib.suppress(Retired):
-            timeline = _timeline_of(self._client._used(self._number))
-        # This needs no history, which only replicas that are down may have.
-        if timeline is not None and timeline == known.timeline:
-            return known
         try:
-            anchor = known.anchor
-            if anchor and self._client.status(self._number, anchor.seq, "linearizable") != anchor:
-                return None
-        except (Retired, TooOld):
+            after = self._remark(known, BINDINGS + nth, self._binding(nth))._replace(bound=nth)
+        except Invalid:
+            if self._is_kept(known):
+                raise
             return None
-        return known if timeline is None else known._replace(timeline=timeline)
+        return after if known.timeline is not None or self._is_kept(known) else None
+
+    def _is_kept(self, known: Known) -> bool:
+        """False if a recovery may have lost any binding."""
+        with contextlib.suppress(Retired):
+            # This needs no history, which only replicas that are down may have.
+            if (timeline := _timeline_of(self._client._used(self._number))) is not None:
+                return timeline == known.timeline
+        if not (anchor := known.anchor):
+            return True
+        try:
+            return self._client.status(self._number, anchor.seq, "linearizable") == anchor
+        except (Retired, TooOld):
+            return False
 
     def _reopen(self, before: Known) -> None:
         try:
@@ -318,8 +331,8 @@ class Logbook:
                 with contextlib.suppress(OSError, ValueError):
                     os.pwrite(self._file.fileno(), STAR, last.star_offset)
 
-    def _confirm(self, seq: int) -> int:
-        """Waits until the ledger says that the name of `seq` is bound. Returns `Known.openings`."""
+    def _confirm(self, seq: int) -> Known:
+        """Waits until the ledger says that the name of `seq` is bound."""
 
         def covers(known: Known) -> bool:
             return known.bound > 0 and seq <= self._groups[known.bound - 1].seq
@@ -327,17 +340,15 @@ class Logbook:
         while True:
             before = self._known
             # Look first. The binding of a copy that has lost would take a number of the winner's.
-            after = kept = self._if_kept(before)
-            if kept and not covers(kept):
-                after = self._bind_next(kept)
-                kept = self._if_kept(kept)
-            if not (kept and after):
+            after = before if self._is_kept(before) else None
+            if after and not covers(after):
+                after = self._bind_next(after)
+            if not after:
                 self._reopen(before)
                 continue
             self._learn(before, after)
-            # A recovery in between may have lost the new binding, which the next look shows.
-            if covers(after) and after.timeline == kept.timeline:
-                return after.openings
+            if covers(after):
+                return after
 
     def _require_open(self) -> None:
         if self._file.closed:
@@ -384,6 +395,7 @@ class Logbook:
 
         It asks the ledger, so it may raise what `Client.submit` does. If you send the payment
         yourself, call this again before you believe the answer, as a recovery may come between.
+        Only `submit` keeps a payment that is on its way from outliving a recovery.
         """
         seq = self._number_of(name)
         self._confirm(seq)
@@ -404,10 +416,17 @@ class Logbook:
     def submit(self, name: str, operation: Operation) -> Decision:
         """Sends `operation` under the number of `name`. Calling it again is always safe."""
         seq = self._number_of(name)
-        openings = self._confirm(seq)
+        known = self._confirm(seq)
         while True:
-            decision = self._client.submit(self._number, seq, operation)
-            sent_after, openings = openings, self._confirm(seq)
+            answer: Decision | Invalid
+            try:
+                answer = self._send(known.timeline, seq, operation)
+            except Invalid as error:
+                # A payment is also invalid if its timeline has ended.
+                answer = error
+            sent_after, known = known, self._confirm(seq)
             # Otherwise the recovery may have lost this answer too.
-            if openings == sent_after:
-                return decision
+            if known.openings == sent_after.openings:
+                if isinstance(answer, Invalid):
+                    raise answer
+                return answer

@@ -28,6 +28,8 @@ class Batch:
     client: int
     # Those that have no end yet, by their index in the call.
     requests: dict[int, Request]
+    # The only timeline in which they may be applied.
+    timeline: int | None = None
     ends: dict[int, End] = field(default_factory=dict)
     is_done: threading.Event = field(default_factory=threading.Event)
     id: int = 0
@@ -50,8 +52,8 @@ class Outbox:
         # Batches whose callers gave up. Their replicas still count them against the credit.
         self._given_up: dict[int, Batch] = {}
 
-    def add(self, client: int, requests: Sequence[Request]) -> Batch:
-        batch = Batch(client, dict(enumerate(requests)))
+    def add(self, client: int, requests: Sequence[Request], timeline: int | None = None) -> Batch:
+        batch = Batch(client, dict(enumerate(requests)), timeline)
         self._insert(batch)
         # It would end the stream, and with it the calls of other threads.
         if batch.size_bytes > MESSAGE_BYTES_MAX:
@@ -62,7 +64,10 @@ class Outbox:
         requests = batch.requests.values()
         batch.id = next(self._ids)
         batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
-        batch.size_bytes = ledger_pb2.Batch(requests=requests).ByteSize() + BATCH_OVERHEAD_BYTES
+        batch.size_bytes = (
+            BATCH_OVERHEAD_BYTES
+            + ledger_pb2.Batch(requests=requests, timeline=batch.timeline).ByteSize()
+        )
         self.batches[batch.id] = batch
 
     def fail(self, batch: Batch, error: errors.KestrelError) -> None:
@@ -101,7 +106,12 @@ class Outbox:
                 batch.obstacle = f"replica {gateway.id} has not answered"
             held, room = held + batch.transfers, room - batch.size_bytes
             batch.held_by, batch.retry_at, self._sent_at = gateway, now, now
-            message.batches.add(id=batch.id, client=batch.client, requests=batch.requests.values())
+            message.batches.add(
+                id=batch.id,
+                client=batch.client,
+                requests=batch.requests.values(),
+                timeline=batch.timeline,
+            )
         return message if message.batches else None
 
     def on_reply(self, now: float, replica: Replica, reply: ledger_pb2.BatchReply) -> None:

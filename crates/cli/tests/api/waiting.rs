@@ -79,7 +79,12 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
     let transfer = pb::Transfer { from: 10, to: 20, amount: 1, reference: reference.into() };
     let operation = Some(pb::request::Operation::Transfer(transfer));
     let request = |seq| pb::Request { seq, operation: operation.clone() };
-    pb::Batch { id, client, requests: (BATCH * id..BATCH * (id + 1)).map(request).collect() }
+    pb::Batch {
+        id,
+        client,
+        requests: (BATCH * id..BATCH * (id + 1)).map(request).collect(),
+        timeline: None,
+    }
 }
 
 /// A member may have 128 streams, and each may always have one batch unanswered.

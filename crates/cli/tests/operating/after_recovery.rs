@@ -2,7 +2,7 @@
 
 use kestrel_client::{Decision, Error, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
-use kestrel_types::{Admin, Height, Place, Receipt, Seq};
+use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Seq};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -245,6 +245,31 @@ async fn a_session_that_stays_open_through_a_recovery_reads_on() -> Result<()> {
     assert!(bank.token() < void);
     let named = bank.balance(PAYEE, Freshness::AtLeast(void)).await;
     assert!(matches!(named, Err(Error::Invalid(_))), "{named:?}");
+    Ok(())
+}
+
+/// The payment waits in its client, beyond the member's limit on ranges, while its binding is lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_payment_is_applied_without_its_binding_after_a_recovery() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let (bank, binding) = (client(&cluster)?, Seq((1 << 52) + 1));
+    let mut active = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
+    // It is never sent, so the next payment needs a range of its own.
+    _ = active.number("skipped", one_cent())?;
+    let member = bank.member(MemberId(1), Freshness::Linearizable).await?.value;
+    let change = LimitsChange { ranges_max: Some(member.ranges), ..LimitsChange::default() };
+    _ = administer(&cluster, 1, Admin::SetLimits { member: member.id, change }).await?;
+    let paying = tokio::spawn(active.number("invoice", one_cent())?.send());
+    while bank.next_seq(7).await? <= binding {
+        sleep(Duration::from_millis(20)).await;
+    }
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    // Until the name is bound again, a copy of the file could give it another number.
+    let paid = paying.await??;
+    let bound = bank.status(7, binding, Freshness::Linearizable).await?.expect("it is bound");
+    assert!(bound.decision.place < paid.place, "{bound:?} and {paid:?}");
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
     Ok(())
 }
 

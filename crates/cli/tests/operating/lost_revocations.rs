@@ -131,7 +131,7 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
     let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
     ensure!(is_done, "{said}");
     let requests = vec![(&Request { seq: Seq(1), operation: one_cent() }).into()];
-    let batches = vec![pb::Batch { id: 1, client: 666, requests }];
+    let batches = vec![pb::Batch { id: 1, client: 666, requests, timeline: None }];
     _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
     // A replica that holds a batch sends twenty of these a second.
     for _ in 0..400 {

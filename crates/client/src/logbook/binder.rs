@@ -7,10 +7,14 @@
 //! the other `conflict`, so that one sends nothing from there on. The one that has won puts a star on
 //! the group's last line, for when the binding is past retention.
 //!
-//! A recovery keeps only a first part of the log, so it may forget bindings. Before the binder sends a
-//! binding or a payment, and before it believes an answer, it therefore asks for the cluster's timeline.
-//! If that has changed, it looks up the latest of its bindings, the *anchor*. If that is gone, it checks
-//! the file against the ledger as an opening does, and takes back the stars of what is lost.
+//! A recovery keeps only a first part of the log, so it may forget bindings. Each binding and each
+//! payment therefore names the timeline in which the file was last checked, and the cluster refuses
+//! it in a later one. Before it sends either, and before it believes an answer, the logbook asks
+//! for the timeline. If that has changed, it checks the file as an opening does, and takes back the
+//! stars of what is lost.
+//!
+//! A retired client number is told no timeline, and a replica of an earlier build tells none. The
+//! logbook then looks up the latest of its bindings, the anchor.
 
 use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
 
@@ -20,14 +24,14 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{LogbookError, Names};
-use crate::{Client, Decision, Error, Freshness, Recorded, sender::remark};
+use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark};
 
 const CLAIM: Seq = Seq(0);
 
 /// Far above the number of any name, and exact in any JSON reader.
 const BINDINGS: u64 = 1 << 52;
 
-/// A binding that is on its way during a recovery may come to stand above another copy's. Each
+/// A binding that names no timeline may outlive a recovery, and stand above another copy's. Each
 /// recovery can leave one such, so an opening checks this many.
 const BINDINGS_CHECKED: u64 = 8;
 
@@ -117,7 +121,7 @@ struct Payment {
     seq: Seq,
     operation: Operation,
     /// Once it has one, its answer, and [`Task::openings`] from when it was sent.
-    answer: Option<(Decision, u64)>,
+    answer: Option<(Result<Decision, Error>, u64)>,
     done: oneshot::Sender<Result<Decision, Error>>,
     /// Its way back into the queue, which keeps the task alive.
     binder: Binder,
@@ -201,10 +205,10 @@ impl Task {
                 while result.is_ok() && !(is_confirmed && self.covers(payment.seq)) {
                     *result = self.advance(payment.seq).await.map(|kept| is_confirmed = kept);
                 }
-                match (result.clone(), payment.answer) {
+                match (result.clone(), payment.answer.clone()) {
                     (Err(error), _) => _ = payment.done.send(Err(error)),
-                    (_, Some((decision, openings))) if openings == self.openings => {
-                        _ = payment.done.send(Ok(decision));
+                    (_, Some((answer, openings))) if openings == self.openings => {
+                        _ = payment.done.send(answer);
                     }
                     // It has no answer, or one that a recovery may have lost.
                     _ => self.send(payment),
@@ -218,32 +222,39 @@ impl Task {
     }
 
     fn send(&self, payment: Payment) {
-        let answer = self.client.submit(self.number, payment.seq, payment.operation.clone());
+        let origin = Origin { client: self.number, timeline: self.known.timeline };
+        let answer = self.client.submit_from(origin, payment.seq, payment.operation.clone());
         let (queue, openings) = (payment.binder.0.clone(), self.openings);
         tokio::spawn(async move {
             match answer.await {
-                Ok(it) => _ = queue.send(Payment { answer: Some((it, openings)), ..payment }),
+                // A payment is also invalid if its timeline has ended.
+                it @ (Ok(_) | Err(Error::Invalid(_))) => {
+                    _ = queue.send(Payment { answer: Some((it, openings)), ..payment })
+                }
                 Err(error) => _ = payment.done.send(Err(error)),
             }
         });
     }
 
-    /// Binds one more group if `seq` needs that, and says whether the ledger still has the anchor.
+    /// Binds one more group if `seq` needs that, and says whether the ledger still has all that are bound.
     async fn advance(&mut self, seq: Seq) -> Result<bool, Error> {
         // Look first. The binding of a copy that has lost would take a number of the winner's.
-        if self.has_anchor().await? {
+        if self.is_kept().await? {
             if self.covers(seq) {
                 return Ok(true);
             }
             let mut known = Known { bound: self.known.bound + 1, ..self.known.clone() };
             let (seq, binding) =
                 (Seq(BINDINGS + known.bound), self.groups.lock().binding(known.bound));
-            self.record(&mut known, seq, binding).await?;
-            if self.has_anchor().await? {
-                // A recovery in between may have lost the new binding, which the next look shows.
-                let is_same_timeline = known.timeline == self.known.timeline;
+            let recorded = self.record(&mut known, seq, binding).await;
+            let is_in_doubt = match &recorded {
+                Ok(()) => known.timeline.is_none(),
+                Err(error) => matches!(error, Error::Invalid(_)),
+            };
+            if !is_in_doubt || self.is_kept().await? {
+                recorded?;
                 self.learn(known);
-                return Ok(is_same_timeline);
+                return Ok(true);
             }
         }
         match self.open().await {
@@ -257,24 +268,19 @@ impl Task {
         }
     }
 
-    /// False if a recovery may have lost it.
-    async fn has_anchor(&mut self) -> Result<bool, Error> {
-        let timeline = match self.client.used(self.number).await {
-            Err(Error::Retired) => None,
-            used => used?.timeline,
-        };
-        // The timeline needs no history, which only replicas that are down may have.
-        if (timeline.is_none() || timeline != self.known.timeline)
-            && let Some((seq, anchor)) = &self.known.anchor
-        {
-            match self.client.status(self.number, *seq, Freshness::Linearizable).await {
-                Ok(found) if found.as_ref() == Some(anchor) => {}
-                Ok(_) | Err(Error::Retired | Error::TooOld) => return Ok(false),
-                Err(error) => return Err(error),
-            }
+    /// False if a recovery may have lost any binding.
+    async fn is_kept(&self) -> Result<bool, Error> {
+        match self.client.used(self.number).await.map(|used| used.timeline) {
+            // This needs no history, which only replicas that are down may have.
+            Ok(timeline @ Some(_)) => return Ok(timeline == self.known.timeline),
+            Ok(None) | Err(Error::Retired) => {}
+            Err(error) => return Err(error),
         }
-        self.known.timeline = timeline;
-        Ok(true)
+        let Some((seq, anchor)) = &self.known.anchor else { return Ok(true) };
+        match self.client.status(self.number, *seq, Freshness::Linearizable).await {
+            Err(Error::Retired | Error::TooOld) => Ok(false),
+            found => Ok(found?.as_ref() == Some(anchor)),
+        }
     }
 
     fn learn(&mut self, known: Known) {
@@ -384,7 +390,10 @@ impl Task {
     }
 
     async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
-        let decision = self.client.submit(self.number, seq, operation.clone()).await?;
+        // A claim relies on nothing before it.
+        let timeline = known.timeline.filter(|_| seq.0 > BINDINGS);
+        let origin = Origin { client: self.number, timeline };
+        let decision = self.client.submit_from(origin, seq, operation.clone()).await?;
         known.add(seq, Recorded { operation, decision });
         Ok(())
     }

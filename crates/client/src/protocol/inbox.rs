@@ -40,10 +40,24 @@ pub struct Completion {
 /// Where the completions of one [`Submitter`](crate::Submitter) go.
 pub type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 
-/// Requests of one client number and one sink, in the order of their submission.
+/// What the requests of one batch have in common.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Origin {
+    pub(crate) client: u64,
+    /// The only timeline in which they may be applied.
+    pub(crate) timeline: Option<u64>,
+}
+
+impl From<u64> for Origin {
+    fn from(client: u64) -> Self {
+        Self { client, timeline: None }
+    }
+}
+
+/// Requests of one origin and one sink, in the order of their submission.
 pub(crate) struct Draft {
     pub(crate) sink: Sink,
-    pub(crate) client: u64,
+    pub(crate) origin: Origin,
     /// When the first request was submitted. The deadline runs from here.
     pub(crate) begun: Instant,
     pub(crate) requests: Vec<Request>,
@@ -54,11 +68,11 @@ pub(crate) struct Draft {
 impl Draft {
     /// Cuts it into runs of consecutive numbers.
     pub(crate) fn into_runs(self) -> Vec<Self> {
-        let Self { sink, client, begun, requests, tags } = self;
+        let Self { sink, origin, begun, requests, tags } = self;
         let mut tags = tags.into_iter();
         let run = |requests: &[Request]| {
             let tags = tags.by_ref().take(requests.len()).collect();
-            Self { sink: sink.clone(), client, begun, requests: requests.to_vec(), tags }
+            Self { sink: sink.clone(), origin, begun, requests: requests.to_vec(), tags }
         };
         requests
             .chunk_by(|one, next| one.seq.0.checked_add(1) == Some(next.seq.0))
@@ -95,11 +109,11 @@ impl Inbox {
         self.requests
     }
 
-    pub(crate) fn push(&mut self, now: Instant, sink: &Sink, client: u64, one: (Request, u64)) {
+    pub(crate) fn push(&mut self, now: Instant, sink: &Sink, origin: Origin, one: (Request, u64)) {
         let (request, tag) = one;
         self.requests += 1;
         let newest = (self.drafts.iter_mut().rev().take(DRAFTS_SEARCHED))
-            .find(|draft| draft.client == client && Arc::ptr_eq(&draft.sink, sink));
+            .find(|draft| draft.origin == origin && Arc::ptr_eq(&draft.sink, sink));
         match newest {
             Some(draft)
                 if draft.tags.len() < BATCH_REQUESTS_MAX
@@ -116,7 +130,7 @@ impl Inbox {
                 tags.push(tag);
                 self.drafts.push_back(Draft {
                     sink: sink.clone(),
-                    client,
+                    origin,
                     begun: now,
                     requests,
                     tags,

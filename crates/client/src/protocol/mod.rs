@@ -22,7 +22,7 @@ use kestrel_api::{Problem, ProblemCode, SEND_INTERVAL_MAX, pb};
 use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId, Request};
 use parking_lot::Mutex;
 
-pub use self::inbox::{Completion, Decision, Sink};
+pub use self::inbox::{Completion, Decision, Origin, Sink};
 use self::{
     inbox::{Draft, Inbox},
     linger::Linger,
@@ -103,7 +103,7 @@ impl Shared {
         &self,
         now: Instant,
         sink: &Sink,
-        number: u64,
+        number: impl Into<Origin>,
         request: Request,
         tag: u64,
     ) -> Result<bool, Error> {
@@ -112,7 +112,7 @@ impl Shared {
         if queued >= self.options.queued_max {
             return Err(Error::QueueFull);
         }
-        inbox.push(now, sink, number, (request, tag));
+        inbox.push(now, sink, number.into(), (request, tag));
         // While anything is queued, the protocol already knows when it will look again.
         Ok(queued == 0 && !inbox.watched)
     }

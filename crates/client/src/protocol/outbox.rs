@@ -12,7 +12,7 @@ use std::{
 use kestrel_api::pb;
 use kestrel_types::{Answer, Height, REPLICAS_MAX, ReplicaId};
 
-use super::inbox::{Completion, Decision, Draft, Inbox};
+use super::inbox::{Completion, Decision, Draft, Inbox, Origin};
 use crate::{
     error::{Error, Obstacle},
     options::Options,
@@ -125,7 +125,7 @@ impl Outbox {
             self.waiting.first().copied().and_then(|id| self.remove(id))
         {
             for one in draft.requests.into_iter().zip(draft.tags) {
-                inbox.push(draft.begun, &draft.sink, draft.client, one);
+                inbox.push(draft.begun, &draft.sink, draft.origin, one);
             }
         }
         while let Some(draft) = inbox.pop_if(|_| true) {
@@ -172,7 +172,8 @@ impl Outbox {
             batch.obstacle = Obstacle::Unanswered(replica);
         }
         let requests = batch.draft.requests.iter().map(pb::Request::from).collect();
-        Some(pb::Batch { id, client: batch.draft.client, requests })
+        let Origin { client, timeline } = batch.draft.origin;
+        Some(pb::Batch { id, client, requests, timeline })
     }
 
     /// The stream to `replica` has ended. Its batches will be sent again in their first order.

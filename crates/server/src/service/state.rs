@@ -119,11 +119,24 @@ impl Service {
             let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
             Ok(pb::GetClientResponse { next_seq, used, height: view.height().0, timeline: None })
         };
-        let timeline = || self.gateway.current_status().timeline.first_term.0;
-        let before = timeline();
+        let timeline = self.timeline();
         let found = self.view(key, request.token, look).await?;
-        // A read that a recovery overtook may be of either timeline.
-        Ok(pb::GetClientResponse { timeline: (timeline() == before).then_some(before), ..found })
+        self.ensure_timeline(timeline)?;
+        Ok(pb::GetClientResponse { timeline: Some(timeline), ..found })
+    }
+
+    /// The name of the replica's timeline. Each recovery gives a greater one.
+    pub(super) fn timeline(&self) -> u64 {
+        self.gateway.current_status().timeline.first_term.0
+    }
+
+    /// Fails a call that a recovery has overtaken.
+    pub(super) fn ensure_timeline(&self, timeline: u64) -> Result<(), Problem> {
+        if self.timeline() == timeline {
+            return Ok(());
+        }
+        let detail = "the cluster has been recovered: send the same again";
+        Err(super::retryable(ProblemCode::Stalled, detail))
     }
 
     pub(crate) async fn list_balances(

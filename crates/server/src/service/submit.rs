@@ -120,7 +120,7 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::new(key.identity),
+            session: Session::in_timeline(key.identity, self.timeline()),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
@@ -161,9 +161,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// The next response, or `None` once the stream has ended. An error ends it too.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
         loop {
-            // The stream is from before the replica was closed. Its end sends the client to another.
-            if let Err(closed) = self.service.gateway.gate().admit(self.sender) {
-                return Some(Err(closed));
+            if let Err(ended) = self.may_go_on() {
+                return Some(Err(ended));
             }
             self.admit();
             if self.session.has_news() {
@@ -206,6 +205,13 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         Some(Ok(self.session.respond(now, &mut gateway.admission(), connections)))
     }
 
+    /// Fails if the stream is from before the replica was closed, or recovered. Its end sends the client
+    /// to another. The replica itself fails the batches that it holds when it enters a new timeline.
+    fn may_go_on(&self) -> Result<(), Problem> {
+        self.service.gateway.gate().admit(self.sender)?;
+        self.session.fence().map_or(Ok(()), |timeline| self.service.ensure_timeline(timeline))
+    }
+
     fn receive(&mut self, message: pb::SubmitRequest) {
         let gateway = &self.service.gateway;
         let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
@@ -218,7 +224,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Gives the replica all the batches that can go in now.
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
-        while self.session.is_waiting() && gateway.gate().admit(self.sender).is_ok() {
+        while self.session.is_waiting() && self.may_go_on().is_ok() {
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {

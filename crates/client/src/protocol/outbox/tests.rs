@@ -40,7 +40,7 @@ impl Bench {
     fn submit(&mut self, client: u64, seqs: &[u64]) {
         for &seq in seqs {
             let request = Request { seq: Seq(seq), operation: Operation::Release(HoldId(1)) };
-            self.inbox.push(self.now, &self.sink, client, (request, self.tags));
+            self.inbox.push(self.now, &self.sink, client.into(), (request, self.tags));
             self.tags += 1;
         }
     }
