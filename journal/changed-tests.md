@@ -348,3 +348,5 @@ These have yet to be judged by someone who did not make them.
 | On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, which no real link lets them do, and the owner now sends no piece twice | Yes. The limits are the same, and both tests still fail without what they guard |
 | In the `long-pause` seeds, a replica that starts after the pause may keep more than its retention for as long as the pause lasted | That is [how retention's clock catches up](bug-L4-wrong-clocks.md) | Other seeds are judged as before. The replica must truly hold the blocks that others refer to |
 | Y6's case and its test in `workers` are expected to fail again, and the three tests of R2 and R3 are ordinary tests | No. The fix for [Y6](bug-Y6-gap-that-every-peer-let-expire.md) caused wrong answers, and was undone | Their assertions are unchanged, and the simulator's oracle is as it was before that fix. One test is now named for what it asserts |
+| The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
+| `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is an ordinary test, and its model of the ledger has timelines | The fix is [a fence at the gateway](bug-W3-two-holders.md#a-payment-that-outlived-its-binding), which the model must have too. The assertion is the same, and `payment_outlives_its_binding.py` makes it of real replicas |
