@@ -1,8 +1,15 @@
 //! Runs that show a bug that is not fixed yet, and are expected to fail.
 
+use kestrel_types::ReplicaId;
 use rayon::prelude::*;
 
-use crate::{dice::Dice, trace::Trace, world::World};
+use crate::{
+    Mark,
+    dice::{Dice, ms},
+    nemesis::{Fault, Mischief},
+    trace::Trace,
+    world::{Happening, World},
+};
 
 /// Whether one seed fails depends on every message and every byte, so almost any change moves it. This
 /// keeps only the scenarios of three seeds that have failed, and runs each with many other dice.
@@ -34,17 +41,21 @@ fn gateways_let_in_no_more_than_a_narrow_window_soon_orders() {
     assert_eq!(failures.collect::<Vec<_>>(), []);
 }
 
-/// In the scenario of this seed, retention keeps fewer blocks than are added while a snapshot is fetched.
-/// A wiped replica must still find the blocks that follow its snapshot. It takes a slow fetch to show
-/// that, which about one run in a hundred has.
+/// This one is fixed. In the scenario of this seed, retention keeps fewer blocks than are added while a
+/// snapshot is fetched. A replica that is wiped under load must still find the blocks that follow it.
 #[test]
-#[should_panic(expected = "Q5: a replica never catches up")]
 fn the_blocks_after_a_snapshot_outlast_its_fetch() {
-    let stuck = (0..600u64).into_par_iter().find_map_any(|dice| {
+    let installed = (0..12u64).into_par_iter().map(|dice| {
         let mut world = World::new(8_800_772, Trace::new(false));
         world.dice = Dice::new(dice);
-        let violation = world.run().err()?;
-        violation.evidence.contains("replicas down or suspect").then_some((dice, violation))
+        // The wipe is the only fault, and the load goes on for long after it.
+        world.scenario.swarm = vec![Mischief::Strike(Fault::BackUp)];
+        world.scenario.storm = ms(60_000);
+        world.agenda.at(ms(4000), Happening::Strike(ReplicaId(0), Fault::Wipe));
+        assert_eq!(world.run(), Ok(()));
+        world.marks.counts().find(|(mark, _)| *mark == Mark::SnapshotInstalled).map_or(0, |it| it.1)
     });
-    assert_eq!(stuck, None, "Q5: a replica never catches up");
+    // A second fetch is sometimes needed. A replica that never catches up makes over a dozen.
+    let most = installed.max().unwrap_or_default();
+    assert!((1..5).contains(&most), "Q5: a replica fetches one snapshot after another: {most}");
 }

@@ -34,6 +34,8 @@ pub enum ArchiveWork {
     SyncThen(Height, SnapshotWork),
     /// A snapshot at this height is durable, so retention may take the blocks below it.
     SnapshotSaved(Height),
+    /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
+    SnapshotLent(Option<Height>),
 }
 
 /// Keeps the final history, and shares it with peers.
@@ -43,6 +45,8 @@ pub struct ArchiveWorker<D: Disk> {
     backfill: Backfill,
     /// The newest snapshot on disk, or else the genesis.
     snapshot: Height,
+    /// The last [`ArchiveWork::SnapshotLent`].
+    lent: Option<Height>,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
     waiting: Vec<(Height, SnapshotWork)>,
     /// What was last reported as [`Event::KeepsFrom`].
@@ -56,7 +60,12 @@ impl<D: Disk> ArchiveWorker<D> {
         let (reader, backfill) = (history.reader(), Backfill::new(verifier));
         // Until they are heard from, the peers may keep everything.
         history.set_kept_elsewhere((replicas > 1).then_some(Height(1)));
-        Self { history, reader, backfill, snapshot, waiting: Vec::new(), keeps_from: Height(1) }
+        let (lent, waiting) = (None, Vec::new());
+        Self { history, reader, backfill, snapshot, lent, waiting, keeps_from: Height(1) }
+    }
+
+    fn expire(&mut self) -> io::Result<()> {
+        self.history.expire(self.lent.map_or(self.snapshot, |lent| lent.min(self.snapshot)))
     }
 
     fn handle(
@@ -93,7 +102,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.history.repair()?;
                 self.history.fill_from_tails()?;
                 self.history.seal_slice()?;
-                self.history.expire(self.snapshot)?;
+                self.expire()?;
                 self.history.finish_filling()?;
                 self.backfill.tick(&self.history, tick.peers, now, out);
             }
@@ -165,6 +174,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
                 ArchiveWork::Job(job) => self.handle(job, now, out)?,
                 ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
                 ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
+                ArchiveWork::SnapshotLent(height) => self.lent = height,
             }
         }
         for (_, job) in self.waiting.extract_if(.., |(height, _)| *height <= self.reader.newest()) {
@@ -172,7 +182,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             out(Work::Snapshot(job));
         }
         if self.backfill.fill(&mut self.history)? {
-            self.history.expire(self.snapshot)?;
+            self.expire()?;
         }
         if has_tick {
             self.report_kept(out);

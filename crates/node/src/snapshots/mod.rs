@@ -12,7 +12,7 @@ mod shredder;
 mod sources;
 mod store;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use fetch::{Fetch, Fetched};
 use file::Saving;
@@ -81,6 +81,8 @@ pub struct SnapshotWorker<D: Disk> {
     /// That does not go on before this time.
     rest_until: Duration,
     shredder: Shredder<D::File>,
+    /// What was last reported as [`ArchiveWork::SnapshotLent`].
+    lent: Option<Height>,
     fetch: Option<Fetch<D>>,
     /// What the last fetch brought, until the history is durable. Once it is in the store, a boot
     /// prefers it to the log, and can no longer replay the blocks that the history had not synced.
@@ -105,6 +107,7 @@ impl<D: Disk> SnapshotWorker<D> {
             saving: None,
             rest_until: Duration::ZERO,
             shredder: Shredder::new(),
+            lent: None,
             fetch: None,
             fetched: None,
         };
@@ -243,6 +246,11 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         self.drive_fetch(out)?;
         let lease = self.options.patience * fetch::STALLS_MAX;
         self.store.release(now, lease).into_iter().try_for_each(|file| self.shredder.take(file))?;
+        // This goes before the news of a later snapshot, which lets retention move on.
+        let lent = self.store.oldest_on_loan(now);
+        if mem::replace(&mut self.lent, lent) != lent {
+            out(Work::Archive(ArchiveWork::SnapshotLent(lent)));
+        }
         if now >= self.rest_until {
             self.rest_until = now + self.toil(out)?;
         }

@@ -181,6 +181,11 @@ impl<D: Disk> SnapshotStore<D> {
         closed.flat_map(SnapshotFile::into_files).collect()
     }
 
+    /// The oldest snapshot whose lease, as [`release`](Self::release) renewed it, has not run out.
+    pub(super) fn oldest_on_loan(&self, now: Duration) -> Option<Height> {
+        self.reader.0.lock().iter().find(|(_, lease)| lease.until > now).map(|(height, _)| *height)
+    }
+
     /// Opens the snapshot at this height, in place of its parent and of any other at that height.
     fn keep(&mut self, height: Height, parent: Option<&SnapshotFile<D>>) -> io::Result<()> {
         let file = SnapshotFile::open_above(&self.disk, &snapshot::name(height), parent)?;
