@@ -19,6 +19,7 @@ use super::{Service, access::bad_key, lookout::Pass, retired, retryable};
 use crate::{
     arrival,
     budget::{Lease, Meter},
+    gateway::Ended,
     usage::{Party, Resource},
 };
 
@@ -125,6 +126,7 @@ impl Service {
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
             ending: None,
+            failure: None,
             done,
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
@@ -146,6 +148,8 @@ pub(crate) struct SubmitStream<I> {
     arrived_at: std::time::Instant,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
+    /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
+    failure: Option<Problem>,
     /// Never holds more than is owed.
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
@@ -155,13 +159,13 @@ pub(crate) struct SubmitStream<I> {
 }
 
 /// A batch that has come to its end.
-type Finished = (Taken, Result<Vec<Answer>, Problem>);
+type Finished = (Taken, Ended);
 
 impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
     /// The next response, or `None` once the stream has ended. An error ends it too.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
         loop {
-            if let Err(ended) = self.may_go_on() {
+            if let Some(ended) = self.failure.take().or_else(|| self.may_go_on().err()) {
                 return Some(Err(ended));
             }
             self.admit();
@@ -247,7 +251,13 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn finish(&mut self, first: Finished) {
         let mut next = Some(first);
         while let Some((batch, end)) = next {
-            let has_room = self.session.finish(batch, end);
+            let has_room = match end {
+                Ended::Known(end) => self.session.finish(batch, end),
+                Ended::Unknown(problem) => {
+                    self.failure = Some(problem);
+                    true
+                }
+            };
             next = if has_room { self.finished.try_recv().ok() } else { None };
         }
     }
