@@ -17,16 +17,18 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 - If the ledger's time is ahead all the same, it does not stand still. Each leader carries it on from the first final block of its term, at nine tenths of the rate of its
   monotonic clock. So no block is further ahead of the true time than the one before it, and no hold expires early. An error is made up in ten times its size at most.
 - Retention has a clock of its own, which is kept in the file `history-clock`. It goes on only while the replica runs, at twice the rate of the monotonic clock at most, and never passes the wall clock.
-  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block, and again at any older one that it copies (V5).
+  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block, but never above a gap.
   At first the clock began anew at each start, from the last block's time, so a second start with wrong clocks still deleted.
   Then it began at the very first block, which a new cluster may stamp before it knows the time. It stayed in 1970, and nothing ever aged. It now passes over such blocks
   (`a_first_block_from_before_the_time_was_known_does_not_stop_retention`). If a cluster is created with clocks that are a month behind, retention by age is still a month late at first.
+  That search at first went on across a gap, so it could begin at a block from after a jump, and age the blocks that then filled the gap. It now ends at the first gap
+  (`the_clock_does_not_begin_above_a_gap_that_follows_the_first_stamps`).
 
 ## Test
 
 In `crates/replica/src/ledger_time/tests.rs`: `clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold`,
 `holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks` and `a_leader_that_returns_does_not_cut_a_hold_short_while_the_time_is_ahead`. In `crates/node/tests/workers`: all of `ages::`,
-`a_rebuilt_replica_takes_the_retention_clock_of_its_peers` and
+`a_rebuilt_replica_takes_the_retention_clock_of_its_peers`, `a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it` and
 `a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later`.
 
 ## Cost
@@ -55,3 +57,9 @@ times that members are shown are ahead until the true time has caught up. No his
 
 After a restore, or an upgrade from a release without the retention clock, `retention_days` frees nothing on a full disk for a while (V6). To free it the start would have to believe the wall clock, which is
 this bug. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.
+
+If no replica has a retention clock and the oldest block is lost everywhere, retention by age never begins (V5). That only keeps too much, and `retention_mib` still works.
+We tried a provisional clock, which began above the gap, was neither saved nor shared, and began again whenever an older block came. But the archive worker applies retention straight after it has
+filled in a piece, before the clock could begin again. With clocks that were ahead, a rebuilt replica deleted what it had just copied, and peers that took its clock deleted too (R1). Since that clock was not saved, frequent
+restarts also still stopped retention (R4). A deletion is worse than V5, so the provisional clock was undone. A sound one must begin again in the same step that adds an older block, and be saved with the time at which it began.
+The expected failures are `a_hole_at_the_oldest_block_does_not_stop_retention` and `a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts`.

@@ -343,3 +343,4 @@ These have yet to be judged by someone who did not make them.
 | The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
 | The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |
 | Y6's case and its test in `workers` are expected to fail again, and the three tests of R2 and R3 are ordinary tests | No. The fix for [Y6](bug-Y6-gap-that-every-peer-let-expire.md) caused wrong answers, and was undone | Their assertions are unchanged, and the simulator's oracle is as it was before that fix. One test is now named for what it asserts |
+| `a_hole_at_the_oldest_block_does_not_stop_retention` is expected to fail again, and R1's test is an ordinary one | No. The fix for V5 deleted history early, and was undone ([L4](bug-L4-wrong-clocks.md)) | Their assertions are unchanged |

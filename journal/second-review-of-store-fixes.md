@@ -6,7 +6,7 @@ This review attacked the repairs that followed [the first](review-of-store-fixes
 | | Finding | It needs | Cause | Test |
 |---|---|---|---|---|
 | R1, [L4](bug-L4-wrong-clocks.md) | **A rebuilt replica deletes history early, and peers that take its clock do too.** The repair of V5 caused this | Clocks that are ahead, and a retention by age. It spreads only to peers with no saved clock | Retention runs on a copied piece before the clock has begun again at it | `a_rebuilt_replica_does_not_age_a_piece_…` |
-| R2, [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | **Statements of blocks that are kept are called too old.** One with no start fails, and so does `kestrel feed` | An expired gap above older blocks | A page that meets the gap is dropped, and an empty one seeks its balance across the gap | `a_statement_gives_the_entries_below_…`, `a_statement_below_an_expired_gap_…` |
+| R2, [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | **Statements of blocks that are kept are called too old.** One with no start fails, and so does `kestrel feed` | An expired gap above older blocks | A page that meets the gap is dropped, and an empty one seeks its balance across the gap | `a_statement_that_runs_into_an_expired_gap_…`, `a_statement_below_an_expired_gap_…` |
 | R3, Y6 | A retry is too old although a peer answers it | That peer has lost the certificate of its last blocks in the gap | Only certified blocks count as kept | `a_block_that_a_peer_keeps_without_a_certificate_…` |
 | R4, L4 | Retention by age still never begins | The oldest block is lost, and restarts come within half the retention | The clock is not saved above a hole | `a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts` |
 | R5, [W11](bug-W11-rollback-past-a-snapshot.md) | Every other build exits with 78 | A gap, and an unrelated `unreadable-*` file | A start does not know which heights that file holds | `an_unrelated_kept_file_and_a_gap_…` |
@@ -14,6 +14,8 @@ This review attacked the repairs that followed [the first](review-of-store-fixes
 | R7, [Y7](bug-Y7-disk-that-loses-its-timeline.md) | One bad sector stops every start | It lies in either copy of the timeline | Both must be readable | `a_bad_sector_in_one_copy_of_the_timeline_…` |
 | R8, [L8](bug-L8-copies-decay-unseen.md) | **A replica still forgets its newest final blocks** | As V1, in a file that was filled downwards | The start assumes that higher blocks are written later | `a_read_error_that_passes_costs_no_block_…` |
 | R9, Y6 | `kestrel status` is healthy while every whole backup fails, and the backup's advice is to wait until it is | An expired gap | Only a line in the log reports the gap | None |
+
+The fixes for V5 and Y6 have since been undone. That ends R1, R2, R3 and R9, and R4 is part of V5.
 
 The third copy of the timeline makes Y7 rarer, and does not fix it. A backup that ends in blocks which a recovery gave up passes an audit and a restore by itself, with no warning, even under the new profile.
 

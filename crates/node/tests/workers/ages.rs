@@ -88,6 +88,7 @@ fn the_replica_tells_the_archive_the_time() {
 
 /// No replica has a clock yet, as after a restore or an upgrade, and none has the first block.
 #[test]
+#[should_panic(expected = "V5: retention by age never begins")]
 fn a_hole_at_the_oldest_block_does_not_stop_retention() {
     let host = host();
     host.files("history-0000000000").iter().for_each(|name| host.disk.remove(name).unwrap());
@@ -147,4 +148,23 @@ fn a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts() {
     });
     assert!(whole > 20);
     assert!(holed > 20, "R4: retention by age never begins");
+}
+
+/// The first blocks are from before the time was known, and those above the gap from after a jump of the ledger's time.
+#[test]
+fn the_clock_does_not_begin_above_a_gap_that_follows_the_first_stamps() {
+    let mut history = History::open(SimDisk::new(), host().options.history).unwrap();
+    let wall = Timestamp(2 * A_YEAR_AHEAD.0);
+    for (tenths, height) in (1..=3).chain((4..=30).rev()).enumerate() {
+        let mut executed = (*chain(height).executed).clone();
+        executed.header.time.0 += match height {
+            ..=3 => 0,
+            4..=20 => A_YEAR_AHEAD.0,
+            _ => wall.0,
+        };
+        history.append(&FinalBlock { executed: executed.into(), certificate: None }).unwrap();
+        history.advance_clock(wall, Duration::from_millis(100 * tenths as u64)).unwrap();
+    }
+    (0..30).for_each(|_| history.expire(Height(30)).unwrap());
+    assert_eq!(history.reader().extent().oldest, Height(4));
 }

@@ -723,7 +723,6 @@ fn a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old() {
 
 /// The wall clocks are a year ahead, and two seconds pass. The peers share their clocks only if they hold block 1.
 #[test]
-#[should_panic(expected = "R1: the newest blocks have aged the older ones")]
 fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
     let oldest = [1, 2].map(|first| {
         let keeping = HistoryOptions { message_bytes_max: 40_000, ..options() };

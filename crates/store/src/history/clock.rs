@@ -33,9 +33,6 @@ pub(super) struct RetentionClock {
     save_at: Option<Timestamp>,
     /// Whether the time comes from the file or from a peer, and not only from the oldest block.
     is_set: bool,
-    /// The time of the block that it began at, while there is a gap below. That block may be from after a jump of the
-    /// ledger's time. So the clock is neither saved nor shared, and begins again if an older block comes.
-    provisional: Option<Timestamp>,
 }
 
 impl RetentionClock {
@@ -50,10 +47,13 @@ impl RetentionClock {
     }
 }
 
-/// The earliest time in the segments, and a true one if there is any. A segment ages by its last block, so even
-/// that block's time does not age it.
+/// The earliest time in the segments below the first gap, and a true one if there is any. Above a gap, a block may be
+/// from after a jump of the ledger's time, and would age the older ones that are yet to come. A segment ages by its
+/// last block, so even that block's time does not age it.
 fn oldest_time(catalog: &Catalog) -> Option<Timestamp> {
-    let summaries = || catalog.segments_from(Height(0)).map(|it| it.summary);
+    let end = catalog.gaps().next().map_or(catalog.newest(), |gap| *gap.start());
+    let summaries =
+        || catalog.segments_from(Height(0)).map(|it| it.summary).take_while(|it| it.first <= end);
     let times = || summaries().flat_map(|it| [it.first_time, it.last_time]);
     times().find(|time| *time >= TRUE_TIME_MIN).or_else(|| times().next())
 }
@@ -64,14 +64,11 @@ impl<D: Disk> History<D> {
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
         let elapsed = clock.as_of.replace(now).map_or(Duration::ZERO, |it| now.saturating_sub(it));
-        if (clock.time < Some(TRUE_TIME_MIN) || clock.provisional.is_some())
+        if clock.time < Some(TRUE_TIME_MIN)
             && let Some(oldest) = oldest_time(&catalog)
+            && (clock.time.is_none() || oldest >= TRUE_TIME_MIN)
         {
-            let is_void = |time| time < TRUE_TIME_MIN && oldest >= TRUE_TIME_MIN;
-            if clock.time.is_none_or(is_void) || clock.provisional > Some(oldest) {
-                (clock.time, clock.provisional) = (Some(oldest), Some(oldest));
-            }
-            clock.provisional.take_if(|_| catalog.segment(catalog.floor.next()).is_ok());
+            clock.time = Some(oldest);
         }
         let Some(before) = clock.time else {
             catalog.age_until = Some(Timestamp(0));
@@ -82,7 +79,7 @@ impl<D: Disk> History<D> {
         (clock.time, catalog.age_until) = (Some(time), Some(time.min(wall)));
         drop(catalog);
         let next_save = |time: Timestamp| Timestamp(time.0.saturating_add(SAVE_EVERY_US));
-        if clock.provisional.is_some() || time < *clock.save_at.get_or_insert(next_save(before)) {
+        if time < *clock.save_at.get_or_insert(next_save(before)) {
             return Ok(());
         }
         clock.save_at = Some(next_save(time));
@@ -97,7 +94,7 @@ impl<D: Disk> History<D> {
 
     /// What the retention clock says, for a peer that has none.
     pub fn clock(&self) -> Option<Timestamp> {
-        self.clock.time.filter(|_| self.clock.provisional.is_none())
+        self.clock.time
     }
 
     /// Whether this history has no record of the clock, and is worse off for that. A rebuilt replica would
@@ -110,7 +107,7 @@ impl<D: Disk> History<D> {
 
     /// Takes a peer's retention clock, if that is further on.
     pub fn adopt_clock(&mut self, time: Timestamp) {
-        (self.clock.time, self.clock.provisional) = (self.clock().max(Some(time)), None);
+        self.clock.time = self.clock.time.max(Some(time));
         (self.clock.is_set, self.clock.save_at) = (true, Some(Timestamp(0)));
     }
 }
