@@ -120,12 +120,12 @@ prototypes that came before the first commit.
 | [Signed blocks under a snapshot](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
 | [Copying history](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. |
-| [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. Balance proofs still show who deals with whom on a quiet ledger. |
+| [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](bug-S6-admitted-exposures.md). |
 | [A review of the hard bounds](hard-bounds-review.md) | Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too. |
 
 ## The bugs of the last audit
 
-L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. N and X are for what the check of the promises and the reviews found afterwards.
+L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. The other letters are for what the check of the promises and the reviews found afterwards.
 What is open is also among the [known issues](../README.md#known-issues).
 
 | | |
@@ -137,21 +137,21 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [L5: linearizable reads wrote history past every limit](bug-L5-reads-erase-history.md) | fixed |
 | [L6: A replica that was replaced while it still ran was believed again](bug-L6-replaced-replica.md) | fixed |
 | [L7: A log that was cut short passed for sound](bug-L7-log-cut-short.md) | fixed |
-| [L8: Copies of the history decayed while `kestrel status` said healthy](bug-L8-copies-decay-unseen.md) | partly fixed |
+| [L8: Copies of the history decayed while `kestrel status` said healthy](bug-L8-copies-decay-unseen.md) | fixed |
 | [L9: History was called too old while the replicas that kept it were down](bug-L9-too-old-while-keepers-are-down.md) | fixed |
 | [L10: A salvage gave up sound blocks for one bit in an index](bug-L10-salvage-and-a-damaged-index.md) | fixed |
-| [L11: A history file of another timeline, or of the cluster before a restore, was taken](bug-L11-history-put-back.md) | partly fixed |
+| [L11: A history file of another timeline, or of the cluster before a restore, was taken](bug-L11-history-put-back.md) | fixed |
 | [L12: One passing read error at a peer made a rebuilt replica give up history](bug-L12-read-error-at-a-peer.md) | fixed |
-| [L13: One block that was lost everywhere stranded all older ones](bug-L13-one-lost-block.md) | partly fixed |
+| [L13: One block that was lost everywhere stranded all older ones](bug-L13-one-lost-block.md) | fixed |
 | [L14: A skip index was finished from blocks that had been given up](bug-L14-skip-index-of-blocks-given-up.md) | fixed |
 | [S1: one connection grew a replica without bound](bug-S1-unbounded-connection.md) | fixed |
-| [S2: A replica's TLS key alone moved money and read payments](bug-S2-tls-key-alone.md) | partly fixed |
+| [S2: A replica's TLS key alone moved money and read payments](bug-S2-tls-key-alone.md) | fixed |
 | [S3: a revoked key paid between two steps of the restore runbook](bug-S3-lost-revocations.md) | partly fixed |
 | [S4: one member pinned more TCP memory than a machine has](bug-S4-kernel-memory.md) | fixed |
 | [S5: No header covered the balances and owners that statements show](bug-S5-openings-under-no-hash.md) | fixed |
-| [S6: Three exposures that the documents admitted](bug-S6-admitted-exposures.md) | open |
+| [S6: Three exposures that the documents admitted](bug-S6-admitted-exposures.md) | partly fixed |
 | [S7: the guides exposed a key, and advised too little memory](bug-S7-unsafe-advice.md) | fixed |
-| [S8: A stranger kept restarted replicas apart](bug-S8-stranger-keeps-replicas-apart.md) | partly fixed |
+| [S8: A stranger kept restarted replicas apart](bug-S8-stranger-keeps-replicas-apart.md) | fixed |
 | [S9: a key paid without a valid certificate, although one was required](bug-S9-members-certificates.md) | fixed |
 | [W1: a statement that ended past retention showed a false balance](bug-W1-statement-past-retention.md) | fixed |
 | [W2: a replica that lagged gave an empty page and called it the last](bug-W2-short-page-at-a-lagging-replica.md) | fixed |
@@ -162,23 +162,23 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [W6: a replica with a hung disk served an empty feed](bug-W6-hung-disk.md) | fixed |
 | [W7: after `recover`, an old cursor skipped payments in silence](bug-W7-cursors-after-recovery.md) | fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](bug-W7-lost-receipts.md) | partly fixed |
-| [W8: a repeated command acted again](bug-W8-repeated-commands.md) | partly fixed |
+| [W8: a repeated command acted again](bug-W8-repeated-commands.md) | fixed |
 | [W9: the minimal client dropped the rest of a file, and exited with 0](bug-W9-minimal-client.md) | fixed |
 | [W10: `status` said that nothing acknowledged was lost when it was](bug-W10-nothing-is-lost.md) | fixed |
 | [W11: a release that was rolled back served on results that it could not reproduce](bug-W11-rollback-past-a-snapshot.md) | partly fixed |
 | [W12: at the limit on ranges, a batch was decided back to front](bug-W12-batch-order.md) | fixed |
 | [W13: `kestrel request` called the operator's number unused](bug-W13-request-of-the-operator.md) | fixed |
-| [W13: `retention_mib = N` kept as little as N - 32](bug-W13-retention-kept-less.md) | partly fixed |
+| [W13: `retention_mib = N` kept as little as N - 32](bug-W13-retention-kept-less.md) | fixed |
 | [W13: three small wrong answers of the server](bug-W13-server-answers.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](bug-W14-genesis-columns.md) | fixed |
 | [W15: `status` said healthy while disks hung or certificates had ended](bug-W15-healthy-when-it-is-not.md) | fixed |
-| [H1: A leader whose large packets were lost stayed in office for ever](bug-H1-leader-behind-a-black-hole.md) | fixed |
+| [H1: A leader whose large packets were lost stayed in office for ever](bug-H1-leader-behind-a-black-hole.md) | partly fixed |
 | [H2: After a pause of 40 s the leader cut no block for 200 s](bug-H2-no-block-after-a-pause.md) | fixed |
 | [H3: No broken link came back while the first name server was down](bug-H3-silent-name-server.md) | fixed |
-| [H4: No leader is elected although four replicas all reach one of them](bug-H4-no-leader-with-one-link-down.md) | open |
+| [H4: No leader is elected although four replicas all reach one of them](bug-H4-no-leader-with-one-link-down.md) | fixed |
 | [H5: a stall, an interrupt or a bad argument broke the Python client for all its threads](bug-H5-python-client.md) | fixed |
 | [H6: a reader that paused held up the rest of its member](bug-H6-paused-readers.md) | fixed |
-| [H7: Full links were choked by the replicas' own resends](bug-H7-full-links.md) | partly fixed |
+| [H7: Full links were choked by the replicas' own resends](bug-H7-full-links.md) | fixed |
 | [H8: A long stall made a block too large to send](bug-H8-barriers-fill-a-block.md) | fixed |
 | [H9: a full `witness_dir` stopped a replica](bug-H9-full-witness-dir.md) | fixed |
 | [H10: After `kestrel recover`, an honest disk was refused](bug-H10-honest-disk-refused-after-recover.md) | fixed |
@@ -188,15 +188,37 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [H12: A retention that freed a long history took quadratic time](bug-H12-quadratic-retention.md) | fixed |
 | [H12: four small ways in which a replica stayed down or hung](bug-H12-server-stays-down.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
-| [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | open |
+| [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
 | [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
-| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | open |
+| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
+| [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
+| [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
+| [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | fixed |
+| [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
+| [U1, U2, U3 and U4: a logbook's checks after a recovery](bug-U1-logbook-after-a-recovery.md) | fixed |
+| [U5: a replica started with a `tls.key` that had no sealed line](bug-U5-unsealed-tls-key.md) | fixed |
+| [U6: `hold confirm` guessed when its search of the feed gave up](bug-U6-confirmation-guessed.md) | fixed |
+| [U8: a client that stayed open through a recovery could not read](bug-U8-void-token.md) | fixed |
+| [U9: a power cut could take the only copy of a new key](bug-U9-keys-not-synced.md) | fixed |
+| [Y1: A client stayed with a replica that was closed to members](bug-Y1-closed-replica-keeps-its-clients.md) | fixed |
+| [Y2: A replica that was closed to members said that it served](bug-Y2-closed-replica-says-that-it-serves.md) | fixed |
+| [Y3: `tuning.link_mbit = 0` stalled the cluster](bug-Y3-link-of-zero.md) | fixed |
+| [Y4: Without a majority, a replica that was told to stop answered nothing that it held](bug-Y4-drain-without-a-majority.md) | fixed |
+| [Y5: A secret was logged when its file was named as the settings or the profile](bug-Y5-secret-in-a-parse-error.md) | fixed |
+| [Y6: A gap that every peer had let expire stayed open](bug-Y6-gap-that-every-peer-let-expire.md) | open |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](bug-Y7-disk-that-loses-its-timeline.md) | open |
+| [Y8 and Y9: A batch that was told that it had recorded nothing was recorded](bug-Y8-turned-away-but-recorded.md) | fixed |
+| [Z1: Two processes of one replica took the same generation](bug-Z1-one-generation-twice.md) | fixed |
+| [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](bug-Z2-closed-sockets.md) | fixed |
+| [Z3: A statement with no start left out payments in silence](bug-Z3-short-statement.md) | fixed |
+| [Z4: `backup --accept-missing` left out blocks that a running replica held](bug-Z4-backup-skips-too-far.md) | fixed |
+| [Z5: A refusal from a disk that was since replaced still counted](bug-Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
-| [T4, T5 and T6: tests that fail on a starved machine](bug-T4-starved-tests.md) | open |
+| [T4, T5 and T6: tests that fail on a starved machine](bug-T4-starved-tests.md) | partly fixed |
 | [T7: the check's flood never settled, because the check kept abandoning it](bug-T7-check-chokes-its-own-flood.md) | fixed |
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |
