@@ -54,9 +54,10 @@ impl From<Invalid> for Error {
 impl Client {
     /// Finds the token that a read with this freshness carries.
     pub(crate) fn begin_read(&self, freshness: Freshness) -> ReadStart {
-        let coverage = &self.0.shared.coverage;
+        // Another thread may lower the token just after it was found to be complete.
+        let (coverage, before) = (&self.0.shared.coverage, self.token());
         coverage.begin(match freshness {
-            Freshness::Session => coverage.is_complete().then(|| self.token().0),
+            Freshness::Session => coverage.is_complete().then(|| self.token().max(before).0),
             Freshness::Linearizable => None,
             Freshness::AtLeast(height) => Some(height.0),
         })

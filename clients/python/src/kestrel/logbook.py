@@ -290,6 +290,9 @@ class Logbook:
             # This needs no history, which only replicas that are down may have.
             if (timeline := _timeline_of(self._client._used(self._number))) is not None:
                 return timeline == known.timeline
+        if known.timeline is not None:
+            # Its client number has been retired, so nothing tells whether that fence still stands.
+            return False
         if not (anchor := known.anchor):
             return True
         try:
