@@ -19,6 +19,7 @@ use super::{Service, access::bad_key, lookout::Pass, retired, retryable};
 use crate::{
     arrival,
     budget::{Lease, Meter},
+    gateway::Ended,
     usage::{Party, Resource},
 };
 
@@ -120,11 +121,12 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::new(key.identity),
+            session: Session::in_timeline(key.identity, self.timeline()),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
             ending: None,
+            failure: None,
             done,
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
@@ -146,6 +148,8 @@ pub(crate) struct SubmitStream<I> {
     arrived_at: std::time::Instant,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
+    /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
+    failure: Option<Problem>,
     /// Never holds more than is owed.
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
@@ -155,15 +159,14 @@ pub(crate) struct SubmitStream<I> {
 }
 
 /// A batch that has come to its end.
-type Finished = (Taken, Result<Vec<Answer>, Problem>);
+type Finished = (Taken, Ended);
 
 impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
     /// The next response, or `None` once the stream has ended. An error ends it too.
     pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
         loop {
-            // The stream is from before the replica was closed. Its end sends the client to another.
-            if let Err(closed) = self.service.gateway.gate().admit(self.sender) {
-                return Some(Err(closed));
+            if let Some(ended) = self.failure.take().or_else(|| self.may_go_on().err()) {
+                return Some(Err(ended));
             }
             self.admit();
             if self.session.has_news() {
@@ -206,6 +209,13 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         Some(Ok(self.session.respond(now, &mut gateway.admission(), connections)))
     }
 
+    /// Fails if the stream is from before the replica was closed, or recovered. Its end sends the client
+    /// to another. The replica itself fails the batches that it holds when it enters a new timeline.
+    fn may_go_on(&self) -> Result<(), Problem> {
+        self.service.gateway.gate().admit(self.sender)?;
+        self.session.fence().map_or(Ok(()), |timeline| self.service.ensure_timeline(timeline))
+    }
+
     fn receive(&mut self, message: pb::SubmitRequest) {
         let gateway = &self.service.gateway;
         let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
@@ -218,7 +228,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Gives the replica all the batches that can go in now.
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
-        while self.session.is_waiting() && gateway.gate().admit(self.sender).is_ok() {
+        while self.session.is_waiting() && self.may_go_on().is_ok() {
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {
@@ -241,7 +251,13 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn finish(&mut self, first: Finished) {
         let mut next = Some(first);
         while let Some((batch, end)) = next {
-            let has_room = self.session.finish(batch, end);
+            let has_room = match end {
+                Ended::Known(end) => self.session.finish(batch, end),
+                Ended::Unknown(problem) => {
+                    self.failure = Some(problem);
+                    true
+                }
+            };
             next = if has_room { self.finished.try_recv().ok() } else { None };
         }
     }
