@@ -26,6 +26,10 @@ candidate then gives up only what a follower of any new leader would.
 - The simulator's [`star` seeds](simulator.md#harder-seeds), of which 82 in 1,000 stalled before.
 - [The model](model-check.md#a-candidate-that-copies-a-log) has the design, and finds three wrong versions of it, the audit's among them.
 
+The audit's case on real processes stalls before the fix, and holds after it. 85,000 new ordinary seeds ran after it, over four commits, and 7,000 new `star` seeds. None forked or lacked a leader.
+One missed the deadline behind gateways of 2 KiB (H11). All other failures were answers about retention, from two other changes of that time (Y6, and the start of the retention clock).
+Ordinary seeds seldom copy a log, so the fix's safety rests mostly on the model and on the direct tests. A build that copied without the votes broke no rule of safety in 1,500 `star` seeds.
+
 ## Review
 
 On a link of 10 Mbit/s a long copy never ended: each repeat of the question queued the same piece again. A piece now counts against [its link's window](bug-H7-full-links.md), and a question that finds no room
