@@ -82,6 +82,7 @@ The first two have no fix in a client, because nothing that is left knows of the
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
 - An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
+  A copy can then pay the name a second time. The expected failure is `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too` in `test_forgetting.py`.
 - The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
   A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.

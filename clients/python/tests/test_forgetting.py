@@ -1,5 +1,6 @@
 """A logbook beside a ledger that forgets: past retention, or in a recovery."""
 
+import contextlib
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -166,6 +167,29 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
             active.submit("c", PAY)
         assert list(ledger.requests.values()).count(PAY) == 1
         assert standby.submit("d", PAY).settled
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: `seq` gives no fencing token")
+def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
+    tmp_path: Path,
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    kept = dict(ledger.requests)
+
+    def recover() -> None:
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+
+    with active, standby:
+        active.seq("lost")
+        seq = active.seq("invoice")
+        ledger.before[seq] = recover
+        with contextlib.suppress(Invalid):
+            ledger.submit(7, seq, PAY)
+        # The application asks again, as it is told to, but that is too late.
+        with pytest.raises(LogbookError):
+            active.seq("invoice")
+    assert list(ledger.requests.values()).count(PAY) == 1, "the invoice is paid twice"
 
 
 @pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
