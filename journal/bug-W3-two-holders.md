@@ -86,3 +86,5 @@ The first two have no fix in a client, because nothing that is left knows of the
 - The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
   A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
+  It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
+  The Rust logbook has the same rule, and no test of its own.

@@ -292,6 +292,22 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
         assert not loser.submit("b", PAY).settled, "it is paid twice"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: it believes its old star")
+def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
+    tmp_path: Path,
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("lost", PAY)
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+        ledger.requests = dict.fromkeys(ledger.requests)
+        with contextlib.suppress(LogbookError, TooOld):
+            active.submit("invoice", PAY)
+    assert PAY not in ledger.requests.values(), "the invoice is paid twice"
+
+
 def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
     ledger, active, standby = two_holders(tmp_path)
     with active, standby:
