@@ -24,3 +24,4 @@ An idle connection carries one empty packet each way every 2 s.
 ## What remains
 
 The simulator does not model the kernel's keep-alives, so its client still waits. The Python client's sockets belong to gRPC, and were not changed.
+After the same power cut it dials again 19.5 s after the machine is back. The expected failure is `check/cases/python_dial_outlives_a_power_cut.py`.
