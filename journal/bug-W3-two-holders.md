@@ -88,3 +88,5 @@ The first two have no fix in a client, because nothing that is left knows of the
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
   It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
   The Rust logbook has the same rule, and no test of its own.
+- In Rust, a copy that has lost after a recovery is told `Conflict` even for a name that it paid itself and that was kept. From any other call that error says that the payment was not made.
+  The expected failure is `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept` in `crates/cli/tests/operating`.

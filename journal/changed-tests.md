@@ -351,3 +351,4 @@ These have yet to be judged by someone who did not make them.
 | The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
 | `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is an ordinary test, and its model of the ledger has timelines | The fix is [a fence at the gateway](bug-W3-two-holders.md#a-payment-that-outlived-its-binding), which the model must have too. The assertion is the same, and `payment_outlives_its_binding.py` makes it of real replicas |
 | `a_hole_at_the_oldest_block_does_not_stop_retention` is expected to fail again, and R1's test is an ordinary one | No. The fix for V5 deleted history early, and was undone ([L4](bug-L4-wrong-clocks.md)) | Their assertions are unchanged |
+| `with_a_survivor_behind` in `after_recovery.rs` is split in two | Two expected failures of [W3](bug-W3-two-holders.md#what-remains) must pay before the survivor stops | Its steps are the same, in the same order |

@@ -67,13 +67,19 @@ async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<(
 /// Three replicas, of which the last has stopped, and so will be the only one to keep its disk.
 async fn with_a_survivor_behind() -> Result<Cluster> {
     let cluster = launch(3).await?;
+    leave_the_survivor_behind(&cluster).await?;
+    Ok(cluster)
+}
+
+/// Stops the last of three replicas, once it has all that was answered so far.
+async fn leave_the_survivor_behind(cluster: &Cluster) -> Result<()> {
     // While a follower is paused, no block is final until the survivor has synced and signed it.
     let follower = ReplicaId(u8::from(cluster.leader().await? == ReplicaId(0)));
     cluster.pause(follower);
-    _ = client(&cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
+    _ = client(cluster)?.pinned(ReplicaId(2)).submit(9, Seq(1), one_cent()).await?;
     cluster.resume(follower);
     cluster.kill(ReplicaId(2));
-    Ok(cluster)
+    Ok(())
 }
 
 async fn administer(cluster: &Cluster, seq: u64, admin: Admin) -> Result<Decision> {
@@ -206,6 +212,30 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     assert_eq!(pay_invoice(&mut copy, "other").await, Err(Error::Conflict));
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 3);
     Ok(())
+}
+
+/// From any other call, `Conflict` says that the payment was not made under that number.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "W3: a payment that was made and kept is called a conflict")]
+async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept() {
+    let cluster = launch(3).await.unwrap();
+    let (bank, path) = (client(&cluster).unwrap(), |name| cluster.dir().join(name));
+    let mut loser = Logbook::open(&bank, 7, path("loser")).await.unwrap();
+    assert_eq!(pay_invoice(&mut loser, "kept").await, Ok(Outcome::Settled));
+    fs::copy(path("loser"), path("winner")).unwrap();
+    leave_the_survivor_behind(&cluster).await.unwrap();
+    assert_eq!(pay_invoice(&mut loser, "lost").await, Ok(Outcome::Settled));
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+
+    let mut winner = Logbook::open(&bank, 7, path("winner")).await.unwrap();
+    assert_eq!(pay_invoice(&mut winner, "other").await, Ok(Outcome::Settled));
+    let kept = bank.status(7, Seq(1), Freshness::Linearizable).await.unwrap().unwrap();
+    assert_eq!((kept.operation, kept.decision.outcome), (one_cent(), Outcome::Settled));
+    assert_ne!(
+        pay_invoice(&mut loser, "kept").await,
+        Err(Error::Conflict),
+        "W3: a payment that was made and kept is called a conflict"
+    );
 }
 
 /// The standby has taken over, and the old primary comes back with one more invoice.
