@@ -80,6 +80,7 @@ The first two have no fix in a client, because nothing that is left knows of the
 
 - A recovery forgets a lease's last claims, *and* the lease's machine is rolled back or cloned, with its seal, to just that point. Ledger and machine are then exactly as they were
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
+  The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
 - An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
   A copy can then pay the name a second time. The expected failure is `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too` in `test_forgetting.py`.

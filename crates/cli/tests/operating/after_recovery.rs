@@ -1,6 +1,8 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
-use kestrel_client::{Decision, Error, Logbook, LogbookError};
+use std::os::unix::fs::symlink;
+
+use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Seq};
 
@@ -236,6 +238,36 @@ async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_wa
         Err(Error::Conflict),
         "W3: a payment that was made and kept is called a conflict"
     );
+}
+
+/// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "W3: two payments have one number")]
+async fn a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice() {
+    let cluster = launch(3).await.unwrap();
+    let (bank, leases) = (client(&cluster).unwrap(), cluster.dir().join("leases"));
+    let pay = async || {
+        let lease = Lease::take(&bank, &leases).unwrap();
+        let payment = bank.leased_sender(lease).await.unwrap().number(one_cent());
+        assert_eq!(payment.send().await.unwrap().outcome, Outcome::Settled);
+        (payment.client_number(), payment.seq())
+    };
+    drop(Lease::take(&bank, &leases).unwrap());
+    let only_entry = |dir| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
+    let file = only_entry(only_entry(only_entry(leases.clone())));
+    let seal = file.with_extension("seal");
+    symlink(cluster.dir().join("seal"), &seal).unwrap();
+    pay().await;
+    let snapshot = fs::read(&file).unwrap();
+    leave_the_survivor_behind(&cluster).await.unwrap();
+    let lost = pay().await;
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+
+    fs::remove_file(&seal).unwrap();
+    symlink(cluster.dir().join("seal"), &seal).unwrap();
+    fs::write(&file, snapshot).unwrap();
+    // The member must send the lost payment again, and would be told the outcome of this one.
+    assert_ne!(pay().await, lost, "W3: two payments have one number");
 }
 
 /// The standby has taken over, and the old primary comes back with one more invoice.
