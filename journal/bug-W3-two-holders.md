@@ -80,8 +80,14 @@ The first two have no fix in a client, because nothing that is left knows of the
 
 - A recovery forgets a lease's last claims, *and* the lease's machine is rolled back or cloned, with its seal, to just that point. Ledger and machine are then exactly as they were
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
+  The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
 - An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
+  A copy can then pay the name a second time. The expected failure is `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too` in `test_forgetting.py`.
 - The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
   A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
+  It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
+  The Rust logbook has the same rule, and no test of its own.
+- In Rust, a copy that has lost after a recovery is told `Conflict` even for a name that it paid itself and that was kept. From any other call that error says that the payment was not made.
+  The expected failure is `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept` in `crates/cli/tests/operating`.

@@ -1,5 +1,6 @@
 """A logbook beside a ledger that forgets: past retention, or in a recovery."""
 
+import contextlib
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -168,6 +169,29 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
         assert standby.submit("d", PAY).settled
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: `seq` gives no fencing token")
+def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
+    tmp_path: Path,
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    kept = dict(ledger.requests)
+
+    def recover() -> None:
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+
+    with active, standby:
+        active.seq("lost")
+        seq = active.seq("invoice")
+        ledger.before[seq] = recover
+        with contextlib.suppress(Invalid):
+            ledger.submit(7, seq, PAY)
+        # The application asks again, as it is told to, but that is too late.
+        with pytest.raises(LogbookError):
+            active.seq("invoice")
+    assert list(ledger.requests.values()).count(PAY) == 1, "the invoice is paid twice"
+
+
 @pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
 def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
     tmp_path: Path, on_its_way: int
@@ -266,6 +290,22 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
     ledger.requests = dict.fromkeys(ledger.requests)
     with pytest.raises(LogbookError), Logbook(ledger, 7, tmp_path / "active") as loser:
         assert not loser.submit("b", PAY).settled, "it is paid twice"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: it believes its old star")
+def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
+    tmp_path: Path,
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("lost", PAY)
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+        ledger.requests = dict.fromkeys(ledger.requests)
+        with contextlib.suppress(LogbookError, TooOld):
+            active.submit("invoice", PAY)
+    assert PAY not in ledger.requests.values(), "the invoice is paid twice"
 
 
 def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
