@@ -597,3 +597,18 @@ fn a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start() {
     });
     assert_eq!(stops, [false; 2], "R7: a bad sector in one copy stops every start");
 }
+
+/// Otherwise the three losses of Y7 need not come together: the first may be years old.
+#[test]
+#[should_panic(expected = "M2: a lost copy stays lost")]
+fn a_start_writes_a_lost_copy_of_the_timeline_again() {
+    let mended = ["timeline", "copy-of-timeline"].map(|name| {
+        let host = gone_on(5, 32);
+        let before = host.disk.read(name).unwrap();
+        assert!(before.as_ref().is_some_and(|it| !it.is_empty()));
+        host.disk.replace(name, b"").unwrap();
+        drop(host.boot());
+        host.disk.read(name).unwrap() == before
+    });
+    assert_eq!(mended, [true; 2], "M2: a lost copy stays lost");
+}

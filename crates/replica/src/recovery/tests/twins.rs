@@ -359,3 +359,22 @@ fn a_process_that_nobody_dials_does_not_keep_a_round_from_ending() {
     let serving = [0, 1, 3, 4, NEW].map(|it| cluster.status(it).serving);
     assert_eq!(serving, [true; 5], "no recovery round has ended");
 }
+
+/// Replica 2 has moved, and its old host has started it too. The peers still believe its earlier life, and each
+/// challenges only the first stranger that speaks after its own heartbeat.
+#[test]
+#[should_panic(expected = "M1: no peer has challenged the new process")]
+fn a_process_that_nobody_dials_does_not_keep_its_twin_from_being_believed() {
+    for phase in 0..6 {
+        let mut cluster = Cluster::new();
+        cluster.run(&[0, 1, 2, 3, 4], 5);
+        cluster.run(&[0, 1, 3, 4], 2);
+        (0..phase).for_each(|_| drop(cluster.step(&[0, 1, 3, 4], |_| true)));
+        cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
+        cluster.undialed = Some(OLD);
+        cluster.run(&[0, 1, OLD, 3, 4], 3);
+        cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+        cluster.run(&[0, 1, OLD, 3, 4, NEW], 30);
+        assert!(cluster.status(NEW).serving, "M1: no peer has challenged the new process");
+    }
+}
