@@ -34,6 +34,14 @@ use crate::{
 /// One answer for each request of a batch, or why the batch must be sent again.
 pub type Submitted = Result<Vec<Answer>, Problem>;
 
+/// How a batch that the replica was given has ended.
+pub(crate) enum Ended {
+    /// It has its answers, or this attempt has recorded nothing.
+    Known(Submitted),
+    /// The replica has let go of it, and it may be recorded all the same.
+    Unknown(Problem),
+}
+
 /// Submits, reads and watches, on behalf of clients. Cheap to clone.
 ///
 /// It checks only a member's limits: callers authenticate the member and bound the batch first.
@@ -65,7 +73,10 @@ impl Gateway {
         let verdict = self.admission().admit(self.monotonic(), &offer);
         match verdict {
             Ok(submission) => {
-                self.forward(member, arrival::current(), submission, |it| drop(sender.send(it)))
+                self.forward(member, arrival::current(), submission, |end| match end {
+                    Ended::Known(it) => drop(sender.send(it)),
+                    Ended::Unknown(problem) => drop(sender.send(Err(problem))),
+                })
             }
             Err(refusal) => drop(sender.send(Err(self.refuse(member, refusal).into()))),
         }
@@ -82,7 +93,7 @@ impl Gateway {
         member: MemberId,
         arrived_at: Instant,
         submission: Submission,
-        done: impl FnOnce(Submitted) + Send + 'static,
+        done: impl FnOnce(Ended) + Send + 'static,
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.board.calls.waiting.lock().insert(submission.call(), caller);
@@ -212,7 +223,7 @@ impl Gateway {
 /// Whoever waits for a [`Reply`].
 enum Caller {
     /// With the time at which its batch arrived.
-    Submitter(MemberId, Instant, Box<dyn FnOnce(Submitted) + Send>),
+    Submitter(MemberId, Instant, Box<dyn FnOnce(Ended) + Send>),
     Reader(oneshot::Sender<Result<Height, Retry>>),
     /// It has been sent elsewhere, since the process is about to end.
     Dismissed,
@@ -250,9 +261,12 @@ impl Calls {
         match (caller, reply) {
             (Caller::Submitter(member, since, done), Reply::Answered(_, answers)) => {
                 metrics.answered(member, &answers, since.elapsed());
-                done(Ok(answers));
+                done(Ended::Known(Ok(answers)));
             }
-            (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(Err(turned_away(retry))),
+            (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(match retry {
+                Retry::Abandoned | Retry::Recovered => Ended::Unknown(turned_away(retry)),
+                _ => Ended::Known(Err(turned_away(retry))),
+            }),
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
             (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),
             (Caller::Dismissed, _) => {}
@@ -266,7 +280,7 @@ impl Calls {
         let callers = Vec::from_iter(self.waiting.lock().values_mut().map(dismiss));
         for caller in callers {
             match caller {
-                Caller::Submitter(.., done) => done(Err(turned_away(Retry::Draining))),
+                Caller::Submitter(.., done) => done(Ended::Unknown(turned_away(Retry::Draining))),
                 Caller::Reader(sender) => _ = sender.send(Err(Retry::Draining)),
                 Caller::Dismissed => {}
             }

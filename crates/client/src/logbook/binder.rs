@@ -273,6 +273,8 @@ impl Task {
         match self.client.used(self.number).await.map(|used| used.timeline) {
             // This needs no history, which only replicas that are down may have.
             Ok(timeline @ Some(_)) => return Ok(timeline == self.known.timeline),
+            // Its client number has been retired, so nothing tells whether that fence still stands.
+            Ok(None) | Err(Error::Retired) if self.known.timeline.is_some() => return Ok(false),
             Ok(None) | Err(Error::Retired) => {}
             Err(error) => return Err(error),
         }

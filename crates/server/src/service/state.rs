@@ -125,7 +125,7 @@ impl Service {
         Ok(pb::GetClientResponse { timeline: Some(timeline), ..found })
     }
 
-    /// The name of the replica's timeline. Each recovery gives a greater one.
+    /// The name of the replica's timeline. Each recovery gives a new one.
     pub(super) fn timeline(&self) -> u64 {
         self.gateway.current_status().timeline.first_term.0
     }
