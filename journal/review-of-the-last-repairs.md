@@ -20,6 +20,8 @@ Both tests were added as expected failures.
 - **A gateway's stalls.** A gateway that had been cut off from an earlier leader still unseated a later one that heard no large message, after the usual 22 s.
 - **By reading only:** a piece of a log waits for room only until a repeated mark is acknowledged, in any mode. The top of the proofs' tree goes with its block through undo and finalize, is made anew by a restore,
   and does not depend on what refounding changes. Nothing was found in the wait for an election, the peer port's timeout, the bad sectors at a start, or the check of another build.
+- **A snapshot on loan ([Q5](bug-Q5-snapshot-chase.md)), by reading only.** It cannot hold off retention for ever by itself. Only a request renews a loan, a survey renews only the newest snapshot, a fetch and a backup
+  each end, and the replica's tick ends a loan in any mode. A holder of the operator's key who kept asking for one snapshot could hold retention off.
 
 ## A cost
 
