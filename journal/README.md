@@ -195,7 +195,7 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
-| [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | fixed |
+| [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
 | [U1, U2, U3 and U4: a logbook's checks after a recovery](bug-U1-logbook-after-a-recovery.md) | fixed |
 | [U5: a replica started with a `tls.key` that had no sealed line](bug-U5-unsealed-tls-key.md) | fixed |
@@ -223,3 +223,15 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
+
+Each fix was attacked by someone who did not write it. Most of what they found in a fix is described on the page of the bug that it was for.
+
+- [A review of the last repairs](review-of-repairs.md)
+- [A review of the fixes to retention, backups and starts](review-of-store-fixes.md)
+- [A review of the repairs at the edge](review-of-the-edge.md)
+- [A review of the links' windows and four other fixes](review-of-link-windows.md)
+- [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md)
+- [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md)
+- [A review of three changes to the election](review-of-the-election.md)
+- [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md)
+- [A review of the last repairs](review-of-the-last-repairs.md)

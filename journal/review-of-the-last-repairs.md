@@ -27,3 +27,7 @@ Both tests were added as expected failures.
 
 On links that stay full and whose rate is not configured, elections go on. At 20 Mbit/s the term rose by 19 in a minute, and by 9 without the quick growth of a measured rate.
 At 10 Mbit/s it rose by 16 and 13 under one load, and by 9 and 10 under a lighter one. More transfers were answered with the quick growth in all three. Each figure is from one seed of the timed simulation.
+
+## Repairs
+
+A replica now challenges each process that differs from the last one that it challenged (M1), and a start writes both copies of the timeline again if either is lost (M2). Both tests pass.

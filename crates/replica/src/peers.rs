@@ -60,8 +60,8 @@ pub(crate) struct Peers {
 struct Peer {
     incarnation: Option<Incarnation>,
     challenge: Challenge,
-    /// Whether another incarnation has spoken since the last heartbeat.
-    doubted: bool,
+    /// The other incarnation that was last challenged, since the last heartbeat.
+    doubted: Option<Incarnation>,
     /// Its latest heartbeat, and when that arrived.
     heard: Option<(Pulse, Duration)>,
     round_trips: VecDeque<Duration>,
@@ -162,7 +162,7 @@ impl Peers {
             }
             _ => {}
         }
-        if !is_known && !std::mem::replace(&mut peer.doubted, true) {
+        if !is_known && peer.doubted.replace(from.incarnation) != Some(from.incarnation) {
             commands.push(Command::Send(back.carry(Message::Hello(peer.challenge))));
         }
         match is_known && to == me {
@@ -248,7 +248,7 @@ impl Peers {
     ) {
         for replica in self.others() {
             let peer = &mut self.peers[replica.index()];
-            peer.doubted = false;
+            peer.doubted = None;
             let heard =
                 peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence + self.stretch);
             let echo = heard.map(|(theirs, at)| theirs.sent.saturating_add(now - *at));

@@ -600,7 +600,6 @@ fn a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start() {
 
 /// Otherwise the three losses of Y7 need not come together: the first may be years old.
 #[test]
-#[should_panic(expected = "M2: a lost copy stays lost")]
 fn a_start_writes_a_lost_copy_of_the_timeline_again() {
     let mended = ["timeline", "copy-of-timeline"].map(|name| {
         let host = gone_on(5, 32);

@@ -214,7 +214,14 @@ impl<D: Disk> Log<D> {
         log.push(&Entry::Stamp(stamp));
         // Either copy may be the stale one: the log's after damage, and the other after a crash.
         let copy = Self::timeline(&log.disk, log.life.owner)?;
-        if copy != contents.timeline || log.carried.timeline != contents.timeline {
+        let is_lost = |name| {
+            let found = log.life.owner.read::<Timeline>(&log.disk, &TIMELINE_FORMAT, name);
+            !found.is_ok_and(|it| it.unwrap_or_default() == copy)
+        };
+        if TIMELINES.into_iter().any(is_lost)
+            || copy != contents.timeline
+            || log.carried.timeline != contents.timeline
+        {
             log.append(Record::Timeline(contents.timeline.clone()));
         }
         Ok((log, contents))

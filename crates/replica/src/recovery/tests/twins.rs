@@ -363,7 +363,6 @@ fn a_process_that_nobody_dials_does_not_keep_a_round_from_ending() {
 /// Replica 2 has moved, and its old host has started it too. The peers still believe its earlier life, and each
 /// challenges only the first stranger that speaks after its own heartbeat.
 #[test]
-#[should_panic(expected = "M1: no peer has challenged the new process")]
 fn a_process_that_nobody_dials_does_not_keep_its_twin_from_being_believed() {
     for phase in 0..6 {
         let mut cluster = Cluster::new();
