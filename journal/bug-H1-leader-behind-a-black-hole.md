@@ -56,3 +56,6 @@ packet size and keep to it, which was not attempted. `four_settle_although_large
 
 A leader also stays if single blocks trickle through to a majority, since each counts as progress, although its backlog grows. About one `size-limit` seed in a thousand fails so. A limit on the age of
 the backlog would end that, but would also unseat leaders on links that are slow at every site, and was not attempted. `a_leader_whose_blocks_only_trickle_through_makes_way` is expected to fail.
+
+The 22 s that a single gateway waits are over the promise of 15. A shorter wait would let a gateway that is at fault itself unseat a sound leader sooner, which an older test forbids.
+`one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s` is expected to fail.

@@ -383,6 +383,16 @@ fn two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_on
     assert!(cluster.status(1).term <= term.next(), "{}", cluster.status(1).term);
 }
 
+#[test]
+#[should_panic(expected = "H1: the only busy gateway waits")]
+fn one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_only_signals = true;
+    let call = cluster.submit(0, 1, 1);
+    cluster.run(15_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some(), "H1: the only busy gateway waits");
+}
+
 /// Its members may have no other gateway. If it is at fault itself, that costs one election, or none
 /// while another gateway shows that large messages reach the leader.
 #[test]
