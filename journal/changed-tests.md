@@ -289,66 +289,70 @@ judged them **by reading alone: nothing was run.** Some of these tests were them
 | `what_a_majority_certified…` no longer avoids a snapshot of the last block | Yes. It steered around [W11](bug-W11-rollback-past-a-snapshot.md) | Stricter. A fourth case forces that snapshot |
 | The ledger's model, the model checker, pinned formats, versions and golden files; `builds.rs` spoils from byte 16 | They follow deliberate changes to the rules, the protocol and the formats | Yes. The comparisons are still exact |
 | A failed sync of the simulated disk drops its writes, the workload has hostile bytes, tests may not skip themselves in CI, and CI runs a storm and the cases | They missed bugs | Stricter. No step or limit was taken out. The workload changes what every seed does |
-| `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
-| The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
-| `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
-| Where gateways have 2 KiB, the simulator's deadline of 30 s grows by 30 ms for each open batch beyond 1,000. `no_client_starves_under_tiny_bounds` is an ordinary test | Yes, by its author's account. The nemesis left one client up to 2,300 batches, which such a gateway may take only six at a time: see [H11](bug-H11-leader-wakes-and-serves.md) | **Looser** for those runs, and the same for all others. The 15 s without progress still hold in all. The test now fails on any violation in any of its 900 runs |
 
 ## Since 47b0503
 
-| Change | Was the old test wrong? | As strict? | Review |
-|---|---|---|---|
-| [T3](bug-T3-backup-without-a-majority.md): an outage during a backup fails the test after 10 s again | It had become looser | Stricter | Not yet reviewed |
-| H11: the search of overloads 40 to 1,599 for a high p99 was repeated, on 47b0503 | It had been left out | None showed one. Seeds 302, 953, 1186 and 1302 drained late or ordered much twice. CI does not repeat the search, which takes over an hour of CPU time, and the old test did not either while its seeds failed | Not yet reviewed |
-| `longest-log` is also planted in the round alone, and in the announcement alone | It had become looser | A unit test catches each half. The model checker cannot, since each half makes up for the other | Not yet reviewed |
-| `naming_an_older_backup_too_…` waits until each replica has saved a snapshot | Yes. [It raced the first one](bug-T4-starved-tests.md#two-more-tests-that-failed-once-under-load) | Yes. No assertion moved | Not yet reviewed |
-| `old_logbook_hides_payment` is back in `check/cases`, and waits until its replica has really stopped | Yes. The payment could slip through before the signal took effect | Yes. It fails with the client of 34ee6a8, and held in 90 runs of 90 | Not yet reviewed |
-| `tls_key_alone_issues_money` is back, and speaks the present wire | Yes. It could no longer fail | Yes. It issues money once the proof of the signing key goes unchecked. It also demands that this proof is why it is turned away | Not yet reviewed |
-| `healthy_while_copies_rot` and `one_lost_block_strands_all_older_ones` are back | No | The second makes its blocks by transfers, since reads are now paced, and omits backups that it only printed. The case of S4 stays out: it held, but took 393 s | Not yet reviewed |
-| [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It failed on its own draws, although every response had passed | Yes. It now generates the cases that it gave up on | Not yet reviewed |
-| `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32, which is [W13](bug-W13-retention-kept-less.md) | The workloads and assertions are the same, and the same segment must go |
-| `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole, and `an_unrelated_kept_file_does_not_keep_a_gap_open` demands that it count for nothing ([L8](bug-L8-copies-decay-unseen.md)) | No assertion moved |
-| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
-| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
-## Recoveries, cursors, proofs and floods
+These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, apart from those that only follow a new signature or field. Some of these tests were themselves added after
+47b0503. Someone who made none of the changes judged them, **by reading alone unless the row says what was run.**
 
-These have yet to be judged by someone who did not make them.
+### Those that were not as strict
 
-| Change | Why |
-|---|---|
-| Tests of recoveries, `check/cases/cluster.py` and the storm run `kestrel open` after `kestrel recover`. `a_replica_that_is_killed_while_it_copies…` runs the advised command again | Every recovery now [closes the cluster](bug-S3-lost-revocations.md). No assertion moved |
-| `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks. The test now demands that the first run succeeds |
-| `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call in place of the client's retries | Any error used to satisfy it. Now the error must say that the replica is closed |
-| `a_cursor_from_above_the_backup_is_refused` and `the_feed_command_starts_where_the_history_does` are ordinary tests | [X4](bug-X4-cursor-after-restore.md) and [N3](bug-N3-feed-past-retention.md) are fixed. The second demands more than it did |
-| `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends. The flood is the same, and the peer must now also prove its key. The test of a listed address still sends no token |
-| `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md): a lease's claim takes number 2, and a logbook looks up its binding | Yes. The client number must still be handed on, and no other assertion moved. The two expected failures of W3 and the one of N2 are ordinary tests now, unchanged |
-| The check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | Nearly. A claim must be a transfer of nothing with a reference of just that form, there may be no more of them than such commands, and its outcome is judged like any other |
-| `on_a_quiet_ledger_a_neighbour_cannot_see…` is an ordinary test. It compared three siblings with one pattern, and now demands the same changes in the whole path for six different requests | The old comparison would pass with any other layout of the tree, whatever that leaked |
-| The other tests in `privacy.rs` watch the victim's leaf through a proof of the victim's second account | The spy's own proof no longer shows that leaf, so they could not have failed. Their demands are the same |
-| The model's digest, the golden files, the vectors and the planted bug `rollback-keeps-numbers` | They follow [the new digest](bug-S6-admitted-exposures.md#proofs). The planted mistake is the same |
-| `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead | That demanded the wrong answer of [Z3](bug-Z3-short-statement.md) |
-| `a_statement_with_no_start_leaves_out_nothing…` is an ordinary test. It gives that statement 10 s, and first demands one that starts where the running replicas' history does | The client now retries until its deadline, which would add that much to each run. The short statement came at once |
-| The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved. `tls_key_alone_collects_a_python_clients_key.py` is unchanged, and must now hold |
-| `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. The ledger's time cannot go back, so after the jump that figure stays ahead even if the hold expires on time. See [L4](bug-L4-wrong-clocks.md) | It now forbids an early expiry too. It no longer looks at the time that is shown, which `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` still does |
-| The planted bugs `time-of-a-majority` and `time-without-floor` also turn off the slew | They follow [L4](bug-L4-wrong-clocks.md), whose slew would make up for a part of each | They are the same mistakes |
-| `every_overload_drains_in_time_and_with_little_waste` and `with_any_replicas_down_the_worst_site…` are ordinary tests | No. The system was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | They have the same seeds, sets and limits, and any failure now counts. The first no longer searches 1,560 overloads for another seed that fails |
-| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`, and `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, where it now follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | They now start a whole node and look at the blocks that it keeps. The third has the same bounds |
-| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | It demands that the plain backup fails, and audits and restores the other |
-| `retention_does_not_go_by_a_wall_clock_that_has_jumped` is gone, and its planted bug is now in the store | It demanded of the replica a bound that has moved to the store | `ages::retention_follows_no_jump_ahead…` demands the same bound of the blocks that are kept, and `the_replica_tells_the_archive_the_time` the wiring |
-| The cases wait for `/readyz` after `kestrel open`, and not before. `revoked_key_pays_after_restore` waits until the operator is served | A closed replica [is no longer ready](bug-Y2-closed-replica-says-that-it-serves.md) |
-| The storm runs `kestrel open` after every recovery, however it learns that the recovery has ended | The operator's requests settle in a closed cluster too |
-| The expected failures of Y1, Y2, Y4 and Z2 are ordinary tests | They are fixed, and are otherwise unchanged |
-| The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
-| On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, which no real link lets them do, and the owner now sends no piece twice | Yes. The limits are the same, and both tests still fail without what they guard |
-| In the `long-pause` seeds, a replica that starts after the pause may keep more than its retention for as long as the pause lasted | That is [how retention's clock catches up](bug-L4-wrong-clocks.md) | Other seeds are judged as before. The replica must truly hold the blocks that others refer to |
-| `test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries` and `test_a_sole_holder_binds_its_names_again_after_each_recovery` have the recovery strike while a binding is on its way | A logbook now [looks before it binds](bug-U1-logbook-after-a-recovery.md), so an earlier recovery leaves no stray binding to test with. Both reach the same state of the ledger as before. The first fails if an opening checks only two bindings |
-| The expected failures of U1, U3 and U4 are ordinary tests | They are fixed. U1's Rust test also checks the stars |
-| The expected failure of U6 is an ordinary case | It is fixed, and is otherwise unchanged |
-| The settings' tests and the API's fuzz target give their replica a sealed `tls.key`, and U5's expected failure is an ordinary case | A start [refuses any other](bug-U5-unsealed-tls-key.md). No assertion moved |
-| On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, which no real link lets them do, and the owner now sends no piece twice | Yes. The limits are the same, and both tests still fail without what they guard |
-| In the `long-pause` seeds, a replica that starts after the pause may keep more than its retention for as long as the pause lasted | That is [how retention's clock catches up](bug-L4-wrong-clocks.md) | Other seeds are judged as before. The replica must truly hold the blocks that others refer to |
-| Y6's case and its test in `workers` are expected to fail again, and the three tests of R2 and R3 are ordinary tests | No. The fix for [Y6](bug-Y6-gap-that-every-peer-let-expire.md) caused wrong answers, and was undone | Their assertions are unchanged, and the simulator's oracle is as it was before that fix. One test is now named for what it asserts |
-| The simulator's oracle allows `too old` of a gap above a replica's floor, if some replica has rightly given up its top and no running one holds that | Yes. It demanded `history missing` there for ever, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | It excuses only the heights of a gap that it already allowed to stay, and no block that is held below it |
-| `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too` is an ordinary test, and its model of the ledger has timelines | The fix is [a fence at the gateway](bug-W3-two-holders.md#a-payment-that-outlived-its-binding), which the model must have too. The assertion is the same, and `payment_outlives_its_binding.py` makes it of real replicas |
-| `a_hole_at_the_oldest_block_does_not_stop_retention` is expected to fail again, and R1's test is an ordinary one | No. The fix for V5 deleted history early, and was undone ([L4](bug-L4-wrong-clocks.md)) | Their assertions are unchanged |
-| `with_a_survivor_behind` in `after_recovery.rs` is split in two | Two expected failures of [W3](bug-W3-two-holders.md#what-remains) must pay before the survivor stops | Its steps are the same, in the same order |
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| e0147e2: the simulator allowed `too old` in a gap above a replica's floor, if some replica had rightly given up its top and no running one held that | Only once [Y6](bug-Y6-gap-that-every-peer-let-expire.md) is fixed | **It was not; undone** with that fix in a6f9757, and the rule for `too old` is as it was at 47b0503. It had excused a gap that a replica without retention could fill once it was back, and a status read of a number that is held below the gap. A replica's own word that its gap had expired also let that stay open. Another fix for Y6 needs an oracle without these three holes |
+| `every_overload_drains_in_time_and_with_little_waste` is an ordinary test, and no longer searches overloads 40 to 1,599 for another seed that fails | No. The bug that its five seeds showed was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | **It was not.** Any failure of the five now counts, but the search had been part of the test. It is back as `the_rest_of_sixteen_hundred_overloads_recover`, which CI does not run. Most of it was **run**, and no seed failed: 40 to 399 on 02b7fa3, and 400 to 1,419 on c62f476. Seeds 1,420 to 1,599 were not run |
+| `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead. `a_statement_with_no_start_leaves_out_nothing…` gives that statement 10 s, and first demands one that has a start | Yes. The API promises the earliest block that is retained, so only the wrong answer of [Z3](bug-Z3-short-statement.md) could meet that line | **Nearly; tightened.** The second test accepted any error, even `too old`. Now the client may only go on retrying. It was **run**, and passes |
+| `one_proof_does_not_let_a_neighbour_watch…` (K3) is an ordinary test, and makes three guesses where it made one | No. The masks gained a salt | **Nearly; tightened.** The old guess is among the three. But any change to the layout of the tree would have made every guess miss, and the test pass. It now first shows that the guess fits while the salt is known. It was **run**, and passes |
+| f7ec282: the simulator's deadline of 30 s grew with the backlog behind gateways of 2 KiB | Not shown | **It was not; undone** in 26c196f. `no_client_starves_under_tiny_bounds` is an expected failure as before |
+| The outside check lets each command that takes its own number put one claim into the log | It follows [W3](bug-W3-two-holders.md). The command does not print its claim, so the check cannot record it | **Nearly, and kept.** A claim must be a transfer of nothing with a reference of just that form, from a member that ran such a command. There may be no more claims than commands, and each outcome is judged like any other. A claim is not tied to its own command, and counts as sent when the earliest unspent one began. No request that moves money is excused |
+
+### The simulator, planted bugs and CI
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| 056e9ef: a replica that starts after a long pause may refer clients to a peer for as long as that pause lasted, where it would have to say `too old` | Yes. The retention clock needs that long to catch up ([L4](bug-L4-wrong-clocks.md)), so the peer really holds those blocks | Yes. It applies only to the new family `long-pause`, and only to blocks that the peer holds. It excuses no final answer |
+| The simulator has families of harder seeds. In them a blank disk may go to a lower term, no disk is set back during a recovery, and a recovery heals everyone | No | Yes. Each of these needs its family, and ordinary seeds draw nothing for them. A replica that has copied a log may now be ambushed in any seed |
+| The model checker has a fifth property, and candidates that copy a log. The ledger's model, pinned formats, vectors and golden files are renewed | They follow deliberate changes to the election, [the digest](bug-S6-admitted-exposures.md#proofs) and the wire | Yes. The old bounds are searched as before, and the comparisons are still exact |
+| `the_blocks_after_a_snapshot_outlast_its_fetch` runs 12 dice with one wipe and a long load, where it searched 600 dice of the scenario's own faults | Yes, by its author's account. After other changes it no longer failed without the fix for [Q5](bug-Q5-snapshot-chase.md) | Yes. Any violation now counts, and so do five fetches. The old 600 dice were **run** once more with the fix, and none broke any rule |
+| On the thin link of `star::delays`, marks wait behind the pieces that they follow, and the test of repeated pieces delivers them again itself | Yes. Marks overtook the pieces, though they share a lane. And the owner no longer repeats a piece, so the second test had nothing to test | Yes. The rates and limits are the same |
+| `time-of-a-majority` and `time-without-floor` also turn off the slew. Four other planted bugs follow their code | The slew would make up for a part of each | They are the same mistakes. The first two no longer show that the mistake alone is caught |
+| `longest-log` is also planted in the round alone, and in the announcement alone | It had become looser | Stricter. A named unit test must fail for each half, and a failure to compile does not count |
+| `.ci/run` runs steps side by side, and gives the clients' tests and the outside check half of the cores each | No | Yes. Every step is there, with the same arguments. **Run** with stand-ins for the steps: a failure in the middle of a function, in a subshell, a pipe or a loop, on half of the cores, by a signal or for a missing command fails the whole |
+| Doctored records and storms are judged on more cores | No | Yes. Each is loaded afresh, and must trip the same rule |
+| [T9](bug-T9-schemathesis-threads.md): Schemathesis's health check `filter_too_much` is off | Yes. It judges the generator, and not the server | Yes. The seed, the number of examples and the checks of responses are the same. Nothing warns any more if the generator comes to make few valid batches |
+
+### Retention, clocks and backups
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `uneven_retention::`, `a_retention_frees_a_restored_disk…` and `backup_misses_kept_history.py` set `retention_mib` to 4, not 16 | Yes. They wrote about 40 MiB, and demanded that a retention of 16 MiB take the first 32. That is [W13](bug-W13-retention-kept-less.md), which an expected failure forbade at the same time | Yes. The workloads and assertions are the same, and the same segment must go. A setting of 16 no longer frees that full disk, which is a cost of the fix |
+| `clocks_that_boot_ahead_stop_holds_from_expiring` measures how long a hold of 3 s lasts, where it compared the `expires_us` of a hold of a minute with the true time | Yes. Its promise is that holds expire. The ledger's time cannot go back, so that figure stays a year ahead even if the hold expires on time | Yes, as to expiry. It allows 30 s where it allowed a day, and forbids an early end too. **Run** on 47b0503, it shows the bug. The figure that members see **is still wrong**, and only `a_start_of_all_with_clocks_that_are_ahead…` shows that now |
+| `retention_follows_no_jump_ahead…` and `a_second_start_with_a_clock_that_is_ahead…` moved to `ages::` in `workers`. `retention_does_not_go_by_a_wall_clock…` is gone. `a_ledger_whose_time_is_ahead…` lets 40 s pass before it expects a deletion | No. The retention clock moved to the store, and follows only the monotonic time ([L4](bug-L4-wrong-clocks.md)) | Yes. They start a whole node, and demand exact heights for twice the true rate and for the wall clock's bound. `the_replica_tells_the_archive_the_time` tests the wiring |
+| `a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill` keeps a file that cannot be read, where it kept an empty one | Yes. An empty file can fill no hole ([L8](bug-L8-copies-decay-unseen.md)) | Yes. No assertion moved |
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` is an ordinary test, and passes `--accept-missing` | Yes. A backup that lacks a block must not pass for whole ([L13](bug-L13-one-lost-block.md)) | Stricter. The plain backup must fail. The other must begin at block 1, lack just that block, and restore every other answer |
+| `naming_an_older_backup_too_…` waits until each replica has saved a snapshot | Yes. [It raced the first one](bug-T4-starved-tests.md#two-more-tests-that-failed-once-under-load) | Yes. No assertion moved |
+| [T3](bug-T3-backup-without-a-majority.md): an outage during a backup fails the test after 10 s again | It had become looser | Stricter |
+| `disk_that_loses_its_timeline_is_refused.py` empties both copies of the timeline, and is expected to fail again | Yes. It held only because it spared the new copy, while [Y7](bug-Y7-disk-that-loses-its-timeline.md) remained | Stricter. The loss of the log and one copy keeps an ordinary test in `workers` |
+| `healthy_while_copies_rot` and `one_lost_block_strands_all_older_ones` are back in `check/cases` | No | Yes. The second makes its blocks by transfers, since reads are now paced, and omits backups that it only printed. The case of S4 stays out, since it takes 393 s |
+
+### Recoveries, clients and security
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| Tests of recoveries, the cases and the storm run `kestrel open` after `kestrel recover`. The cases wait for `/readyz` only after that | They follow [S3](bug-S3-lost-revocations.md) and [Y2](bug-Y2-closed-replica-says-that-it-serves.md) | Yes. No assertion moved, and `a_replica_that_is_killed_while_it_copies…` runs the advised command again |
+| `a_recovered_cluster_serves_only_the_operator…` no longer restarts the survivor when `recover` asks for that | It no longer asks | Stricter. The first run must succeed |
+| `a_recovery_keeps_a_revoked_key_out…` is an ordinary test, and makes one direct call. `revoked_key_pays_after_restore` waits until the operator is served | Yes. Any error satisfied the first, and the second ignored how its wait ended | Stricter |
+| `with_a_survivor_behind` in `after_recovery.rs` is split in two | No. Two new tests must pay before the survivor stops | Yes. The steps and their order are the same |
+| `a_run_succeeds_if_an_earlier_recovery_ends_under_it` opens its pipe without blocking | Yes. It could hang | Yes. No assertion moved |
+| `a_peer_that_dials_from_an_unlisted_address…` is an ordinary test. Its peer shakes hands as a dial does, where it made a bare TLS connection | Yes. The [fix](bug-S8-stranger-keeps-replicas-apart.md) is in what a dial sends | Yes. The flood is the same, and the peer must also prove its key. The test of a listed address still sends no token, and a member without one is still an expected failure |
+| `on_a_quiet_ledger_a_neighbour_cannot_see…` is an ordinary test. It compared three siblings with one pattern, and now demands the same changes in the whole path for six requests | Yes. It would have passed with any other layout of the tree, whatever that leaked | Stricter |
+| The other tests in `privacy.rs` watch the victim's leaf through a proof of the victim's second account | The spy's own proof no longer shows that leaf, so they could not have failed | Yes. They see the same hash, and their demands are the same |
+| `a_lease_hands_a_client_number_on…` expects number 3 for the second payment. The stand-in ledger of `test_forgetting.py` answers look-ups, and `test_a_logbook_keeps_every_number…` uses it in place of a mock | They follow [W3](bug-W3-two-holders.md) | Yes. The number is still exact, and no other assertion moved |
+| Two tests in `test_forgetting.py` have the recovery strike while a binding is on its way | A logbook now [looks before it binds](bug-U1-logbook-after-a-recovery.md), so an earlier recovery leaves no stray binding to test with | Yes. Both assert the order of the ledger's requests. In the test of U2 each of two calls must now be refused, where one sufficed |
+| `test_a_payment_that_outlives_its_binding…` is an ordinary test, and its stand-in ledger has timelines | The fix is [a fence at the gateway](bug-W3-two-holders.md#a-payment-that-outlived-its-binding) | Stricter, with a second moment for the recovery. The stand-in now plays the server's half of the fix, so only `payment_outlives_its_binding.py` shows that on real replicas |
+| The proxies of `test_missing_history.py` get a certificate of their own from the cluster's authority | Yes. They posed as replicas with `tls.key` alone, which is [S2](bug-S2-tls-key-alone.md) | Yes. No assertion moved |
+| The settings' tests and the API's fuzz target give their replica a sealed `tls.key`. The cases have other default ports, and print the logs if a bootstrap hangs | A start [refuses any other key](bug-U5-unsealed-tls-key.md) | Yes. No assertion or limit moved |
+| `old_logbook_hides_payment` is back, and waits until its replica has really stopped | Yes. The payment could slip through before the signal took effect | Stricter. It also demands that the payment is in flight |
+| `tls_key_alone_issues_money` is back, and speaks the present wire | Yes. It could no longer fail | Stricter. The missing proof of the signing key must be why it is turned away |
+| The other expected failures that became ordinary tests | No. The system was fixed | Yes. They lost their marker and nothing else, except that `the_feed_command_starts_where_the_history_does` demands more |
+| The tests of Y6 and V5 are expected to fail again | No. Their fixes did more harm than the bugs, and were undone | Yes. Their assertions are unchanged, and the tests of that harm (R1 to R3) are ordinary ones |
