@@ -1,0 +1,21 @@
+# Y10: A leader that large packets did not reach stayed in office again
+
+## How it showed
+
+The way to the leader dropped packets of over 1,400 bytes, as in [H1](bug-H1-leader-behind-a-black-hole.md). A client offered a batch of 200 transfers to each replica in turn, and
+hung up after 3 s. The batch settled nowhere in 45 s, in two runs of two, and all seven replicas said that they served. With the build of 47b0503 it settled.
+
+## Cause
+
+Since [H7's fix](bug-H7-full-links.md), a gateway drops a batch whose caller has gone (`drop_abandoned` in `crates/replica/src/gateway/forward.rs`). The choked link is opened anew every 2 s,
+the gateway goes back to send everything again, and so drops the batch. The logs and metrics showed that much.
+
+By reading, the gateway then no longer counts as stalled. So each gateway stalls for only a second or two, and one after the other. The leader steps down only if two stall together for 5 s, or one for 20 s.
+
+## Still open
+
+A gateway could keep a batch that it has already sent to the present leader, or go on reporting the stall until a large message is acknowledged.
+
+## Test
+
+There is none in this repository yet. The audit's case for H1 shows it, and needs `tc`.
