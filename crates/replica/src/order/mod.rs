@@ -79,7 +79,14 @@ impl Order {
     }
 
     /// Takes a peer's message.
-    pub(crate) fn receive(&mut self, from: ReplicaId, message: RaftMessage) {
+    pub(crate) fn receive(&mut self, from: ReplicaId, mut message: RaftMessage) {
+        // raft-rs ignores all of an append that begins below the commit index, even its new blocks.
+        if let RaftKind::Append { parent, blocks, .. } = &mut message.kind {
+            let known = self.committed().0.saturating_sub(parent.height.0) as usize;
+            if known < blocks.len() {
+                *parent = blocks.drain(..known).next_back().map_or(*parent, |it| it.id);
+            }
+        }
         self.early.offer(from, &message, self.end().height);
         self.step(from, message);
         while let Some((from, message)) = self.early.take(self.end().height) {
