@@ -180,9 +180,9 @@ fn link_rate(cx: &Context<'_>) -> Option<u64> {
 /// Whether a block could reach a majority only through links that have no room for it.
 fn are_links_full(cx: &Context<'_>) -> bool {
     let votes = |it: &Pulse| matches!(it.standing, Standing::Active | Standing::Draining);
-    let voters = || cx.peers.live(cx.now).filter(|(_, it)| votes(it));
-    let full = voters().filter(|(id, _)| !cx.has_room(*id)).count();
-    full > 0 && voters().count() - full + 1 < cx.quorum()
+    let open = cx.peers.live(cx.now).filter(|(id, it)| votes(it) && cx.has_room(*id)).count();
+    // A peer need not be live to count as full: the queue may be what keeps the heartbeats from it.
+    open + 1 < cx.quorum() && cx.peers.others().any(|id| !cx.has_room(id))
 }
 
 /// Which rules the replicas can run. That takes room in a block only during an upgrade.
