@@ -61,6 +61,10 @@ for ever (Q2). Now time in which the process did not run is not counted, only a 
 grows for as long as sending at it delays no heartbeat, and is forgotten after about 2.5 s of that. The tests are the review's two, and `a_link_that_was_thin_for_a_while_carries_the_peak_again_within_seconds`,
 which gets 3,000 answers a second without that growth.
 
+Other scenario seeds showed three more faults. A follower ignored the new blocks of a resent append that began below its commit index, so a handover to it failed (`the_lead_does_not_move_to_a_replica_whose_link_is_jammed`, seed 9). It now takes them.
+Each new leader queued 3 MB on a link that had just been full (`a_link_that_was_thin_for_a_while_…`, seed 7). For 10 s after an overdue mark arrives, a window now starts at 64 KiB, which costs a burst a round trip or two.
+And a leader whose queue kept its followers from counting as live cut 6 MB of blocks unchecked (`one_file_and_one_election_…_not_configured`, seed 19 once the other two were fixed). Their full links now stop it.
+
 ## Limits
 
 A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and about ten elections, and happens again after a quiet minute. At 5 Mbit/s next to nothing is answered for up to 12 s.

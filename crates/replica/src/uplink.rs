@@ -23,6 +23,9 @@ use crate::{config::Tuning, flow::time_for, peers::Peers};
 const MARK_BYTES: u64 = 16 << 10;
 /// What a link that has been idle may be given at once. A leader's six take 2.5 s at 10 Mbit/s.
 const WINDOW_MIN: u64 = 512 << 10;
+/// Or only this much, for [`CONGESTED_FOR`] after an overdue mark has arrived.
+const WINDOW_CONGESTED: u64 = 64 << 10;
+const CONGESTED_FOR: Duration = Duration::from_secs(10);
 /// The window grows by this many times what has lately been delivered.
 const WINDOW_GAIN: u64 = 3;
 /// A block may always be this large. It takes 50 ms at 10 Mbit/s.
@@ -56,6 +59,7 @@ pub(crate) struct Uplink {
     /// Since then: whether a late link has delivered, and how much time the pace has charged.
     has_drained: bool,
     paced: Duration,
+    congested_until: Duration,
     /// While a backlog drains: when the first of it was seen to arrive, and `delivered` then.
     draining_since: Option<(Duration, u64)>,
     /// The bytes a second at which the last backlog drained, and when.
@@ -98,6 +102,7 @@ impl Uplink {
             has_drained: false,
             paced: Duration::ZERO,
             proven: Duration::ZERO,
+            congested_until: Duration::ZERO,
             draining_since: None,
             measured: None,
             configured: tuning.link_bytes_per_second,
@@ -109,8 +114,9 @@ impl Uplink {
     /// Whether one more message of blocks or batches may be sent to `peer` now.
     pub(crate) fn has_room(&self, peer: ReplicaId, now: Duration) -> bool {
         let link = &self.links[peer.index()];
+        let least = if now < self.congested_until { WINDOW_CONGESTED } else { WINDOW_MIN };
         !link.is_late
-            && link.sent - link.acknowledged < WINDOW_MIN + WINDOW_GAIN * link.lately()
+            && link.sent - link.acknowledged < least + WINDOW_GAIN * link.lately()
             && self.busy_until <= now + BURST_TIME
     }
 
@@ -216,6 +222,9 @@ impl Uplink {
 
     fn measure(&mut self, is_backlogged: bool, now: Duration) {
         let has_moved = mem::take(&mut self.has_drained);
+        if has_moved {
+            self.congested_until = now + CONGESTED_FOR;
+        }
         if !is_backlogged {
             self.draining_since = None;
         } else if has_moved {
