@@ -202,6 +202,7 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [U6: `hold confirm` guessed when its search of the feed gave up](bug-U6-confirmation-guessed.md) | fixed |
 | [U8: a client that stayed open through a recovery could not read](bug-U8-void-token.md) | fixed |
 | [U9: a power cut could take the only copy of a new key](bug-U9-keys-not-synced.md) | fixed |
+| [Y10: A leader that large packets did not reach stayed in office again](bug-Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](bug-Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](bug-Y2-closed-replica-says-that-it-serves.md) | fixed |
 | [Y3: `tuning.link_mbit = 0` stalled the cluster](bug-Y3-link-of-zero.md) | fixed |

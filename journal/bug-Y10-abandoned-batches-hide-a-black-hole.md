@@ -12,10 +12,14 @@ the gateway goes back to send everything again, and so drops the batch. The logs
 
 By reading, the gateway then no longer counts as stalled. So each gateway stalls for only a second or two, and one after the other. The leader steps down only if two stall together for 5 s, or one for 20 s.
 
-## Still open
+## Fix
 
-A gateway could keep a batch that it has already sent to the present leader, or go on reporting the stall until a large message is acknowledged.
+A gateway keeps an abandoned batch that it has already sent to its present target, unless that target has been silent since. So it stays stalled, as before H7's fix, until the batch arrives or the leader changes.
 
 ## Test
 
-There is none in this repository yet. The audit's case for H1 shows it, and needs `tc`.
+`batches_that_are_abandoned_still_unseat_a_leader_that_they_do_not_reach`, among the scenarios.
+
+## Cost
+
+An abandoned batch that was lost on its way to a leader in touch is sent to it again.

@@ -356,3 +356,9 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `tls_key_alone_issues_money` is back, and speaks the present wire | Yes. It could no longer fail | Stricter. The missing proof of the signing key must be why it is turned away |
 | The other expected failures that became ordinary tests | No. The system was fixed | Yes. They lost their marker and nothing else, except that `the_feed_command_starts_where_the_history_does` demands more |
 | The tests of Y6 and V5 are expected to fail again | No. Their fixes did more harm than the bugs, and were undone | Yes. Their assertions are unchanged, and the tests of that harm (R1 to R3) are ordinary ones |
+
+### Later
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The storm also records what the Python client sends through `_submit_in` | Yes. A logbook now sends by that method, so its requests were missing from the record, and the check called them never sent | Yes. No rule changed. Not yet reviewed |

@@ -41,6 +41,7 @@ pub fn decode_text<M: Name + Default>(text: &[u8]) -> Result<M, Mismatch> {
 pub fn parameter(field: &FieldDescriptor, text: String) -> Value {
     match (field.kind(), digits::<u32>(&text)) {
         (Kind::Uint32, Some(number)) => number.into(),
+        (Kind::Bool, _) => text.parse::<bool>().map_or_else(|_| text.into(), Value::from),
         _ => text.into(),
     }
 }

@@ -65,6 +65,8 @@ pub(crate) struct Forwarder {
     acknowledged: u64,
     /// Everything outstanding below this number has been sent to the target.
     sent: u64,
+    /// What has been sent to the target since that was last out of touch.
+    tried: Range<u64>,
     /// Since when something has been waiting for `acknowledged` to move.
     waiting_since: Duration,
     resent_at: Duration,
@@ -93,6 +95,7 @@ impl Forwarder {
             target: None,
             acknowledged: 0,
             sent: 0,
+            tried: 0..0,
             waiting_since: Duration::ZERO,
             resent_at: Duration::ZERO,
             stalls: None,
@@ -151,8 +154,15 @@ impl Forwarder {
         if self.target.replace(target) == Some(target) {
             return 0;
         }
-        (self.acknowledged, self.waiting_since) = (0, now);
+        (self.acknowledged, self.tried, self.waiting_since) = (0, 0..0, now);
         self.go_back(now)
+    }
+
+    /// What is lost on the way to a target that is silent shows nothing of large messages.
+    pub(super) fn note_silence(&mut self, cx: &Context<'_>) {
+        if self.target.is_some_and(|it| cx.peers.live_heartbeat(it.replica, cx.now).is_none()) {
+            self.tried = 0..0;
+        }
     }
 
     /// Takes the word of the leader of `term`. Returns how much is to be sent again.
@@ -225,7 +235,7 @@ impl Forwarder {
         for ((number, batch), expected) in unsent.zip(first..) {
             if *number != expected
                 || bytes.len() >= bytes_max
-                || (*number > first && is_abandoned(batch))
+                || (*number > first && is_abandoned(batch) && !self.tried.contains(number))
             {
                 break;
             }
@@ -237,6 +247,8 @@ impl Forwarder {
         }
         self.paced_until = now + rate.map_or(Duration::ZERO, |it| time_for(bytes.len() as u64, it));
         let after = mem::replace(&mut self.sent, first + batches.len() as u64);
+        let from = if self.tried.is_empty() { first } else { self.tried.start };
+        self.tried = from..self.sent.max(self.tried.end);
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
         Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))
@@ -244,9 +256,12 @@ impl Forwarder {
 
     /// Lets go of the next batches to be sent, if their callers have gone. A client that has moved to
     /// another gateway has sent them there too, and each new leader would be sent all the copies.
+    ///
+    /// One that has failed to reach a target in touch stays. It is the evidence that large messages do not pass.
     fn drop_abandoned(&mut self, cx: &mut Context<'_>) {
         while let Some((&number, batch)) = self.outstanding.range(self.sent..).next()
             && is_abandoned(batch)
+            && !self.tried.contains(&number)
             && let Some(Some(batch)) = self.outstanding.remove(&number)
         {
             cx.reply(Reply::Retry(batch.call, Retry::Abandoned));

@@ -105,6 +105,7 @@ impl Gateway {
     /// Runs at every heartbeat.
     pub(crate) fn review(&mut self, cx: &mut Context<'_>) {
         self.reads.expire(cx);
+        self.forwarder.note_silence(cx);
     }
 
     /// Whether any batch has had no reply yet.

@@ -220,7 +220,10 @@ impl Cluster {
         }
         let mut arrival = self.now + self.setup.delays.one_way(from, to);
         if !envelope.message.is_signal() {
-            if self.sites[from].sends_only_signals || self.sites[to].hears_only_signals {
+            if self.sites[from].sends_only_signals
+                || self.sites[to].hears_only_signals
+                || size(&envelope.message) > self.sites[to].hears_bytes_max
+            {
                 return;
             }
             let sent = self.sites[from].send(self.now, size(&envelope.message));

@@ -17,7 +17,9 @@ mod workers;
 use std::time::Duration;
 
 use kestrel_admission::Refusal;
-use kestrel_replica::{CallId, Clock, Event, Freshness, Notice, Reply, Retry, Status, Tuning};
+use kestrel_replica::{
+    CallId, Clock, Event, Freshness, Listener, Notice, Reply, Retry, Status, Tuning,
+};
 use kestrel_types::{
     AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
     Timestamp, Transfer,
@@ -182,6 +184,19 @@ impl Cluster {
         let client = ClientId { member: MemberId(member), number: workers::UNCOUNTED };
         let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
         self.submit_batch(site, &batch)
+    }
+
+    /// Gives a replica a batch of transfers, whose caller waits for as long as it keeps the listener.
+    pub fn submit_until_dropped(&mut self, site: usize, requests: u64) -> (usize, Listener) {
+        let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer()) };
+        let client = ClientId { member: MemberId(1), number: workers::UNCOUNTED };
+        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        let (index, listener) = (self.call(site, 1, requests), Listener::default());
+        let port = self.members.port(ReplicaId(site as u8));
+        let admitted = port.admit(self.now, CallId(index as u64), &batch);
+        let Some(Ok(submission)) = admitted else { panic!("the batch was not let in") };
+        self.tell(site, Event::Submit(submission.while_wanted(listener.interest())));
+        (index, listener)
     }
 
     /// Gives a replica a batch in which all requests but the first repeat that one's number.

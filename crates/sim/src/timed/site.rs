@@ -20,6 +20,8 @@ pub struct Site {
     pub sends_only_signals: bool,
     /// Likewise on their way to it.
     pub hears_only_signals: bool,
+    /// Larger messages are lost on their way to it, unless they are signals.
+    pub hears_bytes_max: usize,
     /// How much later all but signals reach it, as behind a jam.
     pub jam: Duration,
     /// How long its disk takes for a sync.
@@ -103,6 +105,7 @@ impl Site {
             unreachable: Vec::new(),
             sends_only_signals: false,
             hears_only_signals: false,
+            hears_bytes_max: usize::MAX,
             jam: Duration::ZERO,
             sync_time: us(250),
             request_time,

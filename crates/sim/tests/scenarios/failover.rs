@@ -393,6 +393,27 @@ fn one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s() {
     assert!(cluster.calls[call].latency().is_some(), "H1: the only busy gateway waits");
 }
 
+/// The client hangs up after 3 s and tries the next gateway, and each choked link is opened anew every 2 s.
+#[test]
+fn batches_that_are_abandoned_still_unseat_a_leader_that_they_do_not_reach() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_bytes_max = 1400;
+    let gateways = || (0..7).filter(|site| *site != LEADER);
+    let (mut is_answered, mut seconds) = (false, 0);
+    for site in gateways().take(5) {
+        let (call, _listener) = cluster.submit_until_dropped(site, 500);
+        for _ in 0..3 {
+            seconds += 1;
+            for site in gateways().filter(|_| seconds % 2 == 0) {
+                cluster.tell(site, Event::Reconnected(ReplicaId(LEADER as u8)));
+            }
+            cluster.run(1000 * MS, |_| {});
+        }
+        is_answered |= matches!(cluster.calls[call].reply, Some((Reply::Answered(..), _)));
+    }
+    assert!(is_answered, "Y10: nothing settles in 15 s");
+}
+
 /// Its members may have no other gateway. If it is at fault itself, that costs one election, or none
 /// while another gateway shows that large messages reach the leader.
 #[test]
