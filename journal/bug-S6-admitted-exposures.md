@@ -56,6 +56,9 @@ At 60,000 transfers a second that is a tenth to a fifth of a core more. The high
 Every block also takes a hash for each member that has an account, and an account takes about 184 bytes of memory where it took 122. The state's digest has changed, and with it the format of
 snapshots, so `start`, `salvage`, `audit` and `restore` refuse an older snapshot or genesis by name. Nothing carries an existing ledger across this change. An empty block takes about half a millisecond with 10,000 members.
 
+With that cost, a member's dear reads and the honest load together took 0.20 to 0.25 cores of the execution thread, and `a_members_reads_take_little_of_the_execution_thread` allows 0.2. So a member's
+reads now get a twentieth of that thread, where they got a tenth.
+
 Whoever reads the network can tell which connections to a replica use the same key. Each public port may hold 1,024 more sockets, which members' connections can no longer use.
 While blocks become final, a replica reads the table of keys once a second.
 

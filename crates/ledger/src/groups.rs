@@ -13,7 +13,7 @@ use std::{collections::VecDeque, mem};
 use hashbrown::HashMap;
 use kestrel_types::{
     Account, Digest, MemberId,
-    merkle::{self, ARITY, Children, Node, Path},
+    merkle::{self, ARITY, Children, HASHES_AT_ONCE, Node, Path},
 };
 
 use crate::{
@@ -190,9 +190,15 @@ impl Groups {
         let mut salts = vec![Node::default(); self.roots.len()];
         let mut stream = blake3::Hasher::new_keyed(&charter.secret);
         stream.update(&rest).finalize_xof().fill(salts.as_flattened_mut());
-        let families = self.roots.iter().zip(&salts).map(|(root, salt)| [*root, rest, rest, *salt]);
-        let mut masks = vec![Node::default(); salts.len()];
-        merkle::hash_children(Vec::from_iter(families).iter(), &mut masks);
+        let (mut masks, mut families) = (salts.clone(), [[rest; ARITY]; HASHES_AT_ONCE]);
+        for (roots, masks) in
+            self.roots.chunks(HASHES_AT_ONCE).zip(masks.chunks_mut(HASHES_AT_ONCE))
+        {
+            for (family, (root, salt)) in families.iter_mut().zip(roots.iter().zip(&*masks)) {
+                (family[0], family[ARITY - 1]) = (*root, *salt);
+            }
+            merkle::hash_children(families.iter(), masks);
+        }
         let top = self.undos.back_mut().map_or(&mut self.final_top, |undo| &mut undo.top);
         *top = Top { rest, salts, levels: merkle::levels(masks) };
         top.root()

@@ -20,8 +20,8 @@ use super::{Service, lookout::Revocation, turned_away};
 const KEY_CHECK_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// Blocks wait while the execution worker looks at the state, so its time counts this many times in
-/// a member's budget for reads. That leaves one member a tenth of the worker.
-const LOOK_WEIGHT: u32 = 5;
+/// a member's budget for reads. That leaves one member a twentieth of the worker.
+const LOOK_WEIGHT: u32 = 10;
 
 /// A read that waits for the heartbeats fails once no block has become final for this long, as one
 /// that waits for a barrier does, and in any case after the second figure.
