@@ -61,6 +61,9 @@ for ever (Q2). Now time in which the process did not run is not counted, only a 
 grows for as long as sending at it delays no heartbeat, and is forgotten after about 2.5 s of that. The tests are the review's two, and `a_link_that_was_thin_for_a_while_carries_the_peak_again_within_seconds`,
 which gets 3,000 answers a second without that growth.
 
+The window also cost the other members of a gateway a round trip when one sent a large file: `a_file_of_200_000_settles_within_450_ms_and_hardly_delays_the_others` saw up to 163 ms, on 6 of 21 seeds.
+A larger window for every link choked thin ones again. So a link gets 256 KiB more only if it keeps up with a steady load, no other is busy, and the site is not paced.
+
 ## Limits
 
 A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and about ten elections, and happens again after a quiet minute. At 5 Mbit/s next to nothing is answered for up to 12 s.

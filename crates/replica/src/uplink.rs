@@ -23,6 +23,9 @@ use crate::{config::Tuning, flow::time_for, peers::Peers};
 const MARK_BYTES: u64 = 16 << 10;
 /// What a link that has been idle may be given at once. A leader's six take 2.5 s at 10 Mbit/s.
 const WINDOW_MIN: u64 = 512 << 10;
+/// What a link that keeps up with a steady load may be given besides, if no other is busy. Without it, one
+/// member's file closes a gateway's window, and the other members wait for a round trip.
+const WINDOW_SPARE: u64 = 256 << 10;
 /// The window grows by this many times what has lately been delivered.
 const WINDOW_GAIN: u64 = 3;
 /// A block may always be this large. It takes 50 ms at 10 Mbit/s.
@@ -78,6 +81,8 @@ struct Link {
     marks: VecDeque<Mark>,
     /// Whether a mark has been overdue since the link was last empty.
     is_late: bool,
+    /// Whether it had lately delivered something when it was last empty, and was not late.
+    keeps_up: bool,
     /// The peer's last mark.
     received: u64,
 }
@@ -109,8 +114,11 @@ impl Uplink {
     /// Whether one more message of blocks or batches may be sent to `peer` now.
     pub(crate) fn has_room(&self, peer: ReplicaId, now: Duration) -> bool {
         let link = &self.links[peer.index()];
+        let is_alone = self.links.iter().filter(|it| !it.is_drained()).count() <= 1;
+        let is_unpaced = self.measured.is_none() && self.configured.is_none();
+        let spare = if link.keeps_up && is_alone && is_unpaced { WINDOW_SPARE } else { 0 };
         !link.is_late
-            && link.sent - link.acknowledged < WINDOW_MIN + WINDOW_GAIN * link.lately()
+            && link.sent - link.acknowledged < WINDOW_MIN + spare + WINDOW_GAIN * link.lately()
             && self.busy_until <= now + BURST_TIME
     }
 
@@ -166,6 +174,9 @@ impl Uplink {
         let news = mark.min(link.marked).saturating_sub(link.acknowledged);
         link.acknowledged += news;
         self.has_drained |= link.is_late && news > 0;
+        if link.is_drained() {
+            link.keeps_up = !link.is_late && link.lately() > 0;
+        }
         link.is_late &= !link.is_drained();
         self.delivered += news;
     }
