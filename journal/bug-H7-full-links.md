@@ -65,6 +65,9 @@ Other scenario seeds showed three more faults. A follower ignored the new blocks
 Each new leader queued 3 MB on a link that had just been full (`a_link_that_was_thin_for_a_while_…`, seed 7). For 10 s after an overdue mark arrives, a window now starts at 64 KiB, which costs a burst a round trip or two.
 And a leader whose queue kept its followers from counting as live cut 6 MB of blocks unchecked (`one_file_and_one_election_…_not_configured`, seed 19 once the other two were fixed). Their full links now stop it.
 
+The window also cost the other members of a gateway a round trip when one sent a large file: `a_file_of_200_000_settles_within_450_ms_and_hardly_delays_the_others` saw up to 163 ms, on 6 of 21 seeds.
+A larger window for every link choked thin ones again. So a link gets 256 KiB more only if it keeps up with a steady load, no other is busy, and the site is not paced.
+
 ## Limits
 
 A rate that is not configured is learnt only by filling the link. At 10 Mbit/s that takes a few seconds and about ten elections, and happens again after a quiet minute. At 5 Mbit/s next to nothing is answered for up to 12 s.

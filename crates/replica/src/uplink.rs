@@ -26,6 +26,9 @@ const WINDOW_MIN: u64 = 512 << 10;
 /// Or only this much, for [`CONGESTED_FOR`] after an overdue mark has arrived.
 const WINDOW_CONGESTED: u64 = 64 << 10;
 const CONGESTED_FOR: Duration = Duration::from_secs(10);
+/// What a link that keeps up with a steady load may be given besides, if no other is busy. Without it, one
+/// member's file closes a gateway's window, and the other members wait for a round trip.
+const WINDOW_SPARE: u64 = 256 << 10;
 /// The window grows by this many times what has lately been delivered.
 const WINDOW_GAIN: u64 = 3;
 /// A block may always be this large. It takes 50 ms at 10 Mbit/s.
@@ -82,6 +85,8 @@ struct Link {
     marks: VecDeque<Mark>,
     /// Whether a mark has been overdue since the link was last empty.
     is_late: bool,
+    /// Whether it had lately delivered something when it was last empty, and was not late.
+    keeps_up: bool,
     /// The peer's last mark.
     received: u64,
 }
@@ -115,8 +120,11 @@ impl Uplink {
     pub(crate) fn has_room(&self, peer: ReplicaId, now: Duration) -> bool {
         let link = &self.links[peer.index()];
         let least = if now < self.congested_until { WINDOW_CONGESTED } else { WINDOW_MIN };
+        let is_alone = self.links.iter().filter(|it| !it.is_drained()).count() <= 1;
+        let is_unpaced = self.measured.is_none() && self.configured.is_none();
+        let spare = if link.keeps_up && is_alone && is_unpaced { WINDOW_SPARE } else { 0 };
         !link.is_late
-            && link.sent - link.acknowledged < least + WINDOW_GAIN * link.lately()
+            && link.sent - link.acknowledged < least + spare + WINDOW_GAIN * link.lately()
             && self.busy_until <= now + BURST_TIME
     }
 
@@ -172,6 +180,9 @@ impl Uplink {
         let news = mark.min(link.marked).saturating_sub(link.acknowledged);
         link.acknowledged += news;
         self.has_drained |= link.is_late && news > 0;
+        if link.is_drained() {
+            link.keeps_up = !link.is_late && link.lately() > 0;
+        }
         link.is_late &= !link.is_drained();
         self.delivered += news;
     }
