@@ -627,13 +627,19 @@ mod leftovers {
         let cluster = Cluster::launch(spec()).await?;
         let (before, mut idle) = (resident_mib(&cluster), JoinSet::new());
         let member = cluster.direct(ID, &cluster.key(MemberId(1))?)?;
-        loop {
+        let mut failures_in_a_row = 0;
+        for _ in 0..200 {
+            failures_in_a_row += 1;
             if let Ok(mut line) = queue_pongs(&cluster).await {
                 idle.spawn(async move { response(&mut line, 0).await });
+                failures_in_a_row = 0;
             }
             let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
             let read = member.balance(kestrel_types::AccountId(10), None).await;
+            // The idle connections may leave room for a read, and yet none for another like them.
+            let is_kept_out = failures_in_a_row >= 5 && !idle.is_empty();
             if metrics.contains("holds_too_much_memory")
+                || is_kept_out && metrics.contains("over_memory_budget")
                 || read.is_err_and(|refusal| refusal.message().contains("all the memory"))
             {
                 return Ok(());
@@ -641,5 +647,6 @@ mod leftovers {
             let grown = resident_mib(&cluster).saturating_sub(before);
             assert!(grown < 256, "{} idle connections keep {grown} MiB uncharged", idle.len());
         }
+        panic!("the member's budget never ran out");
     }
 }
