@@ -23,3 +23,7 @@ A gateway keeps an abandoned batch that it has already sent to its present targe
 ## Cost
 
 An abandoned batch that was lost on its way to a leader in touch is sent to it again.
+
+## What remains
+
+By reading, a batch that was first sent before its target fell silent is still dropped once it is abandoned, even if it has been sent again since. Later batches then show the fault.

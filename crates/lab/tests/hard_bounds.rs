@@ -627,7 +627,7 @@ mod leftovers {
         let cluster = Cluster::launch(spec()).await?;
         let (before, mut idle) = (resident_mib(&cluster), JoinSet::new());
         let member = cluster.direct(ID, &cluster.key(MemberId(1))?)?;
-        let mut failures_in_a_row = 0;
+        let (mut failures_in_a_row, mut refusals) = (0, String::new());
         for _ in 0..200 {
             failures_in_a_row += 1;
             if let Ok(mut line) = queue_pongs(&cluster).await {
@@ -636,10 +636,14 @@ mod leftovers {
             }
             let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
             let read = member.balance(kestrel_types::AccountId(10), None).await;
+            let now = metrics.lines().filter(|it| it.contains("over_memory_budget")).collect();
+            if std::mem::replace(&mut refusals, now) == refusals {
+                failures_in_a_row = 0;
+            }
             // The idle connections may leave room for a read, and yet none for another like them.
             let is_kept_out = failures_in_a_row >= 5 && !idle.is_empty();
             if metrics.contains("holds_too_much_memory")
-                || is_kept_out && metrics.contains("over_memory_budget")
+                || is_kept_out
                 || read.is_err_and(|refusal| refusal.message().contains("all the memory"))
             {
                 return Ok(());
