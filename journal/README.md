@@ -191,17 +191,54 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
 | [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
+| [G1: After a network had flapped, there was no leader for up to 35 s](bug-G1-no-leader-after-flapping.md) | fixed |
+| [G2: A candidate never finished copying a log over a thin link](bug-G2-log-copied-over-a-thin-link.md) | fixed |
+| [G3: No test noticed three bugs that were planted in the copy of a log](bug-G3-untested-rules-of-the-copy.md) | fixed |
+| [J1: After a second recovery, a logbook's payment passed the fence and was made twice](bug-J1-fence-admits-a-greater-timeline.md) | fixed |
+| [J2: After a recovery, a retired logbook was told `Invalid` of every name](bug-J2-retired-logbook-after-a-recovery.md) | fixed |
+| [J3: After a recovery, a client's `token` is briefly too low](review-of-the-fence.md) | partly fixed |
+| [K1: `kestrel init --genesis` printed a key if it was given the key's file](bug-K1-key-quoted-as-a-column.md) | fixed |
+| [K2: Strangers left closed sockets with the kernel at the peer port](bug-K2-closed-sockets-at-the-peer-port.md) | fixed |
+| [K3: One balance proof let a neighbour see when its owner next paid](bug-K3-one-proof-shows-the-next-payment.md) | fixed |
+| [K4: Balance proofs held up everybody's transfers](bug-K4-proofs-hold-up-transfers.md) | fixed |
+| [M1: A replica that had moved was never believed while its old process ran](bug-M1-twin-is-never-believed.md) | fixed |
+| [M2: A lost copy of the timeline was not written again](bug-M2-lost-copy-of-the-timeline.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
 | [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
+| [Q1: A second process of a replica ended every recovery round](bug-Q1-stray-process-ends-recovery-rounds.md) | fixed |
+| [Q2: A dead replica and long round trips were taken for a full link](bug-Q2-dead-replica-taken-for-a-full-link.md) | fixed |
+| [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md) | fixed |
+| [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
-| [U1, U2, U3 and U4: a logbook's checks after a recovery](bug-U1-logbook-after-a-recovery.md) | fixed |
+| [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
+| [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
+| [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |
+| [R4: Frequent restarts stop a retention by age above a hole](bug-L4-wrong-clocks.md) | open |
+| [R5: An unrelated kept file and a gap stopped every upgrade](bug-R5-kept-file-stops-an-upgrade.md) | fixed |
+| [R6: After a read error in a build's first start, the service was not restarted](bug-R6-read-error-is-not-restarted.md) | fixed |
+| [R7: One bad sector in a copy of the timeline stopped every start](bug-R7-bad-sector-in-a-copy-of-the-timeline.md) | fixed |
+| [R8: A replica still forgot its newest final blocks for a passing read error](bug-R8-bad-sector-in-a-file-filled-downwards.md) | fixed |
+| [R9: `kestrel status` said healthy while every whole backup failed](bug-R9-healthy-while-backups-fail.md) | fixed |
+| [U1: after a recovery, the copy of a logbook that had lost stopped the one that had won](bug-U1-logbook-after-a-recovery.md) | fixed |
+| [U2: after two recoveries, a copy of a logbook was told "settled" of the other's payment](bug-U2-loser-told-settled-after-two-recoveries.md) | fixed |
+| [U3: a copy of a logbook that had lost opened again past retention, and paid twice](bug-U3-loser-opens-past-retention.md) | fixed |
+| [U4: an open logbook paid nothing while one replica was down](bug-U4-logbook-stalls-while-a-keeper-is-down.md) | fixed |
 | [U5: a replica started with a `tls.key` that had no sealed line](bug-U5-unsealed-tls-key.md) | fixed |
 | [U6: `hold confirm` guessed when its search of the feed gave up](bug-U6-confirmation-guessed.md) | fixed |
+| [U7: `kestrel feed` said that history was no longer kept while a replica that was down kept it](bug-U7-feed-says-history-is-gone.md) | fixed |
 | [U8: a client that stayed open through a recovery could not read](bug-U8-void-token.md) | fixed |
 | [U9: a power cut could take the only copy of a new key](bug-U9-keys-not-synced.md) | fixed |
+| [V1: A replica forgot its newest final blocks for a passing read error](bug-V1-read-error-hides-the-newest-blocks.md) | fixed |
+| [V2: Payments that a recovery had given up passed an audit and a restore](bug-V2-given-up-blocks-below-a-hole.md) | fixed |
+| [V3: A passing read error let a wrong verdict go unnoticed for good](bug-V3-read-error-excuses-a-wrong-verdict.md) | fixed |
+| [V4: A bad copy of an old block stops a sound release](bug-W11-rollback-past-a-snapshot.md) | open |
+| [V5: Retention by age never begins if the oldest block is lost everywhere](bug-L4-wrong-clocks.md) | open |
+| [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-L4-wrong-clocks.md) | open |
+| [V7: The upgrade guide spared the other replicas after a check that had only hashed](bug-V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
+| [V8: Increments could not fill a hole if one of them ended inside it](bug-V8-increment-that-ends-in-a-hole.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](bug-Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](bug-Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](bug-Y2-closed-replica-says-that-it-serves.md) | fixed |
@@ -210,22 +247,26 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [Y5: A secret was logged when its file was named as the settings or the profile](bug-Y5-secret-in-a-parse-error.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](bug-Y6-gap-that-every-peer-let-expire.md) | open |
 | [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](bug-Y7-disk-that-loses-its-timeline.md) | open |
-| [Y8 and Y9: A batch that was told that it had recorded nothing was recorded](bug-Y8-turned-away-but-recorded.md) | fixed |
+| [Y8: A drain told a batch that it had recorded nothing, and it was recorded](bug-Y8-turned-away-but-recorded.md) | fixed |
+| [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](bug-Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](bug-Z1-one-generation-twice.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](bug-Z2-closed-sockets.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](bug-Z3-short-statement.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](bug-Z4-backup-skips-too-far.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](bug-Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
-| [T4, T5 and T6: tests that fail on a starved machine](bug-T4-starved-tests.md) | partly fixed |
+| [T4: a cluster whose machines were all starved made no progress](bug-T4-starved-tests.md) | fixed |
+| [T5: two tests of attacks fail on a starved machine](bug-T5-newcomers-on-starved-cores.md) | open |
+| [T6: a test of a member's reads failed on a busy machine](bug-T6-reads-on-the-execution-thread.md) | partly fixed |
 | [T7: the check's flood never settled, because the check kept abandoning it](bug-T7-check-chokes-its-own-flood.md) | fixed |
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
 
-Each fix was attacked by someone who did not write it. Most of what they found in a fix is described on the page of the bug that it was for.
+Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.
 
 - [A review of the last repairs](review-of-repairs.md)
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md)

@@ -32,8 +32,7 @@ Ordinary seeds seldom copy a log, so the fix's safety rests mostly on the model 
 
 ## Review
 
-On a link of 10 Mbit/s a long copy never ended: each repeat of the question queued the same piece again. A piece now counts against [its link's window](bug-H7-full-links.md), and a question that finds no room
-is not answered. That holds for the copy in a recovery round too. The test is `no_piece_is_queued_twice_on_a_thin_link`.
+[A review](review-of-the-election.md) found that a long copy never ended on a thin link ([G2](bug-G2-log-copied-over-a-thin-link.md)), and that three of its rules had no test ([G3](bug-G3-untested-rules-of-the-copy.md)).
 
 ## Cost
 

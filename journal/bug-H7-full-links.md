@@ -56,10 +56,7 @@ a second, where it carried 30,000.
 
 ## Review
 
-[A review](review-of-link-windows.md) found that a rate which was measured wrongly crippled a healthy cluster: after a few pauses of all replicas for half a minute (Q4), and with a dead replica and long round trips
-for ever (Q2). Now time in which the process did not run is not counted, only a late link that delivers gives a measurement, and a heartbeat is allowed its round trip. And whatever caused a measurement, the rate
-grows for as long as sending at it delays no heartbeat, and is forgotten after about 2.5 s of that. The tests are the review's two, and `a_link_that_was_thin_for_a_while_carries_the_peak_again_within_seconds`,
-which gets 3,000 answers a second without that growth.
+[A review](review-of-link-windows.md) found that a rate which was measured wrongly crippled a healthy cluster: for half a minute after a few pauses of all replicas ([Q4](bug-Q4-pauses-taken-for-a-full-link.md)), and for ever with a dead replica and long round trips ([Q2](bug-Q2-dead-replica-taken-for-a-full-link.md)).
 
 Other scenario seeds showed three more faults. A follower ignored the new blocks of a resent append that began below its commit index, so a handover to it failed (`the_lead_does_not_move_to_a_replica_whose_link_is_jammed`, seed 9). It now takes them.
 Each new leader queued 3 MB on a link that had just been full (`a_link_that_was_thin_for_a_while_…`, seed 7). For 10 s after an overdue mark arrives, a window now starts at 64 KiB, which costs a burst a round trip or two.

@@ -25,9 +25,7 @@ certificate, and names what is missing. A restore keeps all that is proven. See 
 
 ## Review
 
-A reviewer put the blocks of a backup from before a recovery below a hole in a later one. Their certificates verified, so `audit` and `restore` took payments that the recovery had given up (V2).
-Now the certificate below each hole, and the end of each backup that is named with one, must be of the last header's timeline, or be kept according to the profile. That also lets an increment end inside
-another backup's hole, which was refused (V8). The tests are `blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole` and `blocks_that_a_recovery_kept_pass_an_audit_below_a_hole_and_increments_fill_it`.
+[A review](review-of-store-fixes.md) found two faults in backups with holes: blocks that a recovery had given up passed below a hole ([V2](bug-V2-given-up-blocks-below-a-hole.md)), and increments could not always fill one ([V8](bug-V8-increment-that-ends-in-a-hole.md)).
 
 ## Cost
 

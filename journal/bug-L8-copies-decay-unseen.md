@@ -47,7 +47,4 @@ blocks takes a little over a day, and decay can go unseen for that long. Pages t
 A start still exits with 74 in three cases, on purpose, and changes no file of blocks: if no page of a longer file can be read, if the disk has no room for the copy, or if the log has lost records too. In the last the history
 may hold the only copy of the newest blocks, and to start without them would let a recovery give them up (`a_disk_that_has_lost_its_log_gives_up_no_block_for_a_bad_sector`).
 
-For the same reason it exits if the machine has rebooted and the bad sector is at the very end of an unsealed file, where it could hide blocks beyond the log's end. At first it went on there, and a review
-showed that a log which was cut short then lost its newest blocks (V1, `a_log_that_is_cut_short_gives_up_no_block_for_a_read_error_that_passes`).
-A second review did the same with a file that had been filled downwards, and with a log that ends in an earlier term (R8). The start exits there too
-(`a_read_error_that_passes_costs_no_block_of_a_file_that_was_filled_downwards`, `a_long_log_of_an_earlier_term_does_not_excuse_a_bad_sector`).
+For the same reason it exits if the machine has rebooted and the bad sector could hide blocks beyond the log's end ([V1](bug-V1-read-error-hides-the-newest-blocks.md) and [R8](bug-R8-bad-sector-in-a-file-filled-downwards.md)).

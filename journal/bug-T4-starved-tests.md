@@ -1,15 +1,14 @@
-# T4, T5 and T6: tests that fail on a starved machine
+# T4: a cluster whose machines were all starved made no progress
 
 ## How it showed
 
-The audit saw the `uneven_retention` tests fail once in seven runs (T4), two of the `attacks` once in six on two cores (T5), and
-`a_members_reads_take_little_of_the_execution_thread` once, with 0.215 cores against a limit of 0.2 (T6).
+The audit saw the `uneven_retention` tests fail once in seven runs. [T5](bug-T5-newcomers-on-starved-cores.md) and [T6](bug-T6-reads-on-the-execution-thread.md) are other tests that failed on a busy machine.
 
-To repeat T4 and T5, confine the test with `taskset` to two cores that busy loops also use. Our machine was heavily loaded besides, so a quiet one may need more loops.
+To repeat it, confine the test with `taskset` to two cores that busy loops also use. Our machine was heavily loaded besides, so a quiet one may need more loops.
 
 ## Cause
 
-**T4 is a fault of the system: its timeouts do not grow with the delays of a cluster whose machines are all starved.** Beside eight busy loops, all five tests failed with no answer for 120 s,
+**This was a fault of the system: its timeouts did not grow with the delays of a cluster whose machines are all starved.** Beside eight busy loops, all five tests failed with no answer for 120 s,
 and one cluster went through 52 terms. With `tuning.election_timeout_ms = 3000` and nothing else changed, four passed, and the fifth reached its last step. By reading:
 
 - A leader steps down if it has not heard a majority within the election timeout and a slack. The slack is at most 270 ms, and follows only the replicas' own lag.
@@ -19,29 +18,17 @@ and one cluster went through 52 terms. With `tuning.election_timeout_ms = 3000` 
 The fifth test then waited in vain for one replica to call a payment too old, and that replica referred to its peers instead. By reading, the test is at fault there. It assumes that all replicas drop the same
 segments, and in so long a run they can differ. A replica rightly refers to a peer that keeps older blocks than it does.
 
-**T5** recurred in one run of five beside two busy loops: two of twelve newcomers did not get in within 120 s. The thread that makes handshakes had 0.09 cores, and a newcomer shares it with up to 2,048 strangers.
-In three more runs we timed each try. One took 80 ms as the attack began, and up to 5 s, which is all that the test gives a try, once the strangers had gathered. The failing run was not timed,
-so this cause is likely but not proved. The attackers ran on the replicas' own cores, which a real attacker cannot do.
-
-**T6** did not recur. Seven runs measured 0.07 to 0.12 cores, also beside busy loops and beside loops that flush the caches. The margin is thin: the attacker's budget allows 0.1, and the honest load,
-which has no such cap, took 0.07. A machine on which that load costs half as much again could pass 0.2.
-
-## Fix of T4
+## Fix
 
 A replica notes each silence for which it would have taken a peer for gone, once that peer speaks again. If no majority is free of three such silences in ten seconds, it adds twice their length, up to 3 s,
 to the timeouts for a peer, for a leader and for an election. One outage or two add nothing, nor does a slow minority. Who may vote for whom is unchanged.
 
-At first the addition was doubled with the wait for an election's outcome, so a network that had flapped was left without a leader for up to 35 s. It is now added once, and only while it applies
-(`a_network_that_has_flapped_leaves_no_long_wait_for_an_election`).
+A first form of this caused [G1](bug-G1-no-leader-after-flapping.md).
 
 ## Test
 
 `a_cluster_whose_machines_are_all_starved_makes_progress`, in `crates/replica/src/recovery/tests/starved.rs`. Each replica waits half a second on average for the processor.
 Without the fix, no block becomes final for over 15 s on 14 of its 32 seeds. With it that happens on none, and on 32 other seeds the longest stall is under 10 s. At an average wait of 0.8 s, one of those reaches 15 s.
-
-## Still open
-
-T5 and T6. No limit, time or load of any test was changed.
 
 ## Two more tests that failed once under load
 

@@ -22,9 +22,4 @@ There is none in the project, since the race is the interpreter's. A script in w
 
 None.
 
-## A second failure of the generator
-
-Later the test failed in 11 runs of 11, with no change to it or to the server. No response had failed a check. Hypothesis had stopped generating bodies for `POST /v1/batches`,
-because too many of its first draws were invalid (its health check `filter_too_much`). We do not know what changed the draws. Schemathesis's own dependencies are not pinned, but Hypothesis 6.177.0 and 6.179.0 both fail.
-
-That one health check is now off, so the generator goes on drawing. It judges the generator and not the server. The seed, the number of examples and every check of a response are unchanged.
+A later failure of the same test is [Z6](bug-Z6-schemathesis-health-check.md).

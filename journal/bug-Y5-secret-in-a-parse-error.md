@@ -11,7 +11,7 @@ The TOML parser's error quotes the line that it could not read.
 ## Fix
 
 The error gives the line's number and what was wrong, without its text. The Python client's parser never quoted it.
-A review found that `kestrel init --genesis` quoted a key as the name of a column (K1). It now quotes no name of over 40 bytes: `a_key_that_is_taken_for_the_accounts_is_not_quoted`.
+[K1](bug-K1-key-quoted-as-a-column.md) is the same fault in `kestrel init --genesis`.
 
 ## Test
 

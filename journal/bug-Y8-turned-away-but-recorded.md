@@ -1,19 +1,15 @@
-# Y8 and Y9: A batch that was told that it had recorded nothing was recorded
+# Y8: A drain told a batch that it had recorded nothing, and it was recorded
 
 ## How it showed
 
-On a `Submit` stream, a reply with a `problem` promises that "this attempt recorded nothing". Two such replies are given to batches that have already been ordered.
+On a `Submit` stream, a reply with a `problem` promises that "this attempt recorded nothing". A leader with no majority got SIGTERM, and told a batch `draining` that it had already ordered.
+The client made no other attempt, and its transfer settled once a majority was back.
 
-- **Y8.** A leader with no majority gets SIGTERM, and tells a batch `draining`. The client makes no other attempt, and its transfer settles once a majority is back.
-- **Y9.** A leader survives a lost majority, and tells a batch "the cluster is being recovered". The batch is in the log that the recovery keeps.
-  This was seen on the operator's stream. A member's stream was ended earlier, when the replica was closed.
-
-The shipped clients send the same again under the same numbers, so they are told the true outcome.
+The shipped clients send the same again under the same numbers, so they were told the true outcome. [Y9](bug-Y9-recovered-batch-is-recorded.md) is the same fault in a recovery.
 
 ## Cause
 
-The fixes for [Y4](bug-Y4-drain-without-a-majority.md) and S3 answer every batch that a gateway holds as if it had been turned away before it was passed on:
-`Calls::dismiss_all` in `crates/server/src/gateway.rs`, and `on_new_timeline` in `crates/replica/src/gateway/mod.rs`.
+The fix for [Y4](bug-Y4-drain-without-a-majority.md) answered every batch that a gateway held as if it had been turned away before it was passed on (`Calls::dismiss_all` in `crates/server/src/gateway.rs`).
 
 ## Fix
 
@@ -21,8 +17,8 @@ Such a batch gets no reply. The stream gives the replies that are ready and then
 
 ## Test
 
-`drained_batch_settles_after_all.py` and `recovered_batch_is_recorded_after_all.py` in `check/cases`.
+`check/cases/drained_batch_settles_after_all.py`.
 
 ## Cost
 
-A drain without a majority, or a recovery, ends the streams that had batches waiting, and their clients open new ones.
+A drain without a majority ends the streams that had batches waiting, and their clients open new ones.

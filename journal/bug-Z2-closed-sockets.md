@@ -21,7 +21,4 @@ A connection of the client port stays in its payer's account until all that was 
 
 A connection that has ended keeps its place for about one more round trip. One that is evicted may lose its last bytes.
 
-## The peer port
-
-A review found the same at the peer port, with half a handshake in each socket (K2). A reset there could cost a misconfigured peer the alert that says what is wrong. So until a peer has proved who it is,
-the kernel gives up on bytes that stay unacknowledged for two seconds. The test is `strangers_leave_sockets_at_the_peer_port.py` in `check/cases`.
+[K2](bug-K2-closed-sockets-at-the-peer-port.md) is the same fault at the peer port.

@@ -33,6 +33,10 @@ None is possible from what the replicas hold, short of giving up the promise tha
 Evidence from outside could narrow two cases, and neither has been tried. Some hypervisors tell a guest that it was restored from a snapshot, which could void the boot marker.
 A counter in hardware that never goes back could expose an old disk.
 
+## Test
+
+The five scripts and the test that are named above. All are expected to fail.
+
 ## Cost
 
 None.

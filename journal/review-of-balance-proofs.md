@@ -3,12 +3,10 @@
 This review attacked the fixes for [S6](bug-S6-admitted-exposures.md#proofs), Y1 to Y5, [Z2](bug-Z2-closed-sockets.md) and [Z3](bug-Z3-short-statement.md), at 086c38a.
 It found no way to make digests differ, to prove a false balance, or to lose money.
 
-| | Finding | Cause | Seen on | Test, expected to fail |
-|---|---|---|---|---|
-| K4, S6 | **Balance proofs hold up everybody's transfers.** Among 10,000 members, 20 that each asked for 240 proofs a second raised another's median wait from 7 to 271 ms. Before the fix it rose from 5 to 12. Among 900 members it rose from 6 to 15 | Each proof computes the whole top tree again, on the execution thread. That takes 35 µs for 900 members and 436 µs for 10,000 | A real process, one run each on a busy machine | `a_proof_takes_about_as_long_among_ten_thousand_…` |
-| K3, S6 | One proof that a member hands over lets a neighbour in the top tree see the block in which that member's accounts next change. The documents say that this takes two | The proof gives away its group's root, and a mask is made of only that and `rest` | The ledger | `one_proof_does_not_let_a_neighbour_watch_…` |
-| K2, Z2 | A stranger that acknowledges nothing leaves closed sockets at the peer port: 9,105 with 22.5 MiB after 12 s. Only the kernel's `tcp_max_orphans` bounds them | That port closes a socket with its half of a handshake unacknowledged | Real processes | None |
-| K1, Y5 | `kestrel init --genesis` prints a key if it is given the key's file | The error quotes the unknown column | A real process | `a_key_that_is_taken_for_the_accounts_…` |
+- [K1: `kestrel init --genesis` printed a key if it was given the key's file](bug-K1-key-quoted-as-a-column.md)
+- [K2: Strangers left closed sockets with the kernel at the peer port](bug-K2-closed-sockets-at-the-peer-port.md)
+- [K3: One balance proof let a neighbour see when its owner next paid](bug-K3-one-proof-shows-the-next-payment.md)
+- [K4: Balance proofs held up everybody's transfers](bug-K4-proofs-hold-up-transfers.md)
 
 An empty block also takes 40 µs among 900 members, 0.5 ms among 10,000, and 5.9 ms among 100,000. Only the operator can add members and accounts.
 

@@ -5,18 +5,13 @@ A reviewer who had not written them attacked the fixes for [H7](bug-H7-full-link
 
 ## Findings
 
-| | What happens | Cause | Test |
-|---|---|---|---|
-| Q4 | All replicas freeze for half a second, two or more times in a row, as on a shared host. The ledger then carries about 3,000 transfers a second, and needs 30 s to return to the peak. On real processes at 30,000 a second the p99 was 36 s, and 6 s before. | `Uplink::measure` counts time in which the process did not run as time that the link took. | `a_few_short_pauses_are_not_taken_for_a_full_link` |
-| Q2 | One replica is dead, and all round trips are 270 ms or more. The ledger carries about 400 transfers a second, and does not recover. Before, it carried 60,000. At 250 ms it holds. | The link to a dead replica is late for ever, and the limit on a heartbeat's answer leaves out the round trip. So the leader keeps taking its own pace for the link's rate. | `a_dead_replica_and_long_round_trips_are_not_taken_for_a_full_link` |
-| Q3 | One gateway whose large packets are lost unseats one leader after another, at 23, 65, 147 and 310 s. Each doubles the wait, so a leader that then really is blocked stays for 80 s or more. Before, that took 5 s. | `Forwarder::count_stalls` takes a batch that was abandoned, or a barrier that was replaced, for one that got through. | The two named `a_gateway_that_is_at_fault_itself…` |
-| Q1 | A second process of a replica, which sends but which nobody dials, ends every recovery round. On real processes it cost only more rounds: nine, against two before. | Any challenge ends a round, whichever process it is from or for. | `a_process_that_nobody_dials_does_not_keep_a_round_from_ending` |
-| Q5 | Seed 8800772 fails. A wiped replica fetches one snapshot after another, each in 4 s, and by then its peers no longer keep the blocks that follow it. | That seed has a retention of 26 KB and a snapshot window of one byte. Nothing ties it to these fixes. | See [its page](bug-Q5-snapshot-chase.md) |
+- [Q1: A second process of a replica ended every recovery round](bug-Q1-stray-process-ends-recovery-rounds.md)
+- [Q2: A dead replica and long round trips were taken for a full link](bug-Q2-dead-replica-taken-for-a-full-link.md)
+- [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md)
+- [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md)
+- [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md)
 
-Q2 and Q3 were shown in the timed simulation only.
-
-Q1 to Q4 are fixed, and their tests are ordinary ones. [H7's page](bug-H7-full-links.md#review) has Q2 and Q4. For Q3, only an acknowledgement ends a gateway's count of the leaders that have not heard it.
-For Q1, a challenge ends a round only if it comes from the process that is believed, and one that is meant for another process is neither answered nor counted.
+Nothing ties Q5 to these fixes.
 
 ## What the windows cost
 
@@ -30,7 +25,7 @@ These are p99s in the timed simulation, in ms, with 70 members, free CPU and one
 | 1% loss without UDP | 252 | 254 |
 | 5% loss without UDP | 288 | 286 |
 
-With three replicas down and blocks reaching a fourth 500 ms late, the ledger carries about 24,000 transfers a second, and carried 30,000 before. H7's page does not have that cost.
+With three replicas down and blocks reaching a fourth 500 ms late, the ledger carries about 24,000 transfers a second, and carried 30,000 before.
 
 ## What held
 

@@ -5,12 +5,8 @@ Nothing was found that loses data or gives a wrong answer, and no repair should 
 
 ## Findings
 
-| | What happens | Cause | Test |
-|---|---|---|---|
-| M1 | A replica has moved, and its old host has started it too. The new process may never be believed, so that replica does not serve. In the harness, whose timers do not drift, this happened at 19 of 36 phases of the heartbeats. | A peer challenges only the first stranger that speaks after its own heartbeat. Since the repair of Q1, the new process no longer answers a challenge that was meant for the other. | `a_process_that_nobody_dials_does_not_keep_its_twin_from_being_believed` |
-| M2 | A copy of the timeline that is lost is not written again while the other is sound. So the three losses of [Y7](bug-Y7-disk-that-loses-its-timeline.md) need not come together. | `Log::open_scanned` compares only the first sound copy with the log. | `a_start_writes_a_lost_copy_of_the_timeline_again` |
-
-Both tests were added as expected failures.
+- [M1: A replica that had moved was never believed while its old process ran](bug-M1-twin-is-never-believed.md)
+- [M2: A lost copy of the timeline was not written again](bug-M2-lost-copy-of-the-timeline.md)
 
 ## What held
 
@@ -27,7 +23,3 @@ Both tests were added as expected failures.
 
 On links that stay full and whose rate is not configured, elections go on. At 20 Mbit/s the term rose by 19 in a minute, and by 9 without the quick growth of a measured rate.
 At 10 Mbit/s it rose by 16 and 13 under one load, and by 9 and 10 under a lighter one. More transfers were answered with the quick growth in all three. Each figure is from one seed of the timed simulation.
-
-## Repairs
-
-A replica now challenges each process that differs from the last one that it challenged (M1), and a start writes both copies of the timeline again if either is lost (M2). Both tests pass.

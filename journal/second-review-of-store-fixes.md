@@ -1,23 +1,21 @@
 # A second review of the fixes to retention, backups and starts
 
-This review attacked the repairs that followed [the first](review-of-store-fixes.md), and those of Y6, Y7 and E1, at 086c38a. R1 to R8 each came with a test in
-`crates/node/tests/workers` that is expected to fail. All were seen on simulated disks, and R2 on three processes too.
+This review attacked the repairs that followed [the first](review-of-store-fixes.md), and those of Y6, Y7 and E1, at 086c38a. It found these bugs:
 
-| | Finding | It needs | Cause | Test |
-|---|---|---|---|---|
-| R1, [L4](bug-L4-wrong-clocks.md) | **A rebuilt replica deletes history early, and peers that take its clock do too.** The repair of V5 caused this | Clocks that are ahead, and a retention by age. It spreads only to peers with no saved clock | Retention runs on a copied piece before the clock has begun again at it | `a_rebuilt_replica_does_not_age_a_piece_…` |
-| R2, [Y6](bug-Y6-gap-that-every-peer-let-expire.md) | **Statements of blocks that are kept are called too old.** One with no start fails, and so does `kestrel feed` | An expired gap above older blocks | A page that meets the gap is dropped, and an empty one seeks its balance across the gap | `a_statement_that_runs_into_an_expired_gap_…`, `a_statement_below_an_expired_gap_…` |
-| R3, Y6 | A retry is too old although a peer answers it | That peer has lost the certificate of its last blocks in the gap | Only certified blocks count as kept | `a_block_that_a_peer_keeps_without_a_certificate_…` |
-| R4, L4 | Retention by age still never begins | The oldest block is lost, and restarts come within half the retention | The clock is not saved above a hole | `a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts` |
-| R5, [W11](bug-W11-rollback-past-a-snapshot.md) | Every other build exits with 78 | A gap, and an unrelated `unreadable-*` file | A start does not know which heights that file holds | `an_unrelated_kept_file_and_a_gap_…` |
-| R6, W11 | A read error exits with 78, after which the service is not restarted | A build's first start | It counts as an unusable disk | `a_read_error_during_the_check_is_a_failure_…` |
-| R7, [Y7](bug-Y7-disk-that-loses-its-timeline.md) | One bad sector stops every start | It lies in either copy of the timeline | Both must be readable | `a_bad_sector_in_one_copy_of_the_timeline_…` |
-| R8, [L8](bug-L8-copies-decay-unseen.md) | **A replica still forgets its newest final blocks** | As V1, in a file that was filled downwards | The start assumes that higher blocks are written later | `a_read_error_that_passes_costs_no_block_…` |
-| R9, Y6 | `kestrel status` is healthy while every whole backup fails, and the backup's advice is to wait until it is | An expired gap | Only a line in the log reports the gap | None |
+- [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md)
+- [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md)
+- [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md)
+- [R4: Frequent restarts stop a retention by age above a hole](bug-L4-wrong-clocks.md)
+- [R5: An unrelated kept file and a gap stopped every upgrade](bug-R5-kept-file-stops-an-upgrade.md)
+- [R6: After a read error in a build's first start, the service was not restarted](bug-R6-read-error-is-not-restarted.md)
+- [R7: One bad sector in a copy of the timeline stopped every start](bug-R7-bad-sector-in-a-copy-of-the-timeline.md)
+- [R8: A replica still forgot its newest final blocks for a passing read error](bug-R8-bad-sector-in-a-file-filled-downwards.md)
+- [R9: `kestrel status` said healthy while every whole backup failed](bug-R9-healthy-while-backups-fail.md)
 
-The fixes for V5 and Y6 have since been undone. That ends R1, R2, R3 and R9, and R4 is part of V5.
+The first fixes for V5 and Y6 were undone after this review.
 
-The third copy of the timeline makes Y7 rarer, and does not fix it. A backup that ends in blocks which a recovery gave up passes an audit and a restore by itself, with no warning, even under the new profile.
+The third copy of the timeline makes Y7 rarer, and does not fix it. A backup that ends in blocks which a recovery gave up passed an audit and a restore by itself, with no warning, even under the new profile.
+Both commands now warn of that.
 
 ## What held
 
