@@ -126,7 +126,7 @@ prototypes that came before the first commit.
 ## The bugs of the last audit
 
 L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. The other letters are for what the check of the promises and the reviews found afterwards.
-What is open is also among the [known issues](../README.md#known-issues).
+What is open is also among the [known issues](../README.md#known-issues). The numbers have gaps, and E1 to E14 in [the list of promises](../check/promise-list.md#exceptions) are exceptions, not these bugs.
 
 | | |
 |---|---|

@@ -11,7 +11,7 @@ The key was substituted into `--header`. The advice of 245 bytes an account forg
 
 ## Fix
 
-The commands pass the header through a pipe. The advice is 330 bytes an account.
+The commands pass the header through a pipe. The advice became 330 bytes an account, and is 500 since balance proofs have a tree of their own.
 
 ## Test
 
