@@ -11,8 +11,14 @@ The fix for [S3](bug-S3-lost-revocations.md) closes a replica by a file in its o
 
 ## Fix
 
-None yet. The runbook says to bring such a machine back only after `kestrel open`.
+A replica's report names the key that it honours while it is closed. A replica that finds a majority of the cluster closed closes itself in the same way, and writes the file.
+Its roll call needs answers from that many peers, and each sends its report first on a new link. A process that has had an order of its own ignores its peers, since `kestrel open`
+does not reach all at the same instant.
 
 ## Test
 
-None yet.
+`a_machine_that_joins_a_closed_cluster_is_closed_too` in `crates/cli/tests/operating`, and `gate::tests` in the server.
+
+## Cost
+
+Reports have one more field. If `kestrel open` reached only a minority, one of those closes again when it restarts, until the command is repeated.

@@ -10,8 +10,8 @@ Since the fix for [Y2](bug-Y2-closed-replica-says-that-it-serves.md), a closed r
 
 ## Fix
 
-None yet.
+The text now names it among the possible reasons, in both clients.
 
 ## Test
 
-None yet.
+The end of `a_machine_that_joins_a_closed_cluster_is_closed_too`, for the Rust client.

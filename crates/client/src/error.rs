@@ -130,8 +130,8 @@ pub enum Trouble {
     /// It does not accept the key.
     #[error("does not accept the key ({0})")]
     Denied(Arc<str>),
-    /// By its own word it is catching up, shutting down or out of touch with a majority.
-    #[error("catching up, stopping, or cut off from a majority")]
+    /// By its own word it is catching up, shutting down, closed to members or out of touch with a majority.
+    #[error("catching up, stopping, closed to members, or cut off from a majority")]
     NotServing,
     /// It owes an answer and has stopped sending even keep-alives.
     #[error("silent")]

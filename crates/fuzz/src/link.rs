@@ -48,6 +48,7 @@ fn report(id: u8) -> Report {
         provenance,
         timeline: Default::default(),
         is_closed: false,
+        only_key: None,
         awaits_bootstrap: false,
         lacks_boot_marker: id == 1,
         requires_member_certificates: false,

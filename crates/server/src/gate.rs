@@ -2,11 +2,13 @@
 //!
 //! Such a cluster has forgotten the last revocations, suspensions, freezes and retirements. So a closed
 //! replica honours just one key of the operator's, who can then make them again. It is closed while its
-//! own directory holds a certain file, so neither a restart nor an empty disk opens it.
+//! own directory holds a certain file, so neither a restart nor an empty disk opens it. A machine
+//! that was not there to be closed writes that file when it finds most replicas closed.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use kestrel_admission::retryable;
@@ -46,6 +48,8 @@ pub(crate) struct Gate {
     only_key: watch::Sender<Option<KeyId>>,
     /// What the next order must sign, so that none can be used twice.
     challenge: Mutex<u64>,
+    /// Whether this process has had an order. It changes only while `challenge` is locked.
+    has_obeyed: AtomicBool,
 }
 
 impl Gate {
@@ -63,11 +67,36 @@ impl Gate {
             home: home.into(),
             only_key: watch::Sender::new(only_key),
             challenge: Mutex::new(rand::random()),
+            has_obeyed: AtomicBool::new(false),
         })
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.only_key.borrow().is_some()
+        self.only_key().is_some()
+    }
+
+    pub(crate) fn only_key(&self) -> Option<KeyId> {
+        *self.only_key.borrow()
+    }
+
+    /// Closes the replica if most are closed, by what each of them honours. An order goes before that,
+    /// since `kestrel open` does not reach all replicas at the same instant.
+    pub(crate) fn follow(&self, only_keys: &[Option<KeyId>]) {
+        let closed = Vec::from_iter(only_keys.iter().flatten().copied());
+        if 2 * closed.len() <= only_keys.len() {
+            return;
+        }
+        let _no_order_meanwhile = self.challenge.lock();
+        if self.is_closed() || self.has_obeyed.load(Ordering::Relaxed) {
+            return;
+        }
+        let votes = |key: &KeyId| closed.iter().filter(|it| *it == key).count();
+        let only_key = closed.iter().copied().max_by_key(votes);
+        self.only_key.send_replace(only_key);
+        tracing::info!("closed to members, because most replicas are");
+        if let Err(error) = mark_closed(&self.home, only_key) {
+            tracing::warn!(%error, "cannot write the file {CLOSED_FILE}");
+        }
     }
 
     /// Holds a key while it is closed.
@@ -114,6 +143,7 @@ impl Gate {
             )
         })?;
         self.only_key.send_replace(only_key);
+        self.has_obeyed.store(true, Ordering::Relaxed);
         tracing::info!("{} to members", if only_key.is_some() { "closed" } else { "opened" });
         *challenge = rand::random();
         Ok(*challenge)
@@ -156,5 +186,21 @@ mod tests {
 
         give(&order(&own, None)).unwrap();
         assert_eq!([&gate, &Gate::load(home.path()).unwrap()].map(admitted), [[true; 3]; 2]);
+
+        gate.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]);
+        assert!(!gate.is_closed(), "the others have yet to get their order");
+    }
+
+    #[test]
+    fn a_replica_follows_only_a_majority_that_is_closed() {
+        let home = tempfile::tempdir().unwrap();
+        let gate = Gate::load(home.path()).unwrap();
+        let follow = |keys: [u32; 7]| gate.follow(&keys.map(|id| (id > 0).then_some(KeyId(id))));
+        follow([0, 0, 0, 0, 2, 2, 2]);
+        assert!(!gate.is_closed());
+        follow([0, 0, 0, 2, 2, 2, 1]);
+        follow([0; 7]);
+        assert_eq!(gate.only_key(), Some(KeyId(2)));
+        assert_eq!(Gate::load(home.path()).unwrap().only_key(), Some(KeyId(2)));
     }
 }

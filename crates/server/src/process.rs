@@ -203,10 +203,12 @@ fn connect(
 ) -> io::Result<(Arc<Switchboard>, Gateway)> {
     let (inbox, status) =
         (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
-    let peers = Peers::new(identity, &config.peers, config.link_mbit(), tls, inbox.clone());
+    let gate = Arc::new(Gate::load(&config.home)?);
+    let peers =
+        Peers::new(identity, &config.peers, config.link_mbit(), tls, gate.clone(), inbox.clone());
     let control = AdmissionControl::new(status.clone(), &config.tuning());
     let admission = SharedAdmission::new(control, &node.execution.final_state());
-    let (peers, gate) = (Arc::new(peers), Gate::load(&config.home)?);
+    let peers = Arc::new(peers);
     let board = Arc::new(Switchboard::new(epoch, inbox, peers, status, admission, bootstrap, gate));
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
     Ok((board.clone(), Gateway::new(board, history, files, keys)))

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use kestrel_replica::{Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
-    Height, MemberId, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
+    Height, KeyId, MemberId, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Report {
     /// Whether it serves only the operator, until `kestrel open`.
     #[serde(default)]
     pub is_closed: bool,
+    /// The key of the operator's that it honours meanwhile.
+    #[serde(default)]
+    pub only_key: Option<KeyId>,
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,

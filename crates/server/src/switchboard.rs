@@ -57,7 +57,7 @@ pub(crate) struct Switchboard {
     pub(crate) archived: watch::Sender<Height>,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
-    pub(crate) gate: Gate,
+    pub(crate) gate: Arc<Gate>,
     /// When a block last became final, or there was last nothing to do.
     moved: Mutex<Instant>,
     /// Likewise for the history.
@@ -72,7 +72,7 @@ impl Switchboard {
         status: Arc<Status>,
         admission: SharedAdmission,
         bootstrap: Option<Bootstrap>,
-        gate: Gate,
+        gate: Arc<Gate>,
     ) -> Self {
         Self {
             epoch,

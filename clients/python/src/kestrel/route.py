@@ -27,7 +27,7 @@ REDIAL_MIN_S, REDIAL_MAX_S = 0.05, 2.0
 HANG_UP_MIN_S, HANG_UP_MAX_S = 5.0, 30.0
 
 CONNECTING, SILENT = "still connecting", "silent"
-NOT_SERVING = "catching up, stopping, or cut off from a majority"
+NOT_SERVING = "catching up, stopping, closed to members, or cut off from a majority"
 
 
 class Action(Enum):

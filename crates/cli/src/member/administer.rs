@@ -144,8 +144,8 @@ enum KeyCommand {
 
 #[derive(clap::Args)]
 struct KeyFile {
-    /// Where to write the key. If the file exists, the key in it is added instead [default: in
-    /// keys/ beside the profile]
+    /// Where to write the key. If this file exists, the key in it is added instead [default: a new
+    /// file in keys/ beside the profile]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
 }
@@ -160,7 +160,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
             }
-            return give_first_key(&session, &connection, admitted, member, out).await;
+            return give_first_key(&session, &connection, &numbering, admitted, member, out).await;
         }
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
@@ -185,6 +185,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
 async fn give_first_key(
     session: &Session,
     connection: &Connection,
+    numbering: &Numbering,
     admitted: Submitted,
     member: MemberId,
     out: KeyFile,
@@ -195,7 +196,7 @@ async fn give_first_key(
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
     let identity = Identity { member, key: FIRST_KEY };
-    let key = StoredKey::read_or_make(out.path(connection, identity), identity);
+    let key = out.read_or_make(connection, numbering, identity);
     let key = key.map_err(|error| admitted.unfinished(error))?;
     let added = admitted.step(session, 1, key.addition()).await;
     let file = key.keep_unless_turned_down(&added);
@@ -234,6 +235,9 @@ async fn add_key(
         let is_that_key = read_key(&path).is_ok_and(|stored| stored.hash() == hash);
         if is_that_key || !out.out.as_deref().is_some_and(Path::exists) {
             let file = is_that_key.then(|| file_field(&path));
+            if is_that_key {
+                _ = fs::remove_file(pending_mark(&path));
+            }
             return numbering
                 .submit(session, first.clone())
                 .await?
@@ -242,7 +246,7 @@ async fn add_key(
     }
     let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
     let identity = Identity { member, key: next.context("no key id is left")? };
-    let key = StoredKey::read_or_make(out.path(connection, identity), identity)?;
+    let key = out.read_or_make(connection, numbering, identity)?;
     let added = numbering.submit(session, key.addition()).await?;
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
@@ -261,6 +265,37 @@ impl KeyFile {
             if key == FIRST_KEY { first } else { first.with_extension(format!("{key}.key")) };
         self.out.clone().unwrap_or(usual)
     }
+
+    /// A file at the usual place may hold a leaked key, whose addition and revocation a recovery has both
+    /// lost. So it is used only to repeat a command that made it and got no answer.
+    fn read_or_make(
+        &self,
+        connection: &Connection,
+        numbering: &Numbering,
+        identity: Identity,
+    ) -> Result<StoredKey> {
+        let path = self.path(connection, identity);
+        if self.out.is_none() {
+            let mark = pending_mark(&path);
+            if path.exists() {
+                ensure!(
+                    numbering.given().is_some() && mark.exists(),
+                    "{} exists, and may hold a key that was revoked before a recovery or a restore. \
+                     To add the key in it, name it with --out. For a new key, give --out a new file",
+                    path.display()
+                );
+            } else {
+                mark.parent().map_or(Ok(()), create_private_dir)?;
+                File::create(&mark).with_context(|| format!("cannot write {}", mark.display()))?;
+            }
+        }
+        StoredKey::read_or_make(path, identity)
+    }
+}
+
+/// Lies beside a new key's file until the ledger has answered.
+fn pending_mark(key_file: &Path) -> PathBuf {
+    key_file.with_added_extension("pending")
 }
 
 /// The secret is on disk before its hash is sent, so no key can be in force and lost.
@@ -293,6 +328,9 @@ impl StoredKey {
 
     /// Deletes a new key that will never be in force, or else returns the field that names its file.
     fn keep_unless_turned_down(self, added: &Result<Decision, Error>) -> Option<Field> {
+        if matches!(added, Ok(_) | Err(Error::Conflict)) {
+            _ = fs::remove_file(pending_mark(&self.path));
+        }
         let is_refused = added.as_ref().is_ok_and(|it| it.outcome != Outcome::Settled);
         if self.is_new && (is_refused || *added == Err(Error::Conflict)) {
             // A file that stays is harmless, and the answer must still be reported.

@@ -41,7 +41,7 @@ pub(super) struct Submitted {
 }
 
 impl Numbering {
-    fn given(&self) -> Option<(u64, Seq)> {
+    pub(super) fn given(&self) -> Option<(u64, Seq)> {
         self.client.zip(self.seq)
     }
 

@@ -222,3 +222,126 @@ async fn a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settl
         assert!(attempt().await.unwrap() < 2, "S3: the revoked key has paid");
     }
 }
+
+/// It was not there to be closed, so its directory lacks the mark.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_joins_a_closed_cluster_is_closed_too() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(0));
+    received(&cluster, ReplicaId(2)).await?;
+    lose_disks(&cluster, &[0, 1].map(ReplicaId)).await?;
+    let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
+    ensure!(is_done, "{said}");
+    assert_closed(&cluster).await?;
+
+    cluster.wipe(id)?;
+    let mark = cluster.replica_dir(id).join("closed-to-members");
+    fs::remove_file(&mark)?;
+    cluster.start(id)?;
+    assert_closed(&cluster).await?;
+    assert!(mark.exists());
+    let read = || async {
+        let words = "balance 10 --as 1 --profile cluster.toml --deadline-ms 2000";
+        text(&kestrel(&cluster.dir(), words).ok()?).contains("closed to members").then_some(())
+    };
+    eventually(read).await.expect("a member is told why");
+    revoke_again_and_open(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_replica_shows_its_console_to_one_key_only() -> Result<()> {
+    let (cluster, id) = (launch(3).await?, ReplicaId(2));
+    let add = "member keys add 0 --out other.key --client 8 --seq 1 --deadline-ms 120000";
+    kestrel_json(&cluster.dir(), &format!("{add} --profile cluster.toml"))?;
+    received(&cluster, id).await?;
+    lose_disks(&cluster, &[0, 1].map(ReplicaId)).await?;
+    let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
+    ensure!(is_done, "{said}");
+    assert_closed(&cluster).await?;
+
+    let codes = || {
+        let url = format!("http://{}/console/overview", cluster.addresses(id).admin);
+        ["keys/operator.key", "other.key"].map(|file| {
+            let key = format!("-H \"Authorization: Bearer $(cat {file})\"");
+            let curl = format!("curl -s -o /dev/null -w '%{{http_code}}' {key} {url} > code");
+            sh(&cluster.dir(), &curl).unwrap();
+            fs::read_to_string(cluster.dir().join("code")).unwrap()
+        })
+    };
+    assert_eq!(codes(), ["200", "503"]);
+    cluster.open().await?;
+    assert_eq!(codes(), ["200", "200"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_is_not_the_one_whose_revocation_was_lost() -> Result<()> {
+    let old = launch(1).await?;
+    let run = |cluster: &Cluster, words: &str| {
+        kestrel(&cluster.dir(), &format!("{words} --profile cluster.toml --deadline-ms 120000"))
+    };
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    for words in ["member keys add 1 --client 8 --seq 1", "member add 9 --name Nine"] {
+        assert!(run(&old, words)?.status.success());
+    }
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
+    // As after a recovery, the files are still there, and the ledger has forgotten their keys.
+    sh(&new.dir(), &format!("cp -n {}/keys/member-* keys/", old.dir().display()))?;
+
+    for words in [
+        "member keys add 1",
+        "member keys add 1 --client 8 --seq 1",
+        "member add 9 --name Nine --client 8 --seq 2",
+    ] {
+        let output = run(&new, words)?;
+        let said = text(&output);
+        assert!(!output.status.success() && said.contains("--out"), "{words}: {said}");
+    }
+    let operator = new.client(MemberId::OPERATOR)?;
+    let keys = async |id| operator.member(MemberId(id), Freshness::Linearizable).await;
+    assert_eq!((keys(1).await?.keys.len(), keys(9).await?.keys.len()), (1, 0));
+    assert!(run(&new, "member keys add 1 --out keys/member-1.2.key")?.status.success());
+    assert_eq!(keys(1).await?.keys.len(), 2);
+
+    // As if the command that made the file had got no answer.
+    let mark = new.dir().join("keys/member-9.key.pending");
+    fs::write(&mark, "")?;
+    assert!(run(&new, "member add 9 --name Nine --client 8 --seq 2")?.status.success());
+    assert_eq!((keys(9).await?.keys.len(), mark.exists()), (1, false));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
+    let name = async |cluster: &Cluster| {
+        let mut request = tonic::Request::new(pb::GetClientRequest::default());
+        let key = cluster.key(THIEF)?;
+        request.metadata_mut().insert("authorization", format!("Bearer {}", key.reveal()).parse()?);
+        let channel = cluster.direct(ReplicaId(0), &key)?.channel();
+        anyhow::Ok(LedgerClient::new(channel).get_client(request).await?.into_inner().timeline)
+    };
+    let old = launch(1).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
+    let mut names = vec![name(&old).await?];
+    for _ in 0..2 {
+        let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+        let new = Cluster::init(Spec { genesis, ..spec(1) })?;
+        new.start_all()?;
+        new.ready().await?;
+        new.open().await?;
+        let own = name(&new).await?;
+        assert!(!names.contains(&own), "{own:?} is among {names:?}");
+        names.push(own);
+
+        let (sender, mut responses) = new.direct(ReplicaId(0), &new.key(THIEF)?)?.stream().await?;
+        for (id, &timeline) in (1..).zip(&names) {
+            let requests = vec![(&Request { seq: Seq(id), operation: one_cent() }).into()];
+            let batches = vec![pb::Batch { id, client: 666, requests, timeline }];
+            sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
+            while responses.message().await?.expect("it goes on").replies.is_empty() {}
+        }
+        let paid = client(&new)?.balance(PAYEE, Freshness::Linearizable).await?.balance.0;
+        assert_eq!(paid, 1, "only the batch that names its own timeline is applied");
+    }
+    Ok(())
+}

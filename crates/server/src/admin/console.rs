@@ -74,7 +74,15 @@ async fn only_the_operator(
     let key = bearer(request.headers()).and_then(|text| text.parse::<MemberKey>().ok());
     let caller = admin.gateway.inspect(move |state, _| state.authenticate(&key?)).await;
     match caller {
-        Ok(Some(caller)) if caller.member == MemberId::OPERATOR => next.run(request).await,
+        Ok(Some(caller)) if caller.member == MemberId::OPERATOR => {
+            match admin.board.gate.admit(caller) {
+                Ok(()) => next.run(request).await,
+                Err(closed) => {
+                    let refusal = Json(json!({ "detail": closed.detail }));
+                    (StatusCode::SERVICE_UNAVAILABLE, refusal).into_response()
+                }
+            }
+        }
         _ => (StatusCode::UNAUTHORIZED, refusal).into_response(),
     }
 }

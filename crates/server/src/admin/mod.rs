@@ -171,6 +171,7 @@ impl Admin {
             timeline: status.timeline.first_term,
             awaits_bootstrap: board.awaits_bootstrap(),
             is_closed: board.gate.is_closed(),
+            only_key: board.gate.only_key(),
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,

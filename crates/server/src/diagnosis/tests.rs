@@ -23,6 +23,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
             is_closed: false,
+            only_key: None,
             lacks_boot_marker: false,
             requires_member_certificates: false,
             certificate_ends: None,

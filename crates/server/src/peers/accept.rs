@@ -20,6 +20,7 @@ use super::{
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
 };
 use crate::{
+    Report,
     capped::Capped,
     identity::session,
     listener::{Listener, Proof},
@@ -140,7 +141,9 @@ impl Peers {
         mut writer: impl AsyncWrite + Unpin,
     ) -> Result<Infallible, Broken> {
         loop {
+            // A peer that starts just after `kestrel open` must not be told that this one is closed.
             let report = self.peers[self.id.index()].recent_report();
+            let report = report.map(|report| Report { only_key: self.gate.only_key(), ..report });
             let mut frame = Vec::new();
             wire::put_frame(&mut frame, |frame| {
                 if let (Lane::Urgent, Some(report)) = (lane, report) {

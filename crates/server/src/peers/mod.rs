@@ -46,8 +46,8 @@ use self::{
     wire::Lane,
 };
 use crate::{
-    Report, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget, tls::Tls,
-    usage::Party,
+    Report, gate::Gate, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget,
+    tls::Tls, usage::Party,
 };
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
@@ -61,6 +61,7 @@ pub(crate) struct Peers {
     id: ReplicaId,
     identity: Arc<Identity>,
     tls: Arc<Tls>,
+    gate: Arc<Gate>,
     inbox: Arc<Inbox>,
     /// For each lane, what has been read but not yet handled.
     unhandled: [Budget; Lane::ALL.len()],
@@ -120,6 +121,7 @@ impl Peers {
         addresses: &[String],
         link_mbit: u32,
         tls: Arc<Tls>,
+        gate: Arc<Gate>,
         inbox: Arc<Inbox>,
     ) -> Self {
         let (cluster, id) = (identity.keys.cluster, identity.id);
@@ -132,6 +134,7 @@ impl Peers {
             id,
             identity,
             tls,
+            gate,
             inbox,
             unhandled,
             peers,
@@ -199,6 +202,8 @@ impl Peers {
     pub(crate) fn file_report(&self, replica: ReplicaId, report: Report) {
         self.tls.members.set_required_by(replica, report.requires_member_certificates);
         *self.peers[replica.index()].report.lock() = Some((Instant::now(), report));
+        let only_keys = self.peers.iter().map(|peer| peer.report.lock().as_ref()?.1.only_key);
+        self.gate.follow(&Vec::from_iter(only_keys));
     }
 
     /// Each replica's report, by id, if it is recent.

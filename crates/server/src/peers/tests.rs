@@ -60,6 +60,7 @@ impl Rig {
             &addresses,
             1000,
             Arc::new(tls),
+            Arc::new(crate::gate::Gate::load(tempfile::tempdir().unwrap().path()).unwrap()),
             Arc::default(),
         ))
     }

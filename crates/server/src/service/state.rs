@@ -125,9 +125,9 @@ impl Service {
         Ok(pb::GetClientResponse { timeline: Some(timeline), ..found })
     }
 
-    /// The name of the replica's timeline. Each recovery gives a new one.
+    /// The name of the replica's timeline. Each recovery gives a new one, and so does each restore.
     pub(super) fn timeline(&self) -> u64 {
-        self.gateway.current_status().timeline.first_term.0
+        self.gateway.current_status().timeline.public_name(self.gateway.keys().cluster)
     }
 
     /// Fails a call that a recovery has overtaken.
