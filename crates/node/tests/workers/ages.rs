@@ -168,3 +168,29 @@ fn the_clock_does_not_begin_above_a_gap_that_follows_the_first_stamps() {
     (0..30).for_each(|_| history.expire(Height(30)).unwrap());
     assert_eq!(history.reader().extent().oldest, Height(4));
 }
+
+/// The ledger's time jumped at block 21, and the wall clocks are still ahead. One peer keeps little, and has lost its
+/// clock. The replica that keeps most has been rebuilt, and hears from that peer and from one whose clock is right.
+#[test]
+#[should_panic(expected = "B2: one peer's guess has aged the history")]
+fn a_clock_that_one_peer_began_after_a_jump_ages_no_other_history() {
+    let wall = Timestamp(2 * A_YEAR_AHEAD.0);
+    let holding = |first: u64| {
+        let mut history = History::open(SimDisk::new(), host().options.history).unwrap();
+        history.give_up_through(Height(first - 1)).unwrap();
+        for height in first..=30 {
+            let mut executed = (*chain(height).executed).clone();
+            executed.header.time.0 += if height <= 20 { A_YEAR_AHEAD.0 } else { wall.0 };
+            history.append(&FinalBlock { executed: executed.into(), certificate: None }).unwrap();
+        }
+        history.advance_clock(wall, Duration::ZERO).unwrap();
+        history
+    };
+    let (sound, mut short, mut rebuilt) = (holding(1), holding(21), holding(1));
+    sound.clock().into_iter().for_each(|time| short.adopt_clock(time));
+    [sound, short].iter().filter_map(History::clock).for_each(|time| rebuilt.adopt_clock(time));
+    rebuilt.advance_clock(wall, Duration::from_millis(100)).unwrap();
+    (0..30).for_each(|_| rebuilt.expire(Height(30)).unwrap());
+    let oldest = rebuilt.reader().extent().oldest;
+    assert_eq!(oldest, Height(1), "B2: one peer's guess has aged the history");
+}
