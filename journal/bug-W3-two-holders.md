@@ -74,6 +74,12 @@ So a binding cannot go astray either, and needs no look after it.
 The tests are `check/cases/payment_outlives_its_binding.py`, `no_payment_is_applied_without_its_binding_after_a_recovery` in `crates/cli/tests/operating`, and
 `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too`. The cost is one more optional field in `Batch`. A replica of an earlier build ignores it.
 
+## A conflict that was none
+
+In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
+The logbook had passed on the conflict of its *binding*, and used the same error for a failed check of the file. Both are now `Error::Logbook`, which says that the payment may have been made.
+Python already raised `LogbookError`. The tests are `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept`, in `crates/cli/tests/operating` and in `test_forgetting.py`.
+
 ## What remains
 
 The first two have no fix in a client, because nothing that is left knows of the first use.
@@ -89,5 +95,3 @@ The first two have no fix in a client, because nothing that is left knows of the
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
   It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
   The Rust logbook has the same rule, and no test of its own.
-- In Rust, a copy that has lost after a recovery is told `Conflict` even for a name that it paid itself and that was kept. From any other call that error says that the payment was not made.
-  The expected failure is `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept` in `crates/cli/tests/operating`.

@@ -308,6 +308,22 @@ def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothin
     assert PAY not in ledger.requests.values(), "the invoice is paid twice"
 
 
+def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(
+    tmp_path: Path,
+) -> None:
+    ledger: Any = LedgerWithTimelines()
+    with Logbook(ledger, 7, tmp_path / "loser") as loser:
+        loser.submit("kept", PAY)
+        kept = dict(ledger.requests)
+        (tmp_path / "winner").write_bytes((tmp_path / "loser").read_bytes())
+        loser.submit("lost", PAY)
+        ledger.recover(kept)
+        with Logbook(ledger, 7, tmp_path / "winner") as winner:
+            winner.submit("other", PAY)
+        with pytest.raises(LogbookError, match="may have been made"):
+            loser.submit("kept", PAY)
+
+
 def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
     ledger, active, standby = two_holders(tmp_path)
     with active, standby:

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_client::{Client, Decision, Error, Freshness, Logbook, Period};
+use kestrel_client::{Client, Decision, Error, Freshness, Logbook, LogbookError, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
     Disk, File, RealDisk,
@@ -196,7 +196,7 @@ async fn without_its_history_only_the_copy_of_a_logbook_that_won_opens() -> Resu
     fs::copy(&active, &standby)?;
     let mut loser = Logbook::open(&bank, 7, &standby).await?;
     assert_eq!(winner.number("a", payment(1))?.send().await?.outcome, Outcome::Settled);
-    assert_eq!(loser.number("b", payment(1))?.send().await, Err(Error::Conflict));
+    assert_eq!(loser.number("b", payment(1))?.send().await, Err(LogbookError::Behind.into()));
     drop((winner, loser));
     for seq in 1..=PAYMENTS {
         _ = bank.submit(8, Seq(seq), payment(1)).await?;

@@ -16,11 +16,12 @@ pub enum Error {
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
-    ///
-    /// From a [logbook](crate::Logbook::number) it can also mean that a copy of the file has taken
-    /// over. The payment **may have settled** then, from either copy.
     #[error("conflict: this sequence number was already used for a different operation")]
     Conflict,
+    /// The payment's [logbook](crate::Logbook) cannot go on, as when a copy of its file has taken
+    /// over. The payment **may have settled**, from either copy and under any number.
+    #[error("{0}")]
+    Logbook(Arc<str>),
     /// The data, or any use of the number, lies before what the cluster still retains. A request
     /// **may have settled**.
     #[error("too old: the cluster no longer retains that history")]

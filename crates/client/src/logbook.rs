@@ -100,6 +100,15 @@ pub enum LogbookError {
     InvalidName,
 }
 
+impl From<LogbookError> for Error {
+    fn from(error: LogbookError) -> Self {
+        match error {
+            LogbookError::Ledger(error) => error,
+            error => Self::Logbook(error.to_string().into()),
+        }
+    }
+}
+
 impl Logbook {
     /// Opens the logbook of the member's client `number`, or creates it if nothing has ever used
     /// that client number. If the operator has retired it, the ledger still says what became of the
@@ -120,7 +129,7 @@ impl Logbook {
     /// in [`Error::Conflict`] if the first was applied.
     ///
     /// Send it only with [`Numbered::send`], which first binds the name in the ledger. That ends in
-    /// [`Error::Conflict`] too if a copy of this file has bound other names. The copy may then have
+    /// [`Error::Logbook`] if a copy of this file has bound other names. The copy may then have
     /// made this payment, and this file is of no more use.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Numbered, LogbookError> {
         if self.is_retired && !self.names.seqs.contains_key(name) {

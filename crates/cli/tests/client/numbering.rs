@@ -221,7 +221,11 @@ async fn of_two_holders_of_a_logbook_only_one_pays() {
     assert_eq!(pay_invoice(&mut active, "a").await, Ok(Outcome::Settled));
     // The first would have the number of `a`, and the second would pay `a` again under the next.
     for name in ["b", "a", "c"] {
-        assert_eq!(pay_invoice(&mut standby, name).await, Err(Error::Conflict), "{name}");
+        assert_eq!(
+            pay_invoice(&mut standby, name).await,
+            Err(LogbookError::Behind.into()),
+            "{name}"
+        );
     }
     assert_eq!(pay_invoice(&mut standby, "shared").await, Ok(Outcome::Settled));
     assert_eq!(pay_invoice(&mut active, "b").await, Ok(Outcome::Settled));

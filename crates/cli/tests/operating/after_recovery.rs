@@ -202,7 +202,11 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     let mut copy = open("copy", 7).await?;
     assert_eq!(pay_invoice(&mut copy, "other").await, Ok(Outcome::Settled));
     for name in ["lost", "new", "lost"] {
-        assert_eq!(pay_invoice(&mut overtaken, name).await, Err(Error::Conflict), "{name}");
+        assert_eq!(
+            pay_invoice(&mut overtaken, name).await,
+            Err(LogbookError::Behind.into()),
+            "{name}"
+        );
     }
     drop(overtaken);
     assert!(matches!(open("active", 7).await, Err(LogbookError::Behind)));
@@ -211,14 +215,13 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     for name in ["new", "lost"] {
         assert_eq!(pay_invoice(&mut first, name).await, Ok(Outcome::Settled), "{name}");
     }
-    assert_eq!(pay_invoice(&mut copy, "other").await, Err(Error::Conflict));
+    assert_eq!(pay_invoice(&mut copy, "other").await, Err(LogbookError::Behind.into()));
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 3);
     Ok(())
 }
 
 /// From any other call, `Conflict` says that the payment was not made under that number.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "W3: a payment that was made and kept is called a conflict")]
 async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept() {
     let cluster = launch(3).await.unwrap();
     let (bank, path) = (client(&cluster).unwrap(), |name| cluster.dir().join(name));
@@ -282,7 +285,7 @@ async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
 
     let mut winner = Logbook::open(&bank, 7, path("winner")).await.unwrap();
     assert_eq!(pay_invoice(&mut winner, "first").await, Ok(Outcome::Settled));
-    assert_eq!(pay_invoice(&mut loser, "new").await, Err(Error::Conflict));
+    assert_eq!(pay_invoice(&mut loser, "new").await, Err(LogbookError::Behind.into()));
     let second = pay_invoice(&mut winner, "second").await;
     assert_eq!(second, Ok(Outcome::Settled), "U1: the copy that lost has stopped the one that won");
     let has_star = |name| fs::read_to_string(path(name)).unwrap().contains('*');

@@ -252,7 +252,11 @@ impl Task {
                 Err(error) => matches!(error, Error::Invalid(_)),
             };
             if !is_in_doubt || self.is_kept().await? {
-                recorded?;
+                recorded.map_err(|error| match error {
+                    // That speaks of the binding's number, and says nothing of the payment.
+                    Error::Conflict => LogbookError::Behind.into(),
+                    error => error,
+                })?;
                 self.learn(known);
                 return Ok(true);
             }
@@ -260,10 +264,10 @@ impl Task {
         match self.open().await {
             Ok(_) => Ok(false),
             Err(LogbookError::Ledger(error)) => Err(error),
-            Err(_) => {
+            Err(error) => {
                 // The file may yet grow until it seems to have all the numbers that are used.
                 self.groups.lock().unstar_above(0);
-                Err(Error::Conflict)
+                Err(error.into())
             }
         }
     }
