@@ -43,7 +43,6 @@ For Python, `test_two_holders.py` and `test_forgetting.py` in `clients/python/te
 ## Cost
 
 - A new name takes four round trips where it took one, and a known name three. Two of them are reads, which in Rust all waiting payments share. Each has the client's whole deadline.
-  Python's `Logbook.seq` now waits for the ledger.
 - The reads are linearizable, and a member gets only [ten barriers a second](../docs/limits.md#linearizable-reads) at a gateway. In the [review's](review-of-the-edge.md) one run, on a busy machine with three replicas on
   loopback, a Python logbook fell from 81 to 16 payments a second with one thread, and from 282 to 165 with 128.
 - A command without `--client` and `--seq` takes one more round trip, and leaves a refused request in the feed and the history, unless it takes a new client number. Its numbers go 1, 3, 5.
@@ -74,6 +73,16 @@ So a binding cannot go astray either, and needs no look after it.
 The tests are `check/cases/payment_outlives_its_binding.py`, `no_payment_is_applied_without_its_binding_after_a_recovery` in `crates/cli/tests/operating`, and
 `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too`. The cost is one more optional field in `Batch`. A replica of an earlier build ignores it.
 
+## A payment that the application sent itself
+
+An application could take a number from Python's `Logbook.seq`, or from Rust's `Numbered::seq`, and send the payment itself. That send named no timeline, so it could outlive its binding, and a copy paid the name again.
+
+The logbook's own `Client` could add the fence. But a number can also go to another client, another process or the HTTP API, which has no fence, and a gateway cannot tell a logbook's client number from any other.
+So a logbook now gives out no numbers. Python's `seq` raises a `LogbookError` that points to `submit`. Rust's `Logbook::number` returns a `Named`, which can only be sent.
+
+The tests are `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too`, and an example on `Named` that must not compile.
+The cost is that an application which used those numbers must change. It finds a payment in the feed by the place in its decision, or by its reference.
+
 ## A conflict that was none
 
 In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
@@ -88,8 +97,6 @@ The first two have no fix in a client, because nothing that is left knows of the
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
   The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
-- An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
-  A copy can then pay the name a second time. The expected failure is `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too` in `test_forgetting.py`.
 - The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
   A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
 - A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.

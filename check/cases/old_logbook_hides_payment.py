@@ -26,7 +26,8 @@ PAYMENT, path, copy, told = Transfer(101, 205, 1000), cluster.home / "logbook", 
 with connect() as bank, Logbook(bank, 7, path) as logbook:
     told.append(logbook.submit("invoice-1", PAYMENT).settled)
     shutil.copy(path, copy)
-    seq = logbook.seq("invoice-2")
+    # This is the first half of `submit`. The second is played below, through a replica that is stopped.
+    seq, _ = logbook._bind("invoice-2")
 
 slow = (cluster.status()["replicas"][0]["leader"] + 1) % 3
 cluster.running[slow].send_signal(signal.SIGSTOP)

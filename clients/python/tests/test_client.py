@@ -148,7 +148,7 @@ def test_a_new_logbook_takes_no_number_that_is_in_flight(cluster: Dev) -> None:
     path = cluster.home / "logbook"
     with cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
-            logbook.seq("in flight")
+            logbook._bind("in flight")
         path.unlink()
         for _ in range(2):
             with pytest.raises(kestrel.LogbookError, match="emptied"):
@@ -258,7 +258,7 @@ def test_no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid(cluster: D
     with cluster.client(0) as operator, cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
             decisions = {"first": logbook.submit("first", pay)}
-            logbook.seq("unsent")
+            logbook._bind("unsent")
             decisions["last"] = logbook.submit("last", pay)
         retire = wire.Admin(retire_clients=wire.RetireClients(member=1, first=7, last=7))
         assert operator.submit(8, 1, retire).settled

@@ -90,7 +90,7 @@ def test_past_retention_only_the_copy_that_won_opens(tmp_path: Path) -> None:
     with pytest.raises(LogbookError, match="copy"):
         Logbook(ledger, 7, tmp_path / "standby")
     with Logbook(ledger, 7, tmp_path / "active") as active:
-        assert active.seq("b") == 2
+        assert active._bind("b")[0] == 2
 
 
 def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: Path) -> None:
@@ -108,7 +108,7 @@ def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: 
     path.write_bytes(whole + bytes(13) + b"voice-18\n")
     for _ in range(2):
         with Logbook(ledger, 7, path) as logbook:
-            assert [logbook.seq(name) for name in "ab"] == [1, 2]
+            assert [logbook._bind(name)[0] for name in "ab"] == [1, 2]
 
 
 def test_a_new_logbook_takes_both_its_ranges_when_it_opens(tmp_path: Path) -> None:
@@ -169,7 +169,6 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
         assert standby.submit("d", PAY).settled
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: `seq` gives no fencing token")
 def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
     tmp_path: Path,
 ) -> None:
@@ -181,14 +180,17 @@ def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too
         standby.submit("invoice", PAY)
 
     with active, standby:
-        active.seq("lost")
-        seq = active.seq("invoice")
-        ledger.before[seq] = recover
-        with contextlib.suppress(Invalid):
-            ledger.submit(7, seq, PAY)
-        # The application asks again, as it is told to, but that is too late.
-        with pytest.raises(LogbookError):
-            active.seq("invoice")
+        active.submit("lost", PAY)
+        ledger.before[2] = recover
+        before = (tmp_path / "active").read_bytes()
+        for name in "invoice", "lost":
+            with pytest.raises(LogbookError, match="gives out no numbers"):
+                ledger.submit(7, active.seq(name), PAY)
+        assert (tmp_path / "active").read_bytes() == before
+        assert [it for it in dir(active) if it[0] != "_"] == ["close", "seq", "submit"]
+        # The application does as it is told, and meets the recovery.
+        with pytest.raises(LogbookError, match="copy"):
+            active.submit("invoice", PAY)
     assert list(ledger.requests.values()).count(PAY) == 1, "the invoice is paid twice"
 
 
@@ -347,4 +349,4 @@ def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
     monkeypatch.setattr(os, "fsync", lambda _: logbook.close())
     with pytest.raises(LogbookError, match="closed"):
-        logbook.seq("a")
+        logbook._bind("a")

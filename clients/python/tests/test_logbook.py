@@ -27,7 +27,7 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
     bank._used = lambda _: GetClientResponse(next_seq=1)
     for seq, name in enumerate("abc", 1):
         with Logbook(bank, 7, path) as logbook:
-            assert logbook.seq(name) == seq
+            assert logbook._bind(name)[0] == seq
         assert tmp_path.stat().st_ino in synced_sizes, "the file's name would be lost"
         os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
 

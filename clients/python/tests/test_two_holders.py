@@ -34,7 +34,7 @@ def test_an_old_copy_takes_no_number_that_may_be_in_flight(cluster: Dev) -> None
     with cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
             shutil.copy(path, copy)
-            logbook.seq("in flight")
+            logbook._bind("in flight")
         with pytest.raises(LogbookError, match="old copy"):
             Logbook(bank, 7, copy)
 
@@ -45,7 +45,7 @@ def test_a_forked_process_adds_no_name(cluster: Dev, monkeypatch: pytest.MonkeyP
         before = path.read_bytes()
         with monkeypatch.context() as child, pytest.raises(LogbookError, match="fork"):
             child.setattr(os, "getpid", os.getppid)
-            logbook.seq("a")
+            logbook._bind("a")
         assert path.read_bytes() == before
 
 

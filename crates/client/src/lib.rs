@@ -56,7 +56,7 @@ pub use feed::{Credit, Feed, FeedEntry, Sent};
 pub use kestrel_types as types;
 pub use keyless::{bootstrap_replica, recover_replica, set_replica_closed};
 pub use lease::Lease;
-pub use logbook::{Logbook, LogbookError};
+pub use logbook::{Logbook, LogbookError, Named};
 pub use operator::{BalancePage, LogBlock, LogPage};
 pub use options::Options;
 pub use profile::{Profile, ProfileError, ReplicaProfile};

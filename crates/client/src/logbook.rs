@@ -39,9 +39,8 @@ use std::{
 use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
 
-pub(crate) use self::binder::Binder;
-use self::binder::{Groups, Line, STAR};
-use crate::{Client, Error, Numbered, locked::LockedFile};
+use self::binder::{Binder, Groups, Line, STAR};
+use crate::{Client, Decision, Error, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
 const CHECK_DIGITS: usize = 8;
@@ -50,8 +49,6 @@ const SAME_GROUP: &str = "= ";
 
 /// A file that maps the application's names for its payments to one client's sequence numbers.
 pub struct Logbook {
-    client: Client,
-    number: u64,
     names: Names,
     binder: Binder,
     is_retired: bool,
@@ -121,23 +118,48 @@ impl Logbook {
         let owner = format!("member {} client {number}", client.identity().member);
         let names = Names::open(path.as_ref(), &owner)?;
         let (binder, is_retired) = Binder::start(client, number, &names).await?;
-        Ok(Self { client: client.clone(), number, names, binder, is_retired })
+        Ok(Self { names, binder, is_retired })
     }
 
     /// Binds `operation` to the number of `name`: one line of up to 256 bytes. A new name is first
     /// synced to the file, which blocks the thread. A known name with a different operation ends
     /// in [`Error::Conflict`] if the first was applied.
     ///
-    /// Send it only with [`Numbered::send`], which first binds the name in the ledger. That ends in
+    /// [`Named::send`] first binds the name in the ledger. That ends in
     /// [`Error::Logbook`] if a copy of this file has bound other names. The copy may then have
     /// made this payment, and this file is of no more use.
-    pub fn number(&mut self, name: &str, operation: Operation) -> Result<Numbered, LogbookError> {
+    pub fn number(&mut self, name: &str, operation: Operation) -> Result<Named, LogbookError> {
         if self.is_retired && !self.names.seqs.contains_key(name) {
             return Err(LogbookError::UnknownName);
         }
         let seq = self.names.seq(name)?;
-        let (client, binder) = (self.client.clone(), Some(self.binder.clone()));
-        Ok(Numbered { client, number: self.number, seq, operation, binder })
+        Ok(Named { seq, operation, binder: self.binder.clone() })
+    }
+}
+
+/// An operation that has a name in a logbook. However often it is sent, it is applied at most once.
+///
+/// It does not show its number. Sent in any other way, it could outlive its binding in a recovery,
+/// and a copy of the logbook would then pay it too.
+///
+/// ```compile_fail,E0599
+/// # use kestrel_client::{Logbook, types::Operation};
+/// # fn example(mut logbook: Logbook, operation: Operation) {
+/// let seq = logbook.number("invoice", operation).unwrap().seq();
+/// # }
+/// ```
+#[derive(Clone)]
+#[must_use = "a number that is never sent leaves a gap"]
+pub struct Named {
+    seq: Seq,
+    operation: Operation,
+    binder: Binder,
+}
+
+impl Named {
+    /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
+    pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        self.binder.submit(self.seq, self.operation.clone())
     }
 }
 

@@ -5,11 +5,11 @@
 //! has not seen what is still in flight, and after a restore it has forgotten what came last. It
 //! can show that a number is taken, but never that one is free.
 
-use std::{pin::Pin, time::UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
 
-use crate::{Client, Decision, Error, Lease, logbook::Binder};
+use crate::{Client, Decision, Error, Lease};
 
 /// The random part of a new client number. With the day above it, the whole stays below 2^53, and so
 /// is exact in any JSON reader.
@@ -32,12 +32,10 @@ pub struct Sender {
 #[derive(Clone)]
 #[must_use = "a number that is never sent leaves a gap"]
 pub struct Numbered {
-    pub(crate) client: Client,
-    pub(crate) number: u64,
-    pub(crate) seq: Seq,
-    pub(crate) operation: Operation,
-    /// What sends it, if it has a name in a logbook.
-    pub(crate) binder: Option<Binder>,
+    client: Client,
+    number: u64,
+    seq: Seq,
+    operation: Operation,
 }
 
 impl Client {
@@ -116,7 +114,7 @@ impl Sender {
         if let Some(lease) = &mut self.lease {
             lease.numbers = Some((self.number, self.next));
         }
-        Numbered { client: self.client.clone(), number: self.number, seq, operation, binder: None }
+        Numbered { client: self.client.clone(), number: self.number, seq, operation }
     }
 }
 
@@ -133,11 +131,6 @@ impl Numbered {
 
     /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
     pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        let operation = self.operation.clone();
-        let answer: Pin<Box<dyn Future<Output = _> + Send>> = match &self.binder {
-            Some(binder) => Box::pin(binder.submit(self.seq, operation)),
-            None => Box::pin(self.client.submit(self.number, self.seq, operation)),
-        };
-        answer
+        self.client.submit(self.number, self.seq, self.operation.clone())
     }
 }

@@ -36,7 +36,7 @@ import os
 import secrets
 import threading
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple, NoReturn, Self
 
 from blake3 import blake3
 
@@ -96,8 +96,8 @@ class Logbook:
 
     A name is synced to the file before anything is sent, and keeps its number ever after. So an
     application that does not know how far it got simply starts again: the ledger answers what it
-    has already applied with the first outcome, and applies the rest. Nothing else may ever have
-    used the client number. When no old name can come up again, start a new file with a new one.
+    has already applied with the first outcome, and applies the rest. Nothing else may ever use
+    the client number. When no old name can come up again, start a new file with a new one.
 
     If a copy of the file is used too, the first that takes a new name goes on. Any new name of the
     other is a `LogbookError`.
@@ -393,16 +393,17 @@ class Logbook:
         with self._lock if os.getpid() == self._pid else contextlib.nullcontext():
             self._file.close()
 
-    def seq(self, name: str) -> int:
-        """The number of `name`, which is one line of up to 256 bytes.
+    def seq(self, name: str) -> NoReturn:
+        """Withdrawn. Only `submit` keeps a payment that is on its way from outliving a recovery."""
+        raise LogbookError(
+            "a logbook gives out no numbers, since a payment that it does not send itself could be "
+            "made twice after a recovery: use Logbook.submit, which gives the name the same number"
+        )
 
-        It asks the ledger, so it may raise what `Client.submit` does. If you send the payment
-        yourself, call this again before you believe the answer, as a recovery may come between.
-        Only `submit` keeps a payment that is on its way from outliving a recovery.
-        """
+    def _bind(self, name: str) -> tuple[int, Known]:
+        """The number of `name`, once the ledger says that it is bound."""
         seq = self._number_of(name)
-        self._confirm(seq)
-        return seq
+        return seq, self._confirm(seq)
 
     def _number_of(self, name: str) -> int:
         key = name.encode()
@@ -417,9 +418,11 @@ class Logbook:
             return self._seqs[key]
 
     def submit(self, name: str, operation: Operation) -> Decision:
-        """Sends `operation` under the number of `name`. Calling it again is always safe."""
-        seq = self._number_of(name)
-        known = self._confirm(seq)
+        """Sends `operation` under the number of `name`, which is one line of up to 256 bytes.
+
+        Calling it again is always safe.
+        """
+        seq, known = self._bind(name)
         while True:
             answer: Decision | Invalid
             try:

@@ -129,7 +129,7 @@ struct Payment {
 
 /// A handle to the task that binds a logbook's names, and sends their payments in order.
 #[derive(Clone)]
-pub(crate) struct Binder(mpsc::UnboundedSender<Payment>);
+pub(super) struct Binder(mpsc::UnboundedSender<Payment>);
 
 impl Binder {
     /// Checks the file against the ledger. Also says whether the client number is retired.
@@ -153,7 +153,7 @@ impl Binder {
     }
 
     /// As [`Client::submit`], but only while the name of `seq` is bound.
-    pub(crate) fn submit(
+    pub(super) fn submit(
         &self,
         seq: Seq,
         operation: Operation,
