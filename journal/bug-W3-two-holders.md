@@ -47,7 +47,7 @@ For Python, `test_two_holders.py` and `test_forgetting.py` in `clients/python/te
   loopback, a Python logbook fell from 81 to 16 payments a second with one thread, and from 282 to 165 with 128.
 - A command without `--client` and `--seq` takes one more round trip, and leaves a refused request in the feed and the history, unless it takes a new client number. Its numbers go 1, 3, 5.
 - The member's feed and history get one more refused request for each group of names, which is one for each payment if they are sent one at a time. A logbook takes two ranges of numbers.
-- The logbook's format is version 3. A file of version 2 is refused, and left as it is.
+- The logbook's format changed. A file of an older version is refused, and left as it is.
 - A lease does not outlast a reboot, so each reboot costs a client number for each lease in use.
 
 ## Review
@@ -83,6 +83,29 @@ So a logbook now gives out no numbers. Python's `seq` raises a `LogbookError` th
 The tests are `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too`, and an example on `Named` that must not compile.
 The cost is that an application which used those numbers must change. It finds a payment in the feed by the place in its decision, or by its reference.
 
+## A copy that was idle until past retention
+
+A recovery lost one copy's last binding, and the other copy made its own under that number. The first stayed unused until that was past retention. It could then not compare, believed its star, and paid a name
+that the other had paid. A restore did the same, and if the client number was retired the copy was told `Retired`, which is a licence to pay anew.
+
+The ledger forgets requests, but never which numbers are used. So in any timeline but the one in which the file was made, an opening first uses one more number, that timeline's *mark*. It is a hash of the
+cluster's id and the timeline's name. The file's heading holds the sum of the marks that it has seen. If the ledger's marks have another sum, a copy may have gone on, and the stars do not count.
+The heading is synced before the mark is sent, and after the stars of lost groups are gone.
+
+| Option that lost | |
+|---|---|
+| Believing stars only in the timeline in which they were written | It refuses every honest logbook after a restore from a `--recent` backup, just when it must send its lost payments again. |
+| Counting the marks down from 2^52, which takes no range | A second recovery can lose one copy's mark, and the other copy then takes the same number. |
+
+The tests are `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` and the four after `restore` in `test_forgetting.py`,
+and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refused` in `crates/cli/tests/backup.rs`. The costs:
+
+- The format is version 4.
+- A logbook takes one more range, and leaves one more refused request, for each recovery or restore after which it is used. At the member's limit on ranges it waits until the operator raises that.
+  A file whose very first opening failed also takes one more.
+- An honest logbook is refused if its last binding is past retention *and* a second loss has taken its mark, as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
+- A retired client number is shown no marks. Once its last binding is past retention, all its names are `TooOld`.
+
 ## A conflict that was none
 
 In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
@@ -99,6 +122,3 @@ The first two have no fix in a client, because nothing that is left knows of the
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
 - The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
   A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
-- A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
-  It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
-  The Rust logbook has the same rule, and no test of its own.

@@ -15,11 +15,14 @@ from kestrel import (
     Logbook,
     LogbookError,
     Place,
+    Profile,
     Recorded,
+    Retired,
     TooOld,
     Transfer,
+    Unknown,
 )
-from kestrel.logbook import BINDINGS
+from kestrel.logbook import BINDINGS, _mark_of
 from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
 
 PAY = Transfer(101, 201, 5)
@@ -28,7 +31,7 @@ PAY = Transfer(101, 201, 5)
 class Ledger:
     """The numbers of one client. `None` stands for a request that is past retention."""
 
-    member = 1
+    member, _profile = 1, Profile(b"cluster", "", ())
 
     def __init__(self) -> None:
         self.requests = dict[int, Transfer | None]()
@@ -204,7 +207,7 @@ def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
         active.submit("a", PAY)
         ledger.before[on_its_way] = lambda: ledger.recover(kept)
         assert active.submit("b", PAY).settled
-    assert list(ledger.requests)[2:] == [BINDINGS + 1, BINDINGS + 2, 2]
+    assert list(ledger.requests)[2:] == [_mark_of(b"cluster", 1), BINDINGS + 1, BINDINGS + 2, 2]
 
 
 def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:
@@ -294,7 +297,6 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
         assert not loser.submit("b", PAY).settled, "it is paid twice"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: it believes its old star")
 def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
     tmp_path: Path,
 ) -> None:
@@ -308,6 +310,87 @@ def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothin
         with contextlib.suppress(LogbookError, TooOld):
             active.submit("invoice", PAY)
     assert PAY not in ledger.requests.values(), "the invoice is paid twice"
+
+
+def restore(ledger: Any, kept: dict[int, Transfer | None]) -> None:
+    """It makes a new cluster, whose timeline is named zero again."""
+    ledger.requests, ledger.timeline = dict(kept), 0
+    ledger._profile = Profile(ledger._profile.cluster + b" restored", "", ())
+
+
+@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+@pytest.mark.parametrize("losses_before", [0, 1])
+def test_past_retention_only_the_copy_that_went_on_after_a_loss_opens(
+    tmp_path: Path, lose: Callable[..., None], losses_before: int
+) -> None:
+    """With a loss before, the last one also takes the idle copy's mark."""
+    ledger, idle, standby = two_holders(tmp_path, LedgerWithTimelines)
+    idle.close()
+    standby.close()
+    kept = dict(ledger.requests)
+    for _ in range(losses_before):
+        lose(ledger, kept)
+    with Logbook(ledger, 7, tmp_path / "active") as idle:
+        idle.submit("lost", PAY)
+    lose(ledger, kept)
+    with Logbook(ledger, 7, tmp_path / "standby") as standby:
+        standby.submit("invoice", PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    for _ in range(2):
+        with pytest.raises(LogbookError, match="copy that was last in use"):
+            Logbook(ledger, 7, tmp_path / "active")
+        with Logbook(ledger, 7, tmp_path / "standby") as standby:
+            assert standby.submit("next", PAY).settled
+
+
+@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+def test_past_retention_a_sole_holder_goes_on_after_each_loss(
+    tmp_path: Path, lose: Callable[..., None]
+) -> None:
+    def time_out() -> None:
+        raise Unknown
+
+    ledger: Any = LedgerWithTimelines()
+    path = tmp_path / "logbook"
+    for n in range(3):
+        with Logbook(ledger, 7, path) as logbook:
+            assert logbook.submit(f"lost {n - 1}", PAY).settled
+            kept = dict.fromkeys(ledger.requests)
+            logbook.submit(f"lost {n}", PAY)
+        lose(ledger, kept)
+        # The first opening ends between its stamp and its mark.
+        ledger.before[_mark_of(ledger._profile.cluster, ledger.timeline)] = time_out
+        with pytest.raises(Unknown):
+            Logbook(ledger, 7, path)
+
+
+def test_a_recovery_that_overtakes_a_mark_costs_only_another_check(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        active.submit("a", PAY)
+        ledger.recover(ledger.requests)
+        ledger.before[_mark_of(b"cluster", 1)] = lambda: ledger.recover(ledger.requests)
+        assert active.submit("b", PAY).settled
+    assert list(ledger.requests)[4:] == [_mark_of(b"cluster", 2), BINDINGS + 2, 2]
+
+
+def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Path) -> None:
+    """`Retired` is a licence to pay under another number."""
+
+    def refuse(*_: object) -> None:
+        raise Retired
+
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active._number_of("lost")
+        active.submit("invoice", PAY)
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+        ledger.requests = dict.fromkeys(ledger.requests)
+        ledger._used = ledger.before[2] = refuse
+        with pytest.raises(TooOld):
+            active.submit("invoice", PAY)
 
 
 def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(

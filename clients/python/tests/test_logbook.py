@@ -9,6 +9,7 @@ import pytest
 from test_forgetting import Ledger
 
 from kestrel import Client, Logbook, LogbookError
+from kestrel.logbook import _mark_of, _stamp
 from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse, SeqRange
 
 
@@ -43,3 +44,17 @@ def test_a_logbook_is_checked_against_no_replica_that_lags(tmp_path: Path) -> No
     bank.next_seq(8)
     with patch.object(bank, "submit"), pytest.raises(LogbookError, match="old copy"):
         Logbook(bank, 7, tmp_path / "logbook")
+
+
+def test_marks_and_stamps_are_those_of_the_rust_client() -> None:
+    stamp = _stamp("5f0c", _mark_of(bytes(32), 1 << 28), 3)
+    assert stamp == b" 0008e78921e9ef7e 0000000000000003 66cc25fd"
+
+
+def test_a_logbook_of_an_older_version_is_refused_and_left_as_it_is(tmp_path: Path) -> None:
+    bank: Any = Ledger()
+    path, text = tmp_path / "logbook", f"kestrel logbook v3 member 1 client 7 id {'0' * 32}\ntorn"
+    path.write_text(text)
+    with pytest.raises(LogbookError, match="not a version 4 logbook"):
+        Logbook(bank, 7, path)
+    assert path.read_text() == text

@@ -217,6 +217,48 @@ async fn without_its_history_only_the_copy_of_a_logbook_that_won_opens() -> Resu
     Ok(())
 }
 
+/// A recent backup, made once all that was answered so far lies before the replicas' snapshots.
+async fn back_up_without_history(cluster: &Cluster) -> Result<PathBuf> {
+    let bank = cluster.client(BANK)?;
+    let (mut sender, answered) = (bank.sender().await?, bank.token());
+    for _ in 0..PAYMENTS {
+        _ = sender.number(payment(1)).send().await?;
+    }
+    for id in cluster.ids() {
+        let disk = RealDisk::new(cluster.data_dir(id))?;
+        let newer = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| *it > answered) };
+        ensure!(eventually(newer).await.is_some(), "replica {id} saved no snapshot");
+    }
+    back_up(cluster, &["--recent"]).await
+}
+
+/// The first restore loses a binding, which the standby makes anew. The second stands for retention.
+#[tokio::test(flavor = "multi_thread")]
+async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refused()
+-> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let [idle, standby] = ["a", "b"].map(|it| old.dir().join(it));
+    let pay = async |cluster: &Cluster, path: &Path, name: &str| {
+        let mut logbook = Logbook::open(&cluster.client(BANK).unwrap(), 7, path).await?;
+        Ok::<_, LogbookError>(logbook.number(name, payment(1))?.send().await?.outcome)
+    };
+    assert_eq!(pay(&old, &idle, "kept").await?, Outcome::Settled);
+    fs::copy(&idle, &standby)?;
+    let backup = back_up_without_history(&old).await?;
+    assert_eq!(pay(&old, &idle, "lost").await?, Outcome::Settled);
+
+    let first = restore(&old, backup).await?;
+    assert_eq!(pay(&first, &standby, "invoice").await?, Outcome::Settled);
+    let second = restore(&first, back_up_without_history(&first).await?).await?;
+    let binding = second.client(BANK)?.status(7, Seq((1 << 52) + 2), Freshness::Linearizable).await;
+    assert_eq!(binding, Err(Error::TooOld));
+
+    let again = pay(&second, &idle, "invoice").await;
+    assert!(matches!(again, Err(LogbookError::Behind)), "the invoice is paid twice: {again:?}");
+    assert_eq!(pay(&second, &standby, "next").await?, Outcome::Settled);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result<()> {
     let (old, decisions) = used_cluster().await?;

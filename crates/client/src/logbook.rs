@@ -6,7 +6,7 @@
 //! applied with the first outcome, and applies the rest.
 //!
 //! ```text
-//! kestrel logbook v3 member 1 client 7 id 5f0c…     the heading, with 32 random hex digits
+//! kestrel logbook v4 member 1 client 7 id 5f0c…     the heading: 32 random hex digits, and the stamp
 //! 3fa81c02 + invoice-17                             has number 1, and begins a group
 //! 91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
 //! 07c55a9d + invoi                                  torn, so never sent: dropped
@@ -39,7 +39,7 @@ use std::{
 use kestrel_types::{Operation, Seq};
 use parking_lot::Mutex;
 
-use self::binder::{Binder, Groups, Line, STAR};
+use self::binder::{Binder, Groups, Line, STAR, Stamp};
 use crate::{Client, Decision, Error, locked::LockedFile};
 
 const NAME_BYTES_MAX: usize = 256;
@@ -67,7 +67,7 @@ pub enum LogbookError {
     #[error("another process is using this logbook")]
     Locked,
     /// It is of another member, client number or version.
-    #[error("this is not a version 3 logbook of this member and client number")]
+    #[error("this is not a version 4 logbook of this member and client number")]
     Foreign,
     /// A line does not match its checksum, so some payment's name may have changed.
     #[error(
@@ -80,7 +80,8 @@ pub enum LogbookError {
     #[error(
         "the logbook is behind the ledger: it was emptied, it is an old copy, or something else \
          has used its client number. Its payments may have been made: find them in the feed \
-         before you pay any again"
+         before you pay any again. Go on with the copy that was last in use, or with a new file \
+         and a new client number"
     )]
     Behind,
     /// The operator has retired the client number, and the file lacks this name, or all names. The
@@ -186,13 +187,15 @@ impl Drop for Names {
 impl Names {
     fn open(path: &Path, owner: &str) -> Result<Self, LogbookError> {
         let (mut file, mut bytes) = LockedFile::open(path)?.ok_or(LogbookError::Locked)?;
-        let prefix = format!("kestrel logbook v3 {owner} id ");
+        let prefix = format!("kestrel logbook v4 {owner} id ");
         if !bytes.starts_with(prefix.as_bytes()) && !prefix.as_bytes().starts_with(&bytes) {
             return Err(LogbookError::Foreign);
         }
-        if !bytes.contains(&b'\n') {
+        let is_new = !bytes.contains(&b'\n');
+        if is_new {
             file.0.set_len(0)?;
-            bytes = format!("{prefix}{:032x}\n", rand::random::<u128>()).into_bytes();
+            let id = format!("{:032x}", rand::random::<u128>());
+            bytes = format!("{prefix}{id}{}\n", Stamp::text(&id, 0, 0)).into_bytes();
             file.0.write_all(&bytes)?;
         }
         // This also syncs what the last process wrote just before it died.
@@ -201,13 +204,15 @@ impl Names {
 
         let lines = bytes[prefix.len()..].split_inclusive(|&byte| byte == b'\n');
         let mut lines = lines.filter_map(|line| line.strip_suffix(b"\n")).peekable();
-        let id = lines.next().unwrap_or_default();
+        let first = lines.next().unwrap_or_default();
+        let mut stamp = Stamp::read(first, prefix.len()).ok_or(LogbookError::Damaged(1))?;
+        stamp.home.take_if(|_| is_new);
         let mut names = Self {
             file: Some(file),
-            id: String::from_utf8_lossy(id).into(),
+            id: stamp.id.clone(),
             seqs: HashMap::new(),
             groups: Arc::default(),
-            length: (prefix.len() + id.len() + 1) as u64,
+            length: (prefix.len() + first.len() + 1) as u64,
             is_torn: false,
         };
         while let Some(line) = lines.next() {
@@ -219,6 +224,7 @@ impl Names {
         names.is_torn = names.length < bytes.len() as u64;
         let mut groups = names.groups.lock();
         groups.file = Some(File::options().write(true).open(path)?);
+        groups.stamp = stamp;
         // The last process may have sent its binding.
         groups.close();
         drop(groups);
@@ -299,7 +305,8 @@ mod tests {
         let path = directory.path().join("logbook");
         let mut names = Names::open(&path, OWNER).unwrap();
         assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [1, 2, 1]);
-        let heading = format!("kestrel logbook v3 member 1 client 7 id {}\n", names.id);
+        let stamp = Stamp::text(&names.id, 0, 0);
+        let heading = format!("kestrel logbook v4 member 1 client 7 id {}{stamp}\n", names.id);
         let first = link(&names.id, "+ a");
         let second = link(&first, "= bb");
         drop(names);
@@ -372,7 +379,7 @@ mod tests {
                 matches!(Names::open(&path, OWNER), Err(LogbookError::Damaged(at)) if at == line)
             );
         }
-        let older = whole.replace("v3", "v2") + "torn";
+        let older = whole.replace("v4", "v3") + "torn";
         fs::write(&path, &older).unwrap();
         assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Foreign)));
         assert_eq!(fs::read_to_string(&path).unwrap(), older);

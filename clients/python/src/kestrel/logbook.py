@@ -1,6 +1,6 @@
 """Sequence numbers that survive a crash. The file is the same as the Rust client's:
 
-kestrel logbook v3 member 1 client 7 id 5f0c...   the heading, with 32 random hex digits
+kestrel logbook v4 member 1 client 7 id 5f0c...   the heading: 32 random hex digits, and the stamp
 3fa81c02 + invoice-17                             has number 1, and begins a group
 91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
 07c55a9d + invoi                                  torn, so never sent: dropped
@@ -26,6 +26,12 @@ in a later one. Before it sends either, and before it believes an answer, the lo
 timeline. If that has changed, it checks the file as an opening does, and takes back the stars of
 what is lost.
 
+A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
+but its home, in which the file was made, an opening first uses one more number, that timeline's
+mark. The ledger keeps used numbers for ever. The heading's stamp holds the mark of the home,
+the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
+sum, a copy may have gone on after a recovery, and the stars do not count.
+
 A retired client number is told no timeline, and a replica of an earlier build tells none. The
 logbook then looks up the latest of its bindings, the anchor.
 """
@@ -33,6 +39,7 @@ logbook then looks up the latest of its bindings, the anchor.
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 import threading
 from pathlib import Path
@@ -50,6 +57,8 @@ BINDINGS = 1 << 52
 # A binding that names no timeline may outlive a recovery, and stand above another copy's. Each
 # recovery can leave one such, so an opening checks this many.
 BINDINGS_CHECKED = 8
+# Marks lie from here up to the bindings.
+MARKS = 1 << 51
 CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
 
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
@@ -91,6 +100,16 @@ def _timeline_of(reply: GetClientResponse) -> int | None:
     return reply.timeline if reply.HasField("timeline") else None
 
 
+def _mark_of(cluster: bytes, timeline: int) -> int:
+    """Even, so that no two marks share a range. A restore makes a new cluster."""
+    return MARKS + 2 * int(blake3(f"{cluster.hex()} {timeline}".encode()).hexdigest()[:12], 16)
+
+
+def _stamp(id: str, home: int, marks: int) -> bytes:
+    fields = f" {home:016x} {marks:016x} "
+    return (fields + blake3((id + fields).encode()).hexdigest()[:CHECK_DIGITS]).encode()
+
+
 class Logbook:
     """Maps the application's names for its payments to the sequence numbers of one client number.
 
@@ -118,10 +137,13 @@ class Logbook:
         self._known = Known(openings=0)
         # Where the next line goes. Whatever follows is torn.
         self._length = 0
+        # The stamp. A file that has just been made has no home until the ledger has named one.
+        self._home: int | None = None
+        self._marks = 0
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
         try:
             self._load(Path(path))
-            self._learn(self._known, self._open())
+            self._learn(self._known, self._open(self._known))
         except BaseException:
             self._file.close()
             raise
@@ -133,11 +155,12 @@ class Logbook:
         except BlockingIOError:
             raise LogbookError(f"another process is using {path}") from None
         owner = f"member {self._client.member} client {self._number}"
-        prefix, data = f"kestrel logbook v3 {owner} id ".encode(), path.read_bytes()
+        prefix, data = f"kestrel logbook v4 {owner} id ".encode(), path.read_bytes()
         if not (data.startswith(prefix) or prefix.startswith(data)):
-            raise LogbookError(f"{path} is not a version 3 logbook of {owner}")
+            raise LogbookError(f"{path} is not a version 4 logbook of {owner}")
         data = data[: data.rfind(b"\n") + 1]
-        heading = b"" if data else prefix + f"{secrets.token_hex(16)}\n".encode()
+        new_id = secrets.token_hex(16)
+        heading = b"" if data else prefix + new_id.encode() + _stamp(new_id, 0, 0) + b"\n"
         # This also syncs what the last process wrote just before it died.
         self._write(heading)
         directory = os.open(path.absolute().parent, os.O_RDONLY)
@@ -146,9 +169,13 @@ class Logbook:
         finally:
             os.close(directory)
 
-        id, *lines = (data + heading)[len(prefix) : -1].split(b"\n")
-        self._id = id.decode("ascii", "replace")
-        self._length = len(prefix) + len(id) + 1
+        first, *lines = (data + heading)[len(prefix) : -1].split(b"\n")
+        parts = re.fullmatch(rb"(\w+)( ([0-9a-f]{16}) ([0-9a-f]{16}) \w+)", first)
+        if not parts or parts[2] != _stamp(parts[1].decode(), int(parts[3], 16), int(parts[4], 16)):
+            raise LogbookError(f"line 1 of {path} is damaged. {FIND_THEM}")
+        self._id, self._stamp_offset = parts[1].decode(), len(prefix) + len(parts[1])
+        self._home, self._marks = int(parts[3], 16) if data else None, int(parts[4], 16)
+        self._length = len(prefix) + len(first) + 1
         for nth, line in enumerate(lines, 1):
             start, rest = line[: CHECK_DIGITS + 1], line[CHECK_DIGITS + 1 :]
             link = self._link(rest)
@@ -176,7 +203,8 @@ class Logbook:
     def _behind(self) -> LogbookError:
         return LogbookError(
             f"{self._path} was emptied or is an old copy, or something else has used client number "
-            f"{self._number}. {FIND_THEM}"
+            f"{self._number}. {FIND_THEM}. Go on with the copy that was last in use, or with a new "
+            "file and a new client number"
         )
 
     def _send(self, timeline: int | None, seq: int, operation: Operation) -> Decision:
@@ -188,18 +216,48 @@ class Logbook:
         remark = Transfer(0, 0, 0, reference)
         try:
             # A claim relies on nothing before it.
-            decision = self._send(known.timeline if seq > BINDINGS else None, seq, remark)
+            decision = self._send(None if seq in (0, BINDINGS) else known.timeline, seq, remark)
         except Conflict:
             raise self._behind() from None
         return known.with_request(Recorded(self._number, seq, remark, decision))
 
-    def _open(self, openings: int = 1) -> Known:
+    def _open(self, before: Known) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        last_bound, timeline = self._last_bound()
-        known = self._check_bindings(Known(openings, timeline=timeline), last_bound)
-        if known.bound:
-            # A binding stands for the file's id too.
-            return known
+        last_bound, timeline, marks = self._last_bound()
+        here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
+        due = 0 if marks is None or here in marks or self._home in (None, here) else here
+        # The stamp is written before the mark is sent, so it may be ahead of the ledger.
+        sums = [] if marks is None else [sum(marks), sum(marks) + due]
+        known = Known(before.openings + 1, timeline=timeline)
+        known = self._check_bindings(known, last_bound, sums)
+        # A binding stands for the file's id too.
+        known = known if known.bound else self._claim(known)
+        with self._lock:
+            # If another thread has moved on, this result will be dropped.
+            if not sums or self._known is not before:
+                return known
+            self._restamp(here if self._home is None else self._home, sums[-1], known.bound)
+        try:
+            return self._remark(known, due, f"logbook {self._id}") if due else known
+        except Retired:
+            return self._open(before)
+        except Invalid:
+            if self._is_kept(known):
+                raise
+            return self._open(before)
+
+    def _restamp(self, home: int, marks: int, bound: int) -> None:
+        """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
+        if (home, marks) != (self._home, self._marks) and not self._file.closed:
+            for line in self._groups[bound:]:
+                os.pwrite(self._file.fileno(), NO_STAR, line.star_offset)
+            os.fsync(self._file.fileno())
+            os.pwrite(self._file.fileno(), _stamp(self._id, home, marks), self._stamp_offset)
+            os.fsync(self._file.fileno())
+        self._unstar_above(bound)
+        self._home, self._marks = home, marks
+
+    def _claim(self, known: Known) -> Known:
         try:
             # The second starts the range of the bindings, so that no limit stops an open logbook.
             for seq in [0] if self._seqs else [0, BINDINGS]:
@@ -212,8 +270,11 @@ class Logbook:
                 raise self._behind() from None
         return known
 
-    def _check_bindings(self, unbound: Known, last_bound: int) -> Known:
-        """Only reads. After a recovery, a binding that was sent again would be recorded anew."""
+    def _check_bindings(self, unbound: Known, last_bound: int, sums: list[int]) -> Known:
+        """Only reads. After a recovery, a binding that was sent again would be recorded anew.
+
+        The stars count if the stamp has one of these `sums`. A retired client number has none.
+        """
         known = unbound
         for nth in range(last_bound, 0, -1):
             if known.bound - nth >= BINDINGS_CHECKED:
@@ -224,9 +285,10 @@ class Logbook:
                 found = None
             except TooOld:
                 # The ledger can no longer compare, so the file must know that it won.
-                if known.bound or self._groups[nth - 1].has_star:
-                    return known._replace(bound=known.bound or nth)
-                if self._is_retired:
+                with self._lock:
+                    if known.bound or (self._marks in sums and self._groups[nth - 1].has_star):
+                        return known._replace(bound=known.bound or nth)
+                if not sums:
                     continue
                 raise self._behind() from None
             if not found:
@@ -239,8 +301,8 @@ class Logbook:
                 raise self._behind()
         return known
 
-    def _last_bound(self) -> tuple[int, int | None]:
-        """The last group that may be bound with no gap, and the timeline in which that is so.
+    def _last_bound(self) -> tuple[int, int | None, list[int] | None]:
+        """The last group that may be bound with no gap, in which timeline, and the marks.
 
         Raises if the file lacks a used number.
         """
@@ -255,14 +317,17 @@ class Logbook:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
                         raise self._behind() from None
-            return len(self._groups), None
-        last = BINDINGS
+            return len(self._groups), None, None
+        last, marks = BINDINGS, list[int]()
         for it in reply.used:
+            if MARKS <= it.first == it.last < BINDINGS:
+                marks.append(it.first)
+                continue
             if it.last > (len(self._seqs) if it.first < BINDINGS else BINDINGS + len(self._groups)):
                 raise self._behind()
             if BINDINGS <= it.first <= last + 1:
                 last = it.last
-        return last - BINDINGS, _timeline_of(reply)
+        return last - BINDINGS, _timeline_of(reply), marks
 
     def _binding(self, nth: int) -> str:
         """Closes a group, counted from 1, and gives the reference of its binding."""
@@ -302,7 +367,7 @@ class Logbook:
 
     def _reopen(self, before: Known) -> None:
         try:
-            self._learn(before, self._open(before.openings + 1))
+            self._learn(before, self._open(before))
         except LogbookError:
             # The file may yet grow until it seems to have all the numbers that are used.
             self._unstar_above(0)

@@ -13,17 +13,23 @@
 //! for the timeline. If that has changed, it checks the file as an opening does, and takes back the
 //! stars of what is lost.
 //!
+//! A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
+//! but its *home*, in which the file was made, an opening first uses one more number, that timeline's
+//! *mark*. The ledger keeps used numbers for ever. The heading's *stamp* holds the mark of the home,
+//! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
+//! sum, a copy may have gone on after a recovery, and the stars do not count.
+//!
 //! A retired client number is told no timeline, and a replica of an earlier build tells none. The
 //! logbook then looks up the latest of its bindings, the anchor.
 
-use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
 use kestrel_api::pb;
-use kestrel_types::{Operation, Seq};
+use kestrel_types::{ClusterId, Operation, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{LogbookError, Names};
+use super::{CHECK_DIGITS, LogbookError, Names, link};
 use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark};
 
 const CLAIM: Seq = Seq(0);
@@ -35,7 +41,44 @@ const BINDINGS: u64 = 1 << 52;
 /// recovery can leave one such, so an opening checks this many.
 const BINDINGS_CHECKED: u64 = 8;
 
+/// Marks lie from here up to the bindings.
+const MARKS: u64 = 1 << 51;
+
 pub(super) const STAR: char = '*';
+
+/// Even, so that no two marks share a range. A restore makes a new cluster.
+fn mark_of(cluster: ClusterId, timeline: u64) -> u64 {
+    let hash = blake3::hash(format!("{} {timeline}", cluster.0).as_bytes());
+    MARKS + 2 * hash.as_bytes()[..6].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte))
+}
+
+/// The end of the heading.
+#[derive(Default)]
+pub(super) struct Stamp {
+    pub(super) id: String,
+    offset: u64,
+    /// A file that has just been made has none, until the ledger has named one.
+    pub(super) home: Option<u64>,
+    marks: u64,
+}
+
+impl Stamp {
+    pub(super) fn text(id: &str, home: u64, marks: u64) -> String {
+        let fields = format!(" {home:016x} {marks:016x} ");
+        format!("{fields}{}", &link(id, &fields)[..CHECK_DIGITS])
+    }
+
+    /// Reads the heading from its id on, which stands at `offset`, if that is sound.
+    pub(super) fn read(line: &[u8], offset: usize) -> Option<Self> {
+        let line = str::from_utf8(line).ok()?;
+        let mut words = line.split(' ');
+        let id = words.next()?;
+        let mut number = || u64::from_str_radix(words.next()?, 16).ok();
+        let (home, marks, offset) = (number()?, number()?, (offset + id.len()) as u64);
+        let is_sound = line[id.len()..] == Self::text(id, home, marks);
+        is_sound.then(|| Self { id: id.into(), offset, home: Some(home), marks })
+    }
+}
 
 /// A line of the file.
 pub(super) struct Line {
@@ -52,6 +95,7 @@ pub(super) struct Groups {
     ends: Vec<Line>,
     /// For writing stars, while the logbook is open.
     pub(super) file: Option<File>,
+    pub(super) stamp: Stamp,
     /// Whether the last group takes more names, which it does until its binding is first sent.
     is_open: bool,
 }
@@ -113,6 +157,23 @@ impl Groups {
             }
         }
         _ = written.map(File::sync_data);
+    }
+
+    /// The new stamp vouches for all stars, so those above `groups` must be gone before it.
+    fn restamp(&mut self, home: u64, marks: u64, groups: u64) -> io::Result<()> {
+        if (Some(home), marks) != (self.stamp.home, self.stamp.marks)
+            && let Some(file) = &self.file
+        {
+            for line in &self.ends[groups as usize..] {
+                file.write_all_at(b" ", line.star_offset)?;
+            }
+            file.sync_data()?;
+            let text = Stamp::text(&self.stamp.id, home, marks);
+            file.write_all_at(text.as_bytes(), self.stamp.offset)?;
+            file.sync_data()?;
+        }
+        (self.stamp.home, self.stamp.marks) = (Some(home), marks);
+        Ok(())
     }
 }
 
@@ -239,7 +300,7 @@ impl Task {
     /// Binds one more group if `seq` needs that, and says whether the ledger still has all that are bound.
     async fn advance(&mut self, seq: Seq) -> Result<bool, Error> {
         // Look first. The binding of a copy that has lost would take a number of the winner's.
-        if self.is_kept().await? {
+        if self.is_kept(&self.known).await? {
             if self.covers(seq) {
                 return Ok(true);
             }
@@ -251,7 +312,7 @@ impl Task {
                 Ok(()) => known.timeline.is_none(),
                 Err(error) => matches!(error, Error::Invalid(_)),
             };
-            if !is_in_doubt || self.is_kept().await? {
+            if !is_in_doubt || self.is_kept(&self.known).await? {
                 recorded.map_err(|error| match error {
                     // That speaks of the binding's number, and says nothing of the payment.
                     Error::Conflict => LogbookError::Behind.into(),
@@ -263,7 +324,7 @@ impl Task {
         }
         match self.open().await {
             Ok(_) => Ok(false),
-            Err(LogbookError::Ledger(error)) => Err(error),
+            Err(error @ (LogbookError::Ledger(_) | LogbookError::Io(_))) => Err(error.into()),
             Err(error) => {
                 // The file may yet grow until it seems to have all the numbers that are used.
                 self.groups.lock().unstar_above(0);
@@ -273,16 +334,16 @@ impl Task {
     }
 
     /// False if a recovery may have lost any binding.
-    async fn is_kept(&self) -> Result<bool, Error> {
+    async fn is_kept(&self, known: &Known) -> Result<bool, Error> {
         match self.client.used(self.number).await.map(|used| used.timeline) {
             // This needs no history, which only replicas that are down may have.
-            Ok(timeline @ Some(_)) => return Ok(timeline == self.known.timeline),
+            Ok(timeline @ Some(_)) => return Ok(timeline == known.timeline),
             // Its client number has been retired, so nothing tells whether that fence still stands.
-            Ok(None) | Err(Error::Retired) if self.known.timeline.is_some() => return Ok(false),
+            Ok(None) | Err(Error::Retired) if known.timeline.is_some() => return Ok(false),
             Ok(None) | Err(Error::Retired) => {}
             Err(error) => return Err(error),
         }
-        let Some((seq, anchor)) = &self.known.anchor else { return Ok(true) };
+        let Some((seq, anchor)) = &known.anchor else { return Ok(true) };
         match self.client.status(self.number, *seq, Freshness::Linearizable).await {
             Err(Error::Retired | Error::TooOld) => Ok(false),
             found => Ok(found?.as_ref() == Some(anchor)),
@@ -297,18 +358,37 @@ impl Task {
     /// Checks that the client number is this file's, and that the file has all that the ledger has.
     /// Says whether the client number is retired.
     async fn open(&mut self) -> Result<bool, LogbookError> {
-        let used = self.client.used(self.number).await;
-        let timeline = used.as_ref().ok().and_then(|it| it.timeline);
-        let (last, is_retired) = self.last_bound(used).await?;
-        let mut known = Known { timeline, ..self.check_bindings(last, is_retired).await? };
-        // A binding stands for the file's id too.
-        if known.bound == 0 {
-            self.claim(&mut known).await?;
+        loop {
+            let used = self.client.used(self.number).await;
+            let timeline = used.as_ref().ok().and_then(|it| it.timeline);
+            let (last, marks) = self.last_bound(used).await?;
+            let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
+            let home = self.groups.lock().stamp.home.unwrap_or(here);
+            let is_unmarked = marks.as_ref().is_some_and(|it| !it.contains(&here));
+            let due = if is_unmarked && here != home { here } else { 0 };
+            // The stamp is written before the mark is sent, so it may be ahead of the ledger.
+            let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
+            let mut known = Known { timeline, ..self.check_bindings(last, sums).await? };
+            // A binding stands for the file's id too.
+            if known.bound == 0 {
+                self.claim(&mut known).await?;
+            }
+            self.groups.lock().unstar_above(known.bound);
+            if let Some([_, marks]) = sums {
+                self.groups.lock().restamp(home, marks, known.bound)?;
+            }
+            if due != 0 {
+                match self.record(&mut known, Seq(due), self.claim.clone()).await {
+                    Err(Error::Retired) => continue,
+                    Err(Error::Invalid(_)) if !self.is_kept(&known).await? => continue,
+                    Err(Error::Conflict) => return Err(LogbookError::Behind),
+                    recorded => recorded?,
+                }
+            }
+            self.learn(known);
+            self.openings += 1;
+            return Ok(sums.is_none());
         }
-        self.groups.lock().unstar_above(known.bound);
-        self.learn(known);
-        self.openings += 1;
-        Ok(is_retired)
     }
 
     async fn claim(&self, known: &mut Known) -> Result<(), LogbookError> {
@@ -328,7 +408,13 @@ impl Task {
     }
 
     /// Only reads. After a recovery, a binding that was sent again would be recorded anew.
-    async fn check_bindings(&self, last: u64, is_retired: bool) -> Result<Known, LogbookError> {
+    ///
+    /// The stars count if the stamp has one of these `sums`. A retired client number has none.
+    async fn check_bindings(
+        &self,
+        last: u64,
+        sums: Option<[u64; 2]>,
+    ) -> Result<Known, LogbookError> {
         let mut known = Known::default();
         for nth in (1..=last).rev() {
             if known.bound >= nth + BINDINGS_CHECKED {
@@ -337,6 +423,8 @@ impl Task {
             let seq = Seq(BINDINGS + nth);
             let found = self.client.status(self.number, seq, Freshness::Linearizable).await;
             let mut groups = self.groups.lock();
+            let has_won = groups.ends[nth as usize - 1].has_star
+                && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
             match found {
                 Ok(Some(found)) if found.operation == groups.binding(nth) => {
                     known.bound = known.bound.max(nth);
@@ -349,11 +437,11 @@ impl Task {
                 // The client number was retired first, or a recovery has just lost it.
                 Ok(None) | Err(Error::Retired) => known = Known::default(),
                 // The ledger can no longer compare, so the file must know that it won.
-                Err(Error::TooOld) if known.bound > 0 || groups.ends[nth as usize - 1].has_star => {
+                Err(Error::TooOld) if known.bound > 0 || has_won => {
                     known.bound = known.bound.max(nth);
                     break;
                 }
-                Err(Error::TooOld) if is_retired => {}
+                Err(Error::TooOld) if sums.is_none() => {}
                 Err(Error::TooOld) => return Err(LogbookError::Behind),
                 Err(error) => return Err(error.into()),
             }
@@ -361,12 +449,12 @@ impl Task {
         Ok(known)
     }
 
-    /// The last group that may be bound with no gap, and whether the client number is retired. Fails
-    /// if the file lacks a number that is used.
+    /// The last group that may be bound with no gap, and the marks unless the client number is
+    /// retired. Fails if the file lacks a number that is used.
     async fn last_bound(
         &self,
         used: Result<pb::GetClientResponse, Error>,
-    ) -> Result<(u64, bool), LogbookError> {
+    ) -> Result<(u64, Option<Vec<u64>>), LogbookError> {
         let groups = self.groups.lock().len();
         let (last_name, last_binding) = (self.groups.lock().last_seq(groups).0, BINDINGS + groups);
         match used {
@@ -380,27 +468,43 @@ impl Task {
                         Err(error) => return Err(error.into()),
                     }
                 }
-                Ok((groups, true))
+                Ok((groups, None))
             }
             used => {
-                let used = used?.used;
+                let is_mark = |it: &pb::SeqRange| {
+                    it.first == it.last && (MARKS..BINDINGS).contains(&it.first)
+                };
+                let (marks, used): (Vec<_>, Vec<_>) = used?.used.into_iter().partition(is_mark);
+                let marks = marks.iter().map(|it| it.first).collect();
                 let own_last = |first| if first < BINDINGS { last_name } else { last_binding };
                 if used.iter().any(|range| range.last > own_last(range.first)) {
                     return Err(LogbookError::Behind);
                 }
                 let bindings =
                     used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
-                Ok((bindings.map_or(0, |range| range.last - BINDINGS), false))
+                Ok((bindings.map_or(0, |range| range.last - BINDINGS), Some(marks)))
             }
         }
     }
 
     async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
         // A claim relies on nothing before it.
-        let timeline = known.timeline.filter(|_| seq.0 > BINDINGS);
+        let timeline = known.timeline.filter(|_| seq != CLAIM && seq.0 != BINDINGS);
         let origin = Origin { client: self.number, timeline };
         let decision = self.client.submit_from(origin, seq, operation.clone()).await?;
         known.add(seq, Recorded { operation, decision });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `test_logbook.py` has the same values, since either client may open the other's file.
+    #[test]
+    fn marks_and_stamps_are_those_of_the_python_client() {
+        let mark = mark_of(ClusterId::default(), 1 << 28);
+        assert_eq!(Stamp::text("5f0c", mark, 3), " 0008e78921e9ef7e 0000000000000003 66cc25fd");
     }
 }
