@@ -30,6 +30,6 @@ No repair was undone to see its tests fail.
 - **J1.** A gateway now admits a batch only in the timeline that it names. A greater name gets a retryable answer, since the gateway may be the one that lags.
 - **J2.** A logbook whose number has been retired checks its file again, and then names no timeline.
 - **J3.** A Rust read takes the greater of the token before and after that check. It has no test, since the race is a few instructions wide.
-  The public `token` can still be too low from the read that lowers it until the next answer or session read.
+  The public `token` was [repaired later](bug-J3-token-too-low.md), in a way that removes that race.
 
 Both cases now hold.

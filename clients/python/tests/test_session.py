@@ -7,7 +7,7 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from kestrel import Client, KestrelError, NotFound, Place, Transfer
+from kestrel import Client, Invalid, KestrelError, NotFound, Place, Transfer
 from kestrel.v1 import ledger_pb2
 from kestrel.v1 import operation_pb2 as wire
 
@@ -85,3 +85,27 @@ def test_the_read_after_an_answer_without_a_height_is_linearizable(
     if not is_during_a_read:
         tell()
     assert height_of_a_default_read(bank) == NEWEST
+
+
+def test_a_token_that_is_lowered_covers_a_transfer_that_ended_during_the_read() -> None:
+    replica, void, tokens = LaggingReplica(), 200, list[int]()
+    read = replica.read
+
+    def read_after_a_recovery(method: str, request: Any, *rest: Any) -> Any:
+        if request.token > replica.newest:
+            raise Invalid("no replica has reached that height")
+        tokens.append(bank.token)
+        return read(method, request, *rest)
+
+    def pay() -> None:
+        replica.during_read = lambda: None
+        replica.newest = replica.answer.height = NEWEST
+        bank.submit(7, 1, PAY)
+
+    with patch.object(replica, "read", read_after_a_recovery):
+        replica.newest, bank = void, replica.client()
+    assert height_of_a_default_read(bank) == void
+    tokens.clear()
+    replica.newest, replica.during_read = OLD, pay
+    assert height_of_a_default_read(bank) == NEWEST
+    assert min(tokens) >= NEWEST, "another process could have missed the transfer"

@@ -54,10 +54,9 @@ impl From<Invalid> for Error {
 impl Client {
     /// Finds the token that a read with this freshness carries.
     pub(crate) fn begin_read(&self, freshness: Freshness) -> ReadStart {
-        // Another thread may lower the token just after it was found to be complete.
-        let (coverage, before) = (&self.0.shared.coverage, self.token());
+        let coverage = &self.0.shared.coverage;
         coverage.begin(match freshness {
-            Freshness::Session => coverage.is_complete().then(|| self.token().max(before).0),
+            Freshness::Session => coverage.is_complete().then(|| self.token().0),
             Freshness::Linearizable => None,
             Freshness::AtLeast(height) => Some(height.0),
         })
@@ -78,7 +77,7 @@ impl Client {
         match self.call(message(read.token), &method).await {
             Err(Error::Invalid(_)) if freshness == Freshness::Session && read.token.is_some() => {
                 let mut again = self.begin_read(Freshness::Linearizable);
-                again.refused = read.token;
+                again.doubt = Some(self.0.shared.token.doubt());
                 Ok((again, self.call(message(None), &method).await?))
             }
             response => Ok((read, response?)),
@@ -87,13 +86,8 @@ impl Client {
 
     /// Notes that a read has found the state at `height`.
     pub(crate) fn finish_read(&self, read: ReadStart, height: u64) -> Height {
-        if let Some(void) = read.refused.filter(|token| height < *token) {
-            // The void token has hidden the heights that were told meanwhile. So no read may rely on
-            // the lower one, until a linearizable read that begins after this has raised it.
-            let shared = &self.0.shared;
-            shared.coverage.miss();
-            _ = shared.token.compare_exchange(void, height, Ordering::SeqCst, Ordering::SeqCst);
-            shared.coverage.miss();
+        if let Some(doubt) = read.doubt {
+            self.0.shared.token.settle(doubt, height);
         }
         let height = self.observe(height);
         self.0.shared.coverage.finish(read);

@@ -1,10 +1,7 @@
 //! The handle that applications hold.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -86,7 +83,7 @@ impl Client {
         endpoints: Vec<Endpoint>,
         options: Options,
     ) -> Self {
-        let shared = Shared::new(options.bounded(), Arc::new(AtomicU64::new(0)));
+        let shared = Shared::new(options.bounded(), Arc::default());
         Self::start(shared, Bearer::new(key), profile.keys(), key.identity, endpoints, None)
     }
 
@@ -157,7 +154,7 @@ impl Client {
     /// The highest block that this client has been told of. Another process that reads
     /// [at least](crate::Freshness::AtLeast) this far sees all that this one has seen.
     pub fn token(&self) -> Height {
-        Height(self.0.shared.token.load(Ordering::Acquire))
+        Height(self.0.shared.token.get())
     }
 
     /// What the client has met so far.

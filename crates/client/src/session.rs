@@ -6,6 +6,53 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+
+/// The highest block that the application has been told of, and that no recovery is known to have lost.
+#[derive(Default)]
+pub struct Token(Mutex<Heights>);
+
+#[derive(Default)]
+struct Heights {
+    highest: u64,
+    /// The highest since the token was first doubted. A void token would hide it.
+    since_doubt: Option<u64>,
+    /// How many doubts have been settled.
+    settled: u64,
+}
+
+/// Shows that a read began while the token was in doubt.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt(u64);
+
+impl Token {
+    pub(crate) fn get(&self) -> u64 {
+        self.0.lock().highest
+    }
+
+    pub(crate) fn raise(&self, height: u64) {
+        let heights = &mut *self.0.lock();
+        heights.highest = heights.highest.max(height);
+        heights.since_doubt = heights.since_doubt.map(|it| it.max(height));
+    }
+
+    /// The cluster has refused the token, and a linearizable read is about to begin.
+    pub(crate) fn doubt(&self) -> Doubt {
+        let heights = &mut *self.0.lock();
+        heights.since_doubt.get_or_insert(0);
+        Doubt(heights.settled)
+    }
+
+    /// That read has found `height`, which covers all that was told before it and was kept.
+    pub(crate) fn settle(&self, doubt: Doubt, height: u64) {
+        let heights = &mut *self.0.lock();
+        if let Some(since) = heights.since_doubt.take_if(|_| doubt.0 == heights.settled) {
+            heights.highest = height.max(since);
+            heights.settled += 1;
+        }
+    }
+}
+
 /// Counts what the application was told with no height, and how much of that the token covers.
 pub(crate) struct Coverage {
     told: AtomicU64,
@@ -19,8 +66,8 @@ pub(crate) struct ReadStart {
     pub(crate) token: Option<u64>,
     /// What its height will cover.
     covers: u64,
-    /// The session's token, if the cluster has just refused that.
-    pub(crate) refused: Option<u64>,
+    /// Set if the cluster has just refused the session's token.
+    pub(crate) doubt: Option<Doubt>,
 }
 
 impl Coverage {
@@ -41,7 +88,7 @@ impl Coverage {
 
     pub(crate) fn begin(&self, token: Option<u64>) -> ReadStart {
         let covers = if token.is_none() { self.told.load(Ordering::SeqCst) } else { 0 };
-        ReadStart { token, covers, refused: None }
+        ReadStart { token, covers, doubt: None }
     }
 
     /// The token must already have been raised to the read's height.
@@ -53,6 +100,25 @@ impl Coverage {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_token_that_is_lowered_covers_what_was_told_during_the_read() {
+        let token = Token::default();
+        token.raise(200);
+        let first = token.doubt();
+        token.raise(12);
+        let second = token.doubt();
+        token.settle(first, 10);
+        assert_eq!(token.get(), 12);
+
+        // A slow read knows nothing of what was told between one doubt and the next.
+        token.raise(15);
+        let third = token.doubt();
+        token.settle(second, 12);
+        assert_eq!(token.get(), 15);
+        token.settle(third, 3);
+        assert_eq!(token.get(), 3, "a second recovery");
+    }
 
     #[test]
     fn only_a_linearizable_read_that_began_later_covers_an_answer_without_a_height() {

@@ -86,6 +86,9 @@ class Client:
         # token covers. Only a linearizable read that began later covers one. All that earlier runs
         # were told counts as the first.
         self._told, self._covered = 1, 0
+        # For each read that may lower the token, the highest block told of since it began. A void
+        # token would hide that.
+        self._heights_since = dict[object, int]()
 
     def __enter__(self) -> Self:
         return self
@@ -305,12 +308,18 @@ class Client:
         except errors.Invalid:
             if freshness != "session" or not request.HasField("token"):
                 raise
-        own = ledger_pb2.GetMemberRequest()
-        height = self._read("Ledger/GetMember", own, ledger_pb2.GetMemberResponse).height
-        with self._token_lock:
-            if height < request.token == self._token:
-                # It has hidden the heights that were told meanwhile, so those are not covered.
-                self._token, self._told = height, self._told + 1
+        this = object()
+        try:
+            with self._token_lock:
+                self._heights_since[this] = 0
+            # Its height covers all that was told before it and was kept.
+            own = ledger_pb2.GetMemberRequest()
+            self._read("Ledger/GetMember", own, ledger_pb2.GetMemberResponse)
+            with self._token_lock:
+                self._token = min(self._token, self._heights_since[this])
+        finally:
+            with self._token_lock:
+                self._heights_since.pop(this, None)
         request.ClearField("token")
         return self._read(method, request, reply)
 
@@ -323,6 +332,8 @@ class Client:
     def _observe(self, height: int, covers: int = 0) -> int:
         with self._token_lock:
             self._token = max(self._token, height)
+            for read, highest in self._heights_since.items():
+                self._heights_since[read] = max(highest, height)
             self._covered = max(self._covered, covers)
         return height
 

@@ -1,6 +1,6 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
-use std::os::unix::fs::symlink;
+use std::{future::poll_fn, os::unix::fs::symlink, pin::pin, task::Poll};
 
 use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
@@ -310,6 +310,32 @@ async fn a_session_that_stays_open_through_a_recovery_reads_on() -> Result<()> {
     assert!(bank.token() < void);
     let named = bank.balance(PAYEE, Freshness::AtLeast(void)).await;
     assert!(matches!(named, Err(Error::Invalid(_))), "{named:?}");
+    Ok(())
+}
+
+/// The read is not polled while the transfer is made, so its height is below the transfer's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_is_lowered_covers_a_transfer_that_ended_during_the_read() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let bank = client(&cluster)?;
+    for seq in (1..200).map(Seq) {
+        _ = bank.submit(1, seq, one_cent()).await?;
+    }
+    bank.balance(PAYEE, Freshness::Session).await?;
+    let void = bank.token();
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let (mut read, mut paid) = (pin!(bank.balance(PAYEE, Freshness::Session)), Height(0));
+    for seq in (1..).map(Seq) {
+        if let Poll::Ready(found) = poll_fn(|it| Poll::Ready(read.as_mut().poll(it))).await {
+            found?;
+            break;
+        }
+        sleep(Duration::from_millis(200)).await;
+        paid = bank.submit(2, seq, one_cent()).await?.place.height;
+    }
+    let token = bank.token();
+    assert!(paid <= token && token < void, "J3: {token} is not from {paid} up to {void}");
     Ok(())
 }
 

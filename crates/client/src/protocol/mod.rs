@@ -30,6 +30,7 @@ use self::{
     route::{Action, Route},
 };
 pub(crate) use self::{outbox::BATCHES_MAX, route::KEPT};
+pub use crate::session::Token;
 use crate::{
     error::{Delay, Error, Obstacle, Trouble, Troubles},
     options::Options,
@@ -69,7 +70,7 @@ pub struct Shared {
     pub(crate) options: Options,
     inbox: Mutex<Inbox>,
     /// The highest block that the application has been told of. Pinned clients share it.
-    pub(crate) token: Arc<AtomicU64>,
+    pub(crate) token: Arc<Token>,
     /// Whether the token covers all that it has been told. Pinned clients share this too.
     pub(crate) coverage: Arc<Coverage>,
     /// One bit for each replica that a read has waited long for.
@@ -83,7 +84,7 @@ pub struct Shared {
 
 impl Shared {
     /// For a client that keeps the highest block that it has been told of in `token`.
-    pub fn new(options: Options, token: Arc<AtomicU64>) -> Self {
+    pub fn new(options: Options, token: Arc<Token>) -> Self {
         Self {
             options,
             token,
@@ -123,7 +124,7 @@ impl Shared {
     }
 
     pub(crate) fn acknowledge(&self, height: Height) {
-        self.token.fetch_max(height.0, Ordering::AcqRel);
+        self.token.raise(height.0);
     }
 }
 
