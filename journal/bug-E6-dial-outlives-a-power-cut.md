@@ -1,4 +1,4 @@
-# E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power
+# E6: the clients waited for up to 30 s on a dial to a machine that had lost power
 
 ## How it showed
 
@@ -21,7 +21,12 @@ The client's sockets send a TCP keep-alive after 2 s of silence. The kernel of a
 
 An idle connection carries one empty packet each way every 2 s.
 
+## The Python client
+
+It waited as long, 19.5 s. Its sockets belong to gRPC, whose own keep-alives begin only after the handshake, and which has no option for the kernel's. So once a dial has taken 2 s, the client finds
+the process's sockets to that replica in `/proc/self/fd`, and turns the same keep-alives on. A shorter limit on dials, or a second dial beside the first, would have added to a crowd of handshakes.
+The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs one more thread for 2 s, or until it ends.
+
 ## What remains
 
-The simulator does not model the kernel's keep-alives, so its client still waits. The Python client's sockets belong to gRPC, and were not changed.
-After the same power cut it dials again 19.5 s after the machine is back. The expected failure is `check/cases/python_dial_outlives_a_power_cut.py`.
+The simulator does not model the kernel's keep-alives, so its client still waits. The Python client's repair works only on Linux, and not through an HTTP proxy.

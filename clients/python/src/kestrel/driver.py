@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 
 from . import errors
 from .interrupts import Deadline, shielded
+from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import End, Outbox
 from .profile import Profile
 from .route import Action, Replica, Route, Stream
@@ -266,6 +267,8 @@ class Driver:
                 address = self._profile.replicas[replica.id].address
                 self._links[replica.id] = Link(replica.id, address, self._tls, self._key)
                 self._start_listening(replica)
+                arguments = (replica, self._links[replica.id], address)
+                threading.Thread(target=self._watch_dial, args=arguments, daemon=True).start()
             case Action.PING:
                 self._links[replica.id].unsent.put(SubmitRequest())
             case Action.REOPEN:
@@ -275,6 +278,15 @@ class Driver:
                 self._start_listening(replica)
             case Action.HANG_UP:
                 self._hang_up(replica)
+
+    def _watch_dial(self, replica: Replica, link: Link, address: str) -> None:
+        """It looks again and again, since the socket may not be connected yet."""
+        while True:
+            time.sleep(PROBE_INTERVAL_S)
+            with self._lock:
+                if self._links.get(replica.id) is not link or replica.stream is not Stream.OPENING:
+                    return
+            probe_connections_to(address)
 
     def _start_listening(self, replica: Replica) -> None:
         link = self._links[replica.id]
