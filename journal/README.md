@@ -195,12 +195,13 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
-| [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
+| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
 | [U1, U2, U3 and U4: a logbook's checks after a recovery](bug-U1-logbook-after-a-recovery.md) | fixed |
 | [U5: a replica started with a `tls.key` that had no sealed line](bug-U5-unsealed-tls-key.md) | fixed |
 | [U6: `hold confirm` guessed when its search of the feed gave up](bug-U6-confirmation-guessed.md) | fixed |
 | [U8: a client that stayed open through a recovery could not read](bug-U8-void-token.md) | fixed |
+| [J3: a client's token was briefly too low after a recovery](bug-J3-token-too-low.md) | fixed |
 | [U9: a power cut could take the only copy of a new key](bug-U9-keys-not-synced.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](bug-Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](bug-Y1-closed-replica-keeps-its-clients.md) | fixed |

@@ -106,6 +106,16 @@ and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refus
 - An honest logbook is refused if its last binding is past retention *and* a second loss has taken its mark, as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
 - A retired client number is shown no marks. Once its last binding is past retention, all its names are `TooOld`.
 
+## A payment that was kept without its binding
+
+A leader that is cut off goes on ordering for a moment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open). In eight trials of eight on three real replicas, such a log
+held a request that was sent after another had been acknowledged, and lacked that other. So it can hold a payment without its binding. A copy that had written as many names of its own, as during the outage,
+was then told that payment's outcome for another name, and paid the first name again.
+
+An opening now notices a used number that no binding covers. Only a file with a star over that number goes on, and it keeps the star until it has bound the name again.
+The test is `a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too`, in `crates/cli/tests/operating` and in `test_forgetting.py`. It sets that state up directly.
+The cost is that the honest file is refused too, if a power cut has just taken that star.
+
 ## A conflict that was none
 
 In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
@@ -120,5 +130,8 @@ The first two have no fix in a client, because nothing that is left knows of the
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
   The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
-- The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
-  A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
+- A deposed leader's log can still pass for a copy's own, in two ways. It holds one copy's binding and the other's payment, which takes both paying during the same change of leader.
+  Or it holds a binding and its payment without the mark before them, which takes a second recovery, and both copies idle until past retention. The copy then pays a name again.
+  The expected failure is `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, and the Rust logbook has the same rules.
+  Demanding a star over every payment would cure the first, but would refuse an honest file whose last star a power cut took. A fix for both is for the fence to name a height too,
+  which the gateway must have reached before it admits the batch. That has not been tried.

@@ -393,6 +393,50 @@ def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Pa
             active.submit("invoice", PAY)
 
 
+def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
+    tmp_path: Path,
+) -> None:
+    """The log that is kept is that of a leader which was cut off, and ordered only the payment."""
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("invoice", PAY)
+        standby._number_of("during the outage")
+        ledger.recover(kept | {1: PAY})
+        for name in "invoice", "during the outage":
+            with pytest.raises(LogbookError, match="copy"):
+                standby.submit(name, PAY)
+    Logbook(ledger, 7, tmp_path / "active").close()
+    with Logbook(ledger, 7, tmp_path / "active") as active:
+        assert active.submit("invoice", PAY).settled
+    assert list(ledger.requests.values()).count(PAY) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: a fence names no height")
+@pytest.mark.parametrize("lacking", ["binding", "mark"])
+def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
+    tmp_path: Path, lacking: str
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        if lacking == "mark":
+            # The leader missed the mark. A second recovery keeps its log, and retention passes.
+            standby.submit("lost", PAY)
+            ledger.recover(kept)
+            active.submit("invoice", PAY)
+            del ledger.requests[_mark_of(b"cluster", 1)]
+            ledger.recover(dict.fromkeys(ledger.requests))
+        else:
+            # The leader ordered the standby's binding, and the others the active copy's.
+            standby._number_of("other")
+            active.submit("invoice", PAY)
+            ledger.recover(kept | {BINDINGS + 1: Transfer(0, 0, 0, standby._binding(1)), 1: PAY})
+        with contextlib.suppress(LogbookError, TooOld):
+            standby.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
 def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(
     tmp_path: Path,
 ) -> None:

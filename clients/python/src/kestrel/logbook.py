@@ -32,6 +32,9 @@ mark. The ledger keeps used numbers for ever. The heading's stamp holds the mark
 the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 sum, a copy may have gone on after a recovery, and the stars do not count.
 
+A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
+that log. Only a file with a star over that payment opens then, and it keeps the star.
+
 A retired client number is told no timeline, and a replica of an earlier build tells none. The
 logbook then looks up the latest of its bindings, the anchor.
 """
@@ -89,6 +92,8 @@ class Known(NamedTuple):
     anchor: Recorded | None = None
     # The timeline in which the ledger had them.
     timeline: int | None = None
+    # How many groups keep their stars though they may not be bound, since the ledger has a payment.
+    paid: int = 0
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -223,12 +228,13 @@ class Logbook:
 
     def _open(self, before: Known) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        last_bound, timeline, marks = self._last_bound()
+        last_bound, last_used, timeline, marks = self._last_bound()
         here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
         due = 0 if marks is None or here in marks or self._home in (None, here) else here
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
         sums = [] if marks is None else [sum(marks), sum(marks) + due]
-        known = Known(before.openings + 1, timeline=timeline)
+        paid = self._check_payments(last_bound, last_used, sums)
+        known = Known(before.openings + 1, timeline=timeline, paid=paid)
         known = self._check_bindings(known, last_bound, sums)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
@@ -236,7 +242,8 @@ class Logbook:
             # If another thread has moved on, this result will be dropped.
             if not sums or self._known is not before:
                 return known
-            self._restamp(here if self._home is None else self._home, sums[-1], known.bound)
+            home = here if self._home is None else self._home
+            self._restamp(home, sums[-1], max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known
         except Retired:
@@ -270,6 +277,16 @@ class Logbook:
                 raise self._behind() from None
         return known
 
+    def _check_payments(self, last_bound: int, last_used: int, sums: list[int]) -> int:
+        """If a number is used that is not bound, the group whose star shows that it is ours."""
+        with self._lock:
+            if last_used <= (self._groups[last_bound - 1].seq if last_bound else 0):
+                return 0
+            for nth, line in enumerate(self._groups, 1):
+                if line.seq >= last_used and line.has_star and self._marks in sums:
+                    return nth
+        raise self._behind()
+
     def _check_bindings(self, unbound: Known, last_bound: int, sums: list[int]) -> Known:
         """Only reads. After a recovery, a binding that was sent again would be recorded anew.
 
@@ -301,8 +318,8 @@ class Logbook:
                 raise self._behind()
         return known
 
-    def _last_bound(self) -> tuple[int, int | None, list[int] | None]:
-        """The last group that may be bound with no gap, in which timeline, and the marks.
+    def _last_bound(self) -> tuple[int, int, int | None, list[int] | None]:
+        """The last group that may be bound with no gap, the last name used, timeline and marks.
 
         Raises if the file lacks a used number.
         """
@@ -317,7 +334,7 @@ class Logbook:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
                         raise self._behind() from None
-            return len(self._groups), None, None
+            return len(self._groups), 0, None, None
         last, marks = BINDINGS, list[int]()
         for it in reply.used:
             if MARKS <= it.first == it.last < BINDINGS:
@@ -327,7 +344,8 @@ class Logbook:
                 raise self._behind()
             if BINDINGS <= it.first <= last + 1:
                 last = it.last
-        return last - BINDINGS, _timeline_of(reply), marks
+        last_used = max((it.last for it in reply.used if it.first < MARKS), default=0)
+        return last - BINDINGS, last_used, _timeline_of(reply), marks
 
     def _binding(self, nth: int) -> str:
         """Closes a group, counted from 1, and gives the reference of its binding."""
@@ -391,7 +409,7 @@ class Logbook:
                 return
             self._known = after
             if after.openings > before.openings:
-                self._unstar_above(after.bound)
+                self._unstar_above(max(after.bound, after.paid))
             if after.bound:
                 last = self._groups[after.bound - 1]
                 self._groups[after.bound - 1] = last._replace(has_star=True)

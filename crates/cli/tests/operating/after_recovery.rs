@@ -243,6 +243,35 @@ async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_wa
     );
 }
 
+/// A leader that is cut off can order a payment whose binding only the others have, and its log can be
+/// the one that is kept. The plain request below leaves the ledger in that state, with no need for luck.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (bank, path) = (client(&cluster)?, |name| cluster.dir().join(name));
+    let mut active = Logbook::open(&bank, 7, path("active")).await?;
+    fs::copy(path("active"), path("standby"))?;
+    let mut standby = Logbook::open(&bank, 7, path("standby")).await?;
+    _ = bank.submit(7, Seq(1), one_cent()).await?;
+    leave_the_survivor_behind(&cluster).await?;
+    assert_eq!(pay_invoice(&mut active, "invoice").await, Ok(Outcome::Settled));
+    drop(active);
+    let _during_the_outage = standby.number("other", one_cent())?;
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    for name in ["invoice", "other"] {
+        let answer = pay_invoice(&mut standby, name).await;
+        assert_eq!(answer, Err(LogbookError::Behind.into()), "{name}");
+    }
+    drop(Logbook::open(&bank, 7, path("active")).await?);
+    let mut active = Logbook::open(&bank, 7, path("active")).await?;
+    for name in ["invoice", "other"] {
+        assert_eq!(pay_invoice(&mut active, name).await, Ok(Outcome::Settled), "{name}");
+    }
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 2);
+    Ok(())
+}
+
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "W3: two payments have one number")]

@@ -19,6 +19,9 @@
 //! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 //! sum, a copy may have gone on after a recovery, and the stars do not count.
 //!
+//! A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
+//! that log. Only a file with a star over that payment opens then, and it keeps the star.
+//!
 //! A retired client number is told no timeline, and a replica of an earlier build tells none. The
 //! logbook then looks up the latest of its bindings, the anchor.
 
@@ -361,6 +364,8 @@ impl Task {
         loop {
             let used = self.client.used(self.number).await;
             let timeline = used.as_ref().ok().and_then(|it| it.timeline);
+            let names = used.iter().flat_map(|it| &it.used).filter(|it| it.first < MARKS);
+            let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
             let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
             let home = self.groups.lock().stamp.home.unwrap_or(here);
@@ -368,14 +373,15 @@ impl Task {
             let due = if is_unmarked && here != home { here } else { 0 };
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
+            let paid = self.check_payments(last, last_used, sums)?;
             let mut known = Known { timeline, ..self.check_bindings(last, sums).await? };
             // A binding stands for the file's id too.
             if known.bound == 0 {
                 self.claim(&mut known).await?;
             }
-            self.groups.lock().unstar_above(known.bound);
+            self.groups.lock().unstar_above(known.bound.max(paid));
             if let Some([_, marks]) = sums {
-                self.groups.lock().restamp(home, marks, known.bound)?;
+                self.groups.lock().restamp(home, marks, known.bound.max(paid))?;
             }
             if due != 0 {
                 match self.record(&mut known, Seq(due), self.claim.clone()).await {
@@ -405,6 +411,22 @@ impl Task {
             }
         }
         Ok(())
+    }
+
+    /// If a number is used that is not bound, finds the group whose star shows that it is this file's.
+    fn check_payments(
+        &self,
+        last_bound: u64,
+        last_used: Seq,
+        sums: Option<[u64; 2]>,
+    ) -> Result<u64, LogbookError> {
+        let groups = self.groups.lock();
+        if last_used <= groups.last_seq(last_bound) {
+            return Ok(0);
+        }
+        let starred = groups.ends.iter().position(|it| it.seq >= last_used && it.has_star);
+        let starred = starred.filter(|_| sums.is_some_and(|it| it.contains(&groups.stamp.marks)));
+        starred.map(|index| index as u64 + 1).ok_or(LogbookError::Behind)
     }
 
     /// Only reads. After a recovery, a binding that was sent again would be recorded anew.
