@@ -212,11 +212,11 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [B3: A payment waited for a timeline that had ended](bug-B3-greater-timeline-waits.md) | open |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
-| [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
 | [Q1: A second process of a replica ended every recovery round](bug-Q1-stray-process-ends-recovery-rounds.md) | fixed |
 | [Q2: A dead replica and long round trips were taken for a full link](bug-Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
+| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
@@ -235,6 +235,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [U6: `hold confirm` guessed when its search of the feed gave up](bug-U6-confirmation-guessed.md) | fixed |
 | [U7: `kestrel feed` said that history was no longer kept while a replica that was down kept it](bug-U7-feed-says-history-is-gone.md) | fixed |
 | [U8: a client that stayed open through a recovery could not read](bug-U8-void-token.md) | fixed |
+| [J3: a client's token was briefly too low after a recovery](bug-J3-token-too-low.md) | fixed |
 | [U9: a power cut could take the only copy of a new key](bug-U9-keys-not-synced.md) | fixed |
 | [V1: A replica forgot its newest final blocks for a passing read error](bug-V1-read-error-hides-the-newest-blocks.md) | fixed |
 | [V2: Payments that a recovery had given up passed an audit and a restore](bug-V2-given-up-blocks-below-a-hole.md) | fixed |

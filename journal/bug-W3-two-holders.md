@@ -43,12 +43,11 @@ For Python, `test_two_holders.py` and `test_forgetting.py` in `clients/python/te
 ## Cost
 
 - A new name takes four round trips where it took one, and a known name three. Two of them are reads, which in Rust all waiting payments share. Each has the client's whole deadline.
-  Python's `Logbook.seq` now waits for the ledger.
 - The reads are linearizable, and a member gets only [ten barriers a second](../docs/limits.md#linearizable-reads) at a gateway. In the [review's](review-of-the-edge.md) one run, on a busy machine with three replicas on
   loopback, a Python logbook fell from 81 to 16 payments a second with one thread, and from 282 to 165 with 128.
 - A command without `--client` and `--seq` takes one more round trip, and leaves a refused request in the feed and the history, unless it takes a new client number. Its numbers go 1, 3, 5.
 - The member's feed and history get one more refused request for each group of names, which is one for each payment if they are sent one at a time. A logbook takes two ranges of numbers.
-- The logbook's format is version 3. A file of version 2 is refused, and left as it is.
+- The logbook's format changed. A file of an older version is refused, and left as it is.
 - A lease does not outlast a reboot, so each reboot costs a client number for each lease in use.
 
 ## Review
@@ -74,6 +73,55 @@ So a binding cannot go astray either, and needs no look after it.
 The tests are `check/cases/payment_outlives_its_binding.py`, `no_payment_is_applied_without_its_binding_after_a_recovery` in `crates/cli/tests/operating`, and
 `test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too`. The cost is one more optional field in `Batch`. A replica of an earlier build ignores it.
 
+## A payment that the application sent itself
+
+An application could take a number from Python's `Logbook.seq`, or from Rust's `Numbered::seq`, and send the payment itself. That send named no timeline, so it could outlive its binding, and a copy paid the name again.
+
+The logbook's own `Client` could add the fence. But a number can also go to another client, another process or the HTTP API, which has no fence, and a gateway cannot tell a logbook's client number from any other.
+So a logbook now gives out no numbers. Python's `seq` raises a `LogbookError` that points to `submit`. Rust's `Logbook::number` returns a `Named`, which can only be sent.
+
+The tests are `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too`, and an example on `Named` that must not compile.
+The cost is that an application which used those numbers must change. It finds a payment in the feed by the place in its decision, or by its reference.
+
+## A copy that was idle until past retention
+
+A recovery lost one copy's last binding, and the other copy made its own under that number. The first stayed unused until that was past retention. It could then not compare, believed its star, and paid a name
+that the other had paid. A restore did the same, and if the client number was retired the copy was told `Retired`, which is a licence to pay anew.
+
+The ledger forgets requests, but never which numbers are used. So in any timeline but the one in which the file was made, an opening first uses one more number, that timeline's *mark*. It is a hash of the
+cluster's id and the timeline's name. The file's heading holds the sum of the marks that it has seen. If the ledger's marks have another sum, a copy may have gone on, and the stars do not count.
+The heading is synced before the mark is sent, and after the stars of lost groups are gone.
+
+| Option that lost | |
+|---|---|
+| Believing stars only in the timeline in which they were written | It refuses every honest logbook after a restore from a `--recent` backup, just when it must send its lost payments again. |
+| Counting the marks down from 2^52, which takes no range | A second recovery can lose one copy's mark, and the other copy then takes the same number. |
+
+The tests are `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` and the four after `restore` in `test_forgetting.py`,
+and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refused` in `crates/cli/tests/backup.rs`. The costs:
+
+- The format is version 4.
+- A logbook takes one more range, and leaves one more refused request, for each recovery or restore after which it is used. At the member's limit on ranges it waits until the operator raises that.
+  A file whose very first opening failed also takes one more.
+- An honest logbook is refused if its last binding is past retention *and* a second loss has taken its mark, as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
+- A retired client number is shown no marks. Once its last binding is past retention, all its names are `TooOld`.
+
+## A payment that was kept without its binding
+
+A leader that is cut off goes on ordering for a moment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open). In eight trials of eight on three real replicas, such a log
+held a request that was sent after another had been acknowledged, and lacked that other. So it can hold a payment without its binding. A copy that had written as many names of its own, as during the outage,
+was then told that payment's outcome for another name, and paid the first name again.
+
+An opening now notices a used number that no binding covers. Only a file with a star over that number goes on, and it keeps the star until it has bound the name again.
+The test is `a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too`, in `crates/cli/tests/operating` and in `test_forgetting.py`. It sets that state up directly.
+The cost is that the honest file is refused too, if a power cut has just taken that star.
+
+## A conflict that was none
+
+In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
+The logbook had passed on the conflict of its *binding*, and used the same error for a failed check of the file. Both are now `Error::Logbook`, which says that the payment may have been made.
+Python already raised `LogbookError`. The tests are `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept`, in `crates/cli/tests/operating` and in `test_forgetting.py`.
+
 ## What remains
 
 The first two have no fix in a client, because nothing that is left knows of the first use.
@@ -82,12 +130,8 @@ The first two have no fix in a client, because nothing that is left knows of the
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
   The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
-- An application that takes a number from Python's `Logbook.seq`, and sends the payment itself, does not get the fence that is described above.
-  A copy can then pay the name a second time. The expected failure is `test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too` in `test_forgetting.py`.
-- The fence rests on a payment standing after its binding in the log. A deposed leader that lacks the binding can order the payment, and its log [can be the one that is kept](bug-S3-lost-revocations.md#still-open).
-  A copy then finds a number used that its file lacks, and is refused, unless it has written that many names of its own without binding them. This was reasoned, and not reproduced.
-- A logbook that is not used from before a recovery until its last binding's number is past retention cannot compare any more, and believes that the binding is its own.
-  It then pays again a name that its copy has paid. The expected failure is `test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice` in `test_forgetting.py`.
-  The Rust logbook has the same rule, and no test of its own.
-- In Rust, a copy that has lost after a recovery is told `Conflict` even for a name that it paid itself and that was kept. From any other call that error says that the payment was not made.
-  The expected failure is `a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept` in `crates/cli/tests/operating`.
+- A deposed leader's log can still pass for a copy's own, in two ways. It holds one copy's binding and the other's payment, which takes both paying during the same change of leader.
+  Or it holds a binding and its payment without the mark before them, which takes a second recovery, and both copies idle until past retention. The copy then pays a name again.
+  The expected failure is `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, and the Rust logbook has the same rules.
+  Demanding a star over every payment would cure the first, but would refuse an honest file whose last star a power cut took. A fix for both is for the fence to name a height too,
+  which the gateway must have reached before it admits the batch. That has not been tried.

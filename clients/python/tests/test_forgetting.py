@@ -15,11 +15,14 @@ from kestrel import (
     Logbook,
     LogbookError,
     Place,
+    Profile,
     Recorded,
+    Retired,
     TooOld,
     Transfer,
+    Unknown,
 )
-from kestrel.logbook import BINDINGS
+from kestrel.logbook import BINDINGS, _mark_of
 from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
 
 PAY = Transfer(101, 201, 5)
@@ -28,7 +31,7 @@ PAY = Transfer(101, 201, 5)
 class Ledger:
     """The numbers of one client. `None` stands for a request that is past retention."""
 
-    member = 1
+    member, _profile = 1, Profile(b"cluster", "", ())
 
     def __init__(self) -> None:
         self.requests = dict[int, Transfer | None]()
@@ -90,7 +93,7 @@ def test_past_retention_only_the_copy_that_won_opens(tmp_path: Path) -> None:
     with pytest.raises(LogbookError, match="copy"):
         Logbook(ledger, 7, tmp_path / "standby")
     with Logbook(ledger, 7, tmp_path / "active") as active:
-        assert active.seq("b") == 2
+        assert active._bind("b")[0] == 2
 
 
 def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: Path) -> None:
@@ -108,7 +111,7 @@ def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: 
     path.write_bytes(whole + bytes(13) + b"voice-18\n")
     for _ in range(2):
         with Logbook(ledger, 7, path) as logbook:
-            assert [logbook.seq(name) for name in "ab"] == [1, 2]
+            assert [logbook._bind(name)[0] for name in "ab"] == [1, 2]
 
 
 def test_a_new_logbook_takes_both_its_ranges_when_it_opens(tmp_path: Path) -> None:
@@ -169,7 +172,6 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
         assert standby.submit("d", PAY).settled
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: `seq` gives no fencing token")
 def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
     tmp_path: Path,
 ) -> None:
@@ -181,14 +183,17 @@ def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too
         standby.submit("invoice", PAY)
 
     with active, standby:
-        active.seq("lost")
-        seq = active.seq("invoice")
-        ledger.before[seq] = recover
-        with contextlib.suppress(Invalid):
-            ledger.submit(7, seq, PAY)
-        # The application asks again, as it is told to, but that is too late.
-        with pytest.raises(LogbookError):
-            active.seq("invoice")
+        active.submit("lost", PAY)
+        ledger.before[2] = recover
+        before = (tmp_path / "active").read_bytes()
+        for name in "invoice", "lost":
+            with pytest.raises(LogbookError, match="gives out no numbers"):
+                ledger.submit(7, active.seq(name), PAY)
+        assert (tmp_path / "active").read_bytes() == before
+        assert [it for it in dir(active) if it[0] != "_"] == ["close", "seq", "submit"]
+        # The application does as it is told, and meets the recovery.
+        with pytest.raises(LogbookError, match="copy"):
+            active.submit("invoice", PAY)
     assert list(ledger.requests.values()).count(PAY) == 1, "the invoice is paid twice"
 
 
@@ -202,7 +207,7 @@ def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
         active.submit("a", PAY)
         ledger.before[on_its_way] = lambda: ledger.recover(kept)
         assert active.submit("b", PAY).settled
-    assert list(ledger.requests)[2:] == [BINDINGS + 1, BINDINGS + 2, 2]
+    assert list(ledger.requests)[2:] == [_mark_of(b"cluster", 1), BINDINGS + 1, BINDINGS + 2, 2]
 
 
 def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:
@@ -292,7 +297,6 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
         assert not loser.submit("b", PAY).settled, "it is paid twice"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: it believes its old star")
 def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
     tmp_path: Path,
 ) -> None:
@@ -306,6 +310,147 @@ def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothin
         with contextlib.suppress(LogbookError, TooOld):
             active.submit("invoice", PAY)
     assert PAY not in ledger.requests.values(), "the invoice is paid twice"
+
+
+def restore(ledger: Any, kept: dict[int, Transfer | None]) -> None:
+    """It makes a new cluster, whose timeline is named zero again."""
+    ledger.requests, ledger.timeline = dict(kept), 0
+    ledger._profile = Profile(ledger._profile.cluster + b" restored", "", ())
+
+
+@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+@pytest.mark.parametrize("losses_before", [0, 1])
+def test_past_retention_only_the_copy_that_went_on_after_a_loss_opens(
+    tmp_path: Path, lose: Callable[..., None], losses_before: int
+) -> None:
+    """With a loss before, the last one also takes the idle copy's mark."""
+    ledger, idle, standby = two_holders(tmp_path, LedgerWithTimelines)
+    idle.close()
+    standby.close()
+    kept = dict(ledger.requests)
+    for _ in range(losses_before):
+        lose(ledger, kept)
+    with Logbook(ledger, 7, tmp_path / "active") as idle:
+        idle.submit("lost", PAY)
+    lose(ledger, kept)
+    with Logbook(ledger, 7, tmp_path / "standby") as standby:
+        standby.submit("invoice", PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    for _ in range(2):
+        with pytest.raises(LogbookError, match="copy that was last in use"):
+            Logbook(ledger, 7, tmp_path / "active")
+        with Logbook(ledger, 7, tmp_path / "standby") as standby:
+            assert standby.submit("next", PAY).settled
+
+
+@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+def test_past_retention_a_sole_holder_goes_on_after_each_loss(
+    tmp_path: Path, lose: Callable[..., None]
+) -> None:
+    def time_out() -> None:
+        raise Unknown
+
+    ledger: Any = LedgerWithTimelines()
+    path = tmp_path / "logbook"
+    for n in range(3):
+        with Logbook(ledger, 7, path) as logbook:
+            assert logbook.submit(f"lost {n - 1}", PAY).settled
+            kept = dict.fromkeys(ledger.requests)
+            logbook.submit(f"lost {n}", PAY)
+        lose(ledger, kept)
+        # The first opening ends between its stamp and its mark.
+        ledger.before[_mark_of(ledger._profile.cluster, ledger.timeline)] = time_out
+        with pytest.raises(Unknown):
+            Logbook(ledger, 7, path)
+
+
+def test_a_recovery_that_overtakes_a_mark_costs_only_another_check(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        active.submit("a", PAY)
+        ledger.recover(ledger.requests)
+        ledger.before[_mark_of(b"cluster", 1)] = lambda: ledger.recover(ledger.requests)
+        assert active.submit("b", PAY).settled
+    assert list(ledger.requests)[4:] == [_mark_of(b"cluster", 2), BINDINGS + 2, 2]
+
+
+def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Path) -> None:
+    """`Retired` is a licence to pay under another number."""
+
+    def refuse(*_: object) -> None:
+        raise Retired
+
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active._number_of("lost")
+        active.submit("invoice", PAY)
+        ledger.recover(kept)
+        standby.submit("invoice", PAY)
+        ledger.requests = dict.fromkeys(ledger.requests)
+        ledger._used = ledger.before[2] = refuse
+        with pytest.raises(TooOld):
+            active.submit("invoice", PAY)
+
+
+def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
+    tmp_path: Path,
+) -> None:
+    """The log that is kept is that of a leader which was cut off, and ordered only the payment."""
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("invoice", PAY)
+        standby._number_of("during the outage")
+        ledger.recover(kept | {1: PAY})
+        for name in "invoice", "during the outage":
+            with pytest.raises(LogbookError, match="copy"):
+                standby.submit(name, PAY)
+    Logbook(ledger, 7, tmp_path / "active").close()
+    with Logbook(ledger, 7, tmp_path / "active") as active:
+        assert active.submit("invoice", PAY).settled
+    assert list(ledger.requests.values()).count(PAY) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: a fence names no height")
+@pytest.mark.parametrize("lacking", ["binding", "mark"])
+def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
+    tmp_path: Path, lacking: str
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        if lacking == "mark":
+            # The leader missed the mark. A second recovery keeps its log, and retention passes.
+            standby.submit("lost", PAY)
+            ledger.recover(kept)
+            active.submit("invoice", PAY)
+            del ledger.requests[_mark_of(b"cluster", 1)]
+            ledger.recover(dict.fromkeys(ledger.requests))
+        else:
+            # The leader ordered the standby's binding, and the others the active copy's.
+            standby._number_of("other")
+            active.submit("invoice", PAY)
+            ledger.recover(kept | {BINDINGS + 1: Transfer(0, 0, 0, standby._binding(1)), 1: PAY})
+        with contextlib.suppress(LogbookError, TooOld):
+            standby.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
+def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(
+    tmp_path: Path,
+) -> None:
+    ledger: Any = LedgerWithTimelines()
+    with Logbook(ledger, 7, tmp_path / "loser") as loser:
+        loser.submit("kept", PAY)
+        kept = dict(ledger.requests)
+        (tmp_path / "winner").write_bytes((tmp_path / "loser").read_bytes())
+        loser.submit("lost", PAY)
+        ledger.recover(kept)
+        with Logbook(ledger, 7, tmp_path / "winner") as winner:
+            winner.submit("other", PAY)
+        with pytest.raises(LogbookError, match="may have been made"):
+            loser.submit("kept", PAY)
 
 
 def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
@@ -331,4 +476,4 @@ def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
     monkeypatch.setattr(os, "fsync", lambda _: logbook.close())
     with pytest.raises(LogbookError, match="closed"):
-        logbook.seq("a")
+        logbook._bind("a")

@@ -1,6 +1,6 @@
 //! What members are told after `kestrel recover`, followed to the letter.
 
-use std::os::unix::fs::symlink;
+use std::{future::poll_fn, os::unix::fs::symlink, pin::pin, task::Poll};
 
 use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
@@ -202,7 +202,11 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     let mut copy = open("copy", 7).await?;
     assert_eq!(pay_invoice(&mut copy, "other").await, Ok(Outcome::Settled));
     for name in ["lost", "new", "lost"] {
-        assert_eq!(pay_invoice(&mut overtaken, name).await, Err(Error::Conflict), "{name}");
+        assert_eq!(
+            pay_invoice(&mut overtaken, name).await,
+            Err(LogbookError::Behind.into()),
+            "{name}"
+        );
     }
     drop(overtaken);
     assert!(matches!(open("active", 7).await, Err(LogbookError::Behind)));
@@ -211,14 +215,13 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     for name in ["new", "lost"] {
         assert_eq!(pay_invoice(&mut first, name).await, Ok(Outcome::Settled), "{name}");
     }
-    assert_eq!(pay_invoice(&mut copy, "other").await, Err(Error::Conflict));
+    assert_eq!(pay_invoice(&mut copy, "other").await, Err(LogbookError::Behind.into()));
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 3);
     Ok(())
 }
 
 /// From any other call, `Conflict` says that the payment was not made under that number.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "W3: a payment that was made and kept is called a conflict")]
 async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept() {
     let cluster = launch(3).await.unwrap();
     let (bank, path) = (client(&cluster).unwrap(), |name| cluster.dir().join(name));
@@ -238,6 +241,35 @@ async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_wa
         Err(Error::Conflict),
         "W3: a payment that was made and kept is called a conflict"
     );
+}
+
+/// A leader that is cut off can order a payment whose binding only the others have, and its log can be
+/// the one that is kept. The plain request below leaves the ledger in that state, with no need for luck.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (bank, path) = (client(&cluster)?, |name| cluster.dir().join(name));
+    let mut active = Logbook::open(&bank, 7, path("active")).await?;
+    fs::copy(path("active"), path("standby"))?;
+    let mut standby = Logbook::open(&bank, 7, path("standby")).await?;
+    _ = bank.submit(7, Seq(1), one_cent()).await?;
+    leave_the_survivor_behind(&cluster).await?;
+    assert_eq!(pay_invoice(&mut active, "invoice").await, Ok(Outcome::Settled));
+    drop(active);
+    let _during_the_outage = standby.number("other", one_cent())?;
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    for name in ["invoice", "other"] {
+        let answer = pay_invoice(&mut standby, name).await;
+        assert_eq!(answer, Err(LogbookError::Behind.into()), "{name}");
+    }
+    drop(Logbook::open(&bank, 7, path("active")).await?);
+    let mut active = Logbook::open(&bank, 7, path("active")).await?;
+    for name in ["invoice", "other"] {
+        assert_eq!(pay_invoice(&mut active, name).await, Ok(Outcome::Settled), "{name}");
+    }
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 2);
+    Ok(())
 }
 
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
@@ -282,7 +314,7 @@ async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
 
     let mut winner = Logbook::open(&bank, 7, path("winner")).await.unwrap();
     assert_eq!(pay_invoice(&mut winner, "first").await, Ok(Outcome::Settled));
-    assert_eq!(pay_invoice(&mut loser, "new").await, Err(Error::Conflict));
+    assert_eq!(pay_invoice(&mut loser, "new").await, Err(LogbookError::Behind.into()));
     let second = pay_invoice(&mut winner, "second").await;
     assert_eq!(second, Ok(Outcome::Settled), "U1: the copy that lost has stopped the one that won");
     let has_star = |name| fs::read_to_string(path(name)).unwrap().contains('*');
@@ -307,6 +339,32 @@ async fn a_session_that_stays_open_through_a_recovery_reads_on() -> Result<()> {
     assert!(bank.token() < void);
     let named = bank.balance(PAYEE, Freshness::AtLeast(void)).await;
     assert!(matches!(named, Err(Error::Invalid(_))), "{named:?}");
+    Ok(())
+}
+
+/// The read is not polled while the transfer is made, so its height is below the transfer's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_is_lowered_covers_a_transfer_that_ended_during_the_read() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let bank = client(&cluster)?;
+    for seq in (1..200).map(Seq) {
+        _ = bank.submit(1, seq, one_cent()).await?;
+    }
+    bank.balance(PAYEE, Freshness::Session).await?;
+    let void = bank.token();
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let (mut read, mut paid) = (pin!(bank.balance(PAYEE, Freshness::Session)), Height(0));
+    for seq in (1..).map(Seq) {
+        if let Poll::Ready(found) = poll_fn(|it| Poll::Ready(read.as_mut().poll(it))).await {
+            found?;
+            break;
+        }
+        sleep(Duration::from_millis(200)).await;
+        paid = bank.submit(2, seq, one_cent()).await?.place.height;
+    }
+    let token = bank.token();
+    assert!(paid <= token && token < void, "J3: {token} is not from {paid} up to {void}");
     Ok(())
 }
 
