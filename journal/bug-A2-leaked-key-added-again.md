@@ -15,7 +15,7 @@ Otherwise it fails, and says to name a file with `--out`.
 
 ## Test
 
-`a_new_key_is_not_the_one_whose_revocation_was_lost` in `crates/cli/tests/operating`.
+`a_new_key_is_not_the_one_whose_revocation_was_lost` in `crates/cli/tests/operating`, and `check/cases/revoked_key_is_added_again_after_recover.py`, which first showed it.
 
 ## Cost
 

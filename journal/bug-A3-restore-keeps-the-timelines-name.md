@@ -16,7 +16,7 @@ in all but one case in 268 million.
 
 ## Test
 
-`a_restore_changes_the_name_of_the_timeline` in `crates/cli/tests/operating`.
+`a_restore_changes_the_name_of_the_timeline` in `crates/cli/tests/operating`, and `check/cases/restore_keeps_the_timelines_name.py`, which first showed it.
 
 ## Cost
 

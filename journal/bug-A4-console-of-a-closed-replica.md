@@ -14,4 +14,4 @@ The console makes that check too, and answers 503 with the reason.
 
 ## Test
 
-`a_closed_replica_shows_its_console_to_one_key_only` in `crates/cli/tests/operating`.
+`a_closed_replica_shows_its_console_to_one_key_only` in `crates/cli/tests/operating`, and `check/cases/closed_console_honours_a_revoked_key.py`, which first showed it.
