@@ -79,24 +79,28 @@ impl Gate {
         *self.only_key.borrow()
     }
 
-    /// Closes the replica if most are closed, by what each of them honours. An order goes before that,
+    /// Closes the replica as most are closed, by what each of them honours. An order goes before that,
     /// since `kestrel open` does not reach all replicas at the same instant.
-    pub(crate) fn follow(&self, only_keys: &[Option<KeyId>]) {
+    ///
+    /// After an error the replica must stop: once restarted, it might hear too few to close again.
+    pub(crate) fn follow(&self, only_keys: &[Option<KeyId>]) -> io::Result<()> {
         let closed = Vec::from_iter(only_keys.iter().flatten().copied());
         if 2 * closed.len() <= only_keys.len() {
-            return;
+            return Ok(());
         }
         let _no_order_meanwhile = self.challenge.lock();
-        if self.is_closed() || self.has_obeyed.load(Ordering::Relaxed) {
-            return;
-        }
         let votes = |key: &KeyId| closed.iter().filter(|it| *it == key).count();
-        let only_key = closed.iter().copied().max_by_key(votes);
+        let own = self.only_key();
+        let only_key = closed.iter().copied().max_by_key(|key| (votes(key), Some(*key) == own));
+        if only_key == own || self.has_obeyed.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         self.only_key.send_replace(only_key);
         tracing::info!("closed to members, because most replicas are");
-        if let Err(error) = mark_closed(&self.home, only_key) {
-            tracing::warn!(%error, "cannot write the file {CLOSED_FILE}");
-        }
+        mark_closed(&self.home, only_key).map_err(|error| {
+            let path = self.home.join(CLOSED_FILE);
+            io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
+        })
     }
 
     /// Holds a key while it is closed.
@@ -187,7 +191,7 @@ mod tests {
         give(&order(&own, None)).unwrap();
         assert_eq!([&gate, &Gate::load(home.path()).unwrap()].map(admitted), [[true; 3]; 2]);
 
-        gate.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]);
+        gate.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]).unwrap();
         assert!(!gate.is_closed(), "the others have yet to get their order");
     }
 
@@ -195,7 +199,8 @@ mod tests {
     fn a_replica_follows_only_a_majority_that_is_closed() {
         let home = tempfile::tempdir().unwrap();
         let gate = Gate::load(home.path()).unwrap();
-        let follow = |keys: [u32; 7]| gate.follow(&keys.map(|id| (id > 0).then_some(KeyId(id))));
+        let follow =
+            |keys: [u32; 7]| gate.follow(&keys.map(|id| (id > 0).then_some(KeyId(id)))).unwrap();
         follow([0, 0, 0, 0, 2, 2, 2]);
         assert!(!gate.is_closed());
         follow([0, 0, 0, 2, 2, 2, 1]);

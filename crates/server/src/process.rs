@@ -98,6 +98,8 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch)?;
     let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
 
+    // No peer may hear from it before it can say whether it is closed, or requires certificates.
+    admin.file_report(None);
     threads::start(node, &board);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;

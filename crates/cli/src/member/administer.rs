@@ -14,6 +14,7 @@ use kestrel_client::{Decision, Error, Freshness, Member, Position};
 use kestrel_server::sync_parent;
 use kestrel_types::{
     AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation, Outcome,
+    Seq,
 };
 use serde_json::json;
 
@@ -160,7 +161,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
             }
-            return give_first_key(&session, &connection, &numbering, admitted, member, out).await;
+            return give_first_key(&session, &connection, admitted, member, out).await;
         }
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
@@ -185,18 +186,20 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
 async fn give_first_key(
     session: &Session,
     connection: &Connection,
-    numbering: &Numbering,
     admitted: Submitted,
     member: MemberId,
     out: KeyFile,
 ) -> Result<ExitCode> {
+    let identity = Identity { member, key: FIRST_KEY };
     match highest_key(session, member).await {
         Ok(None) => {}
-        Ok(Some(_)) => return admitted.report(session, &[]),
+        Ok(Some(_)) => {
+            _ = fs::remove_file(pending_mark(&out.path(connection, identity)));
+            return admitted.report(session, &[]);
+        }
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
-    let identity = Identity { member, key: FIRST_KEY };
-    let key = out.read_or_make(connection, numbering, identity);
+    let key = out.read_or_make(connection, Some((admitted.client, admitted.seq)), identity);
     let key = key.map_err(|error| admitted.unfinished(error))?;
     let added = admitted.step(session, 1, key.addition()).await;
     let file = key.keep_unless_turned_down(&added);
@@ -246,8 +249,12 @@ async fn add_key(
     }
     let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
     let identity = Identity { member, key: next.context("no key id is left")? };
-    let key = out.read_or_make(connection, numbering, identity)?;
+    let key = out.read_or_make(connection, numbering.given(), identity)?;
     let added = numbering.submit(session, key.addition()).await?;
+    if out.out.is_none() && added.result.is_err() {
+        // Without the mark, a repeat only has to name the file.
+        _ = fs::write(pending_mark(&key.path), mark_text((added.client, added.seq)));
+    }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
 }
@@ -271,31 +278,34 @@ impl KeyFile {
     fn read_or_make(
         &self,
         connection: &Connection,
-        numbering: &Numbering,
+        number: Option<(u64, Seq)>,
         identity: Identity,
     ) -> Result<StoredKey> {
         let path = self.path(connection, identity);
-        if self.out.is_none() {
-            let mark = pending_mark(&path);
-            if path.exists() {
-                ensure!(
-                    numbering.given().is_some() && mark.exists(),
-                    "{} exists, and may hold a key that was revoked before a recovery or a restore. \
-                     To add the key in it, name it with --out. For a new key, give --out a new file",
-                    path.display()
-                );
-            } else {
-                mark.parent().map_or(Ok(()), create_private_dir)?;
-                File::create(&mark).with_context(|| format!("cannot write {}", mark.display()))?;
-            }
+        let (mark, text) = (pending_mark(&path), number.map(mark_text));
+        if self.out.is_none() && path.exists() {
+            ensure!(
+                text.is_some() && fs::read_to_string(&mark).ok() == text,
+                "{} exists, and may hold a key that was revoked before a recovery or a restore. \
+                 To add the key in it, name it with --out. For a new key, give --out a new file",
+                path.display()
+            );
+        } else if self.out.is_none() {
+            mark.parent().map_or(Ok(()), create_private_dir)?;
+            let written = fs::write(&mark, text.unwrap_or_default());
+            written.with_context(|| format!("cannot write {}", mark.display()))?;
         }
         StoredKey::read_or_make(path, identity)
     }
 }
 
-/// Lies beside a new key's file until the ledger has answered.
+/// Lies beside a new key's file until the ledger has answered, and holds the command's number.
 fn pending_mark(key_file: &Path) -> PathBuf {
     key_file.with_added_extension("pending")
+}
+
+fn mark_text((client, seq): (u64, Seq)) -> String {
+    format!("--client {client} --seq {seq}\n")
 }
 
 /// The secret is on disk before its hash is sent, so no key can be in force and lost.

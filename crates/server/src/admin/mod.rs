@@ -138,10 +138,14 @@ impl Admin {
         loop {
             let limit = traffic::latency_limit(&self.status());
             let wait_ms = self.board.metrics.latencies.lock().close_interval(Instant::now(), limit);
-            let report = self.report(wait_ms);
-            self.board.peers.file_report(report.id, report);
+            self.file_report(wait_ms);
             sleep(REPORT_INTERVAL).await;
         }
+    }
+
+    pub(crate) fn file_report(&self, wait_ms: Option<[f64; 2]>) {
+        let report = self.report(wait_ms);
+        self.board.peers.file_report(report.id, report);
     }
 
     fn status(&self) -> Arc<Status> {

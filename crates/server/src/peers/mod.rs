@@ -46,8 +46,8 @@ use self::{
     wire::Lane,
 };
 use crate::{
-    Report, gate::Gate, identity::Identity, inbox::Inbox, listener::Listener, mailbox::Budget,
-    tls::Tls, usage::Party,
+    Failure, Report, gate::Gate, identity::Identity, inbox::Inbox, listener::Listener,
+    mailbox::Budget, tls::Tls, usage::Party,
 };
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.
@@ -203,7 +203,9 @@ impl Peers {
         self.tls.members.set_required_by(replica, report.requires_member_certificates);
         *self.peers[replica.index()].report.lock() = Some((Instant::now(), report));
         let only_keys = self.peers.iter().map(|peer| peer.report.lock().as_ref()?.1.only_key);
-        self.gate.follow(&Vec::from_iter(only_keys));
+        if let Err(error) = self.gate.follow(&Vec::from_iter(only_keys)) {
+            Failure::from(error).exit();
+        }
     }
 
     /// Each replica's report, by id, if it is recent.
