@@ -1,0 +1,19 @@
+# F2: A mark that was left behind lets a leaked key be added again
+
+## How it showed
+
+`kestrel member add` was killed after its key had settled, and was repeated with success. The key leaked and was revoked, and a recovery lost all of that. The member was admitted again under
+a new `--seq`, and the leaked key was in force again.
+
+## Cause
+
+The fix for [A2](bug-A2-leaked-key-added-again.md) trusts a key file that has a `.pending` mark. A repeat of `member add` that finds the key in force returns without removing the mark. A run of either
+command that is never repeated leaves it too. And the mark does not say which number it belongs to, so any `--client` and `--seq` will do.
+
+## Fix
+
+None yet. The repeat could remove the mark, and the mark could hold the number. A run that is never repeated before a recovery would still leave one, so it is safer to have no mark, and always ask for `--out`.
+
+## Test
+
+`check/cases/stale_mark_brings_a_revoked_key_back.py` is expected to fail.
