@@ -191,8 +191,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
 | [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
-| [D1: A revoked key paid through a machine that a recovery had not closed](bug-D1-old-machine-is-not-closed.md) | open |
-| [D2: A client gives the wrong reason while the cluster is closed to members](bug-D2-closed-cluster-gives-the-wrong-reason.md) | open |
+| [D1: A revoked key paid through a machine that a recovery had not closed](bug-D1-old-machine-is-not-closed.md) | fixed |
+| [D2: A client gives the wrong reason while the cluster is closed to members](bug-D2-closed-cluster-gives-the-wrong-reason.md) | fixed |
 | [G1: After a network had flapped, there was no leader for up to 35 s](bug-G1-no-leader-after-flapping.md) | fixed |
 | [G2: A candidate never finished copying a log over a thin link](bug-G2-log-copied-over-a-thin-link.md) | fixed |
 | [G3: No test noticed three bugs that were planted in the copy of a log](bug-G3-untested-rules-of-the-copy.md) | fixed |

@@ -11,8 +11,8 @@ The fix for [D1](bug-D1-old-machine-is-not-closed.md) does nothing on a replica 
 
 ## Fix
 
-None yet. `Gate::follow` could take the key that a majority honours, also if it is closed to another.
+A replica that has had no order takes the key that most of the closed majority honour, also if it is closed to another.
 
 ## Test
 
-`check/cases/joiner_honours_the_key_of_an_earlier_closing.py` is expected to fail.
+`check/cases/joiner_honours_the_key_of_an_earlier_closing.py`.

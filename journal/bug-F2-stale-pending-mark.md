@@ -12,8 +12,8 @@ command that is never repeated leaves it too. And the mark does not say which nu
 
 ## Fix
 
-None yet. The repeat could remove the mark, and the mark could hold the number. A run that is never repeated before a recovery would still leave one, so it is safer to have no mark, and always ask for `--out`.
+That repeat removes the mark, and the mark holds the command's number. So an old key file is used unasked only by a repeat of the very command that made it, which never got its answer.
 
 ## Test
 
-`check/cases/stale_mark_brings_a_revoked_key_back.py` is expected to fail.
+`check/cases/stale_mark_brings_a_revoked_key_back.py`.

@@ -12,8 +12,8 @@ and the next one half a second later. The joiner is trusted sooner than that. A 
 
 ## Fix
 
-None yet. A replica could make its first report before it accepts links, and send its last one whatever its age.
+A replica makes its first report before it accepts links. While it is closed, it sends its last report whatever its age.
 
 ## Test
 
-`check/cases/joiner_serves_before_it_is_closed.py` is expected to fail.
+`check/cases/joiner_serves_before_it_is_closed.py`.

@@ -10,8 +10,8 @@ The fix for [D1](bug-D1-old-machine-is-not-closed.md) only logs a warning if it 
 
 ## Fix
 
-None yet. The replica could stop with an error, before it has rebuilt its disk.
+The replica stops with 74 and names the file. That happens before it is trusted, so its next start needs a roll call again.
 
 ## Test
 
-`check/cases/joiner_that_cannot_write_opens_again.py` is expected to fail.
+`check/cases/joiner_that_cannot_write_opens_again.py`.

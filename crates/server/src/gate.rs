@@ -140,6 +140,7 @@ impl Gate {
                 let detail = "that is not this replica's signature of its present challenge";
                 Problem::new(ProblemCode::Unauthenticated, detail)
             })?;
+        self.has_obeyed.store(true, Ordering::Relaxed);
         mark_closed(&self.home, only_key).map_err(|error| {
             retryable(
                 ProblemCode::Internal,
@@ -147,7 +148,6 @@ impl Gate {
             )
         })?;
         self.only_key.send_replace(only_key);
-        self.has_obeyed.store(true, Ordering::Relaxed);
         tracing::info!("{} to members", if only_key.is_some() { "closed" } else { "opened" });
         *challenge = rand::random();
         Ok(*challenge)

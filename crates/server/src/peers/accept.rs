@@ -142,8 +142,10 @@ impl Peers {
     ) -> Result<Infallible, Broken> {
         loop {
             // A peer that starts just after `kestrel open` must not be told that this one is closed.
-            let report = self.peers[self.id.index()].recent_report();
-            let report = report.map(|report| Report { only_key: self.gate.only_key(), ..report });
+            // While it is, even an old report must go out, for a peer that has yet to close itself.
+            let (own, only_key) = (&self.peers[self.id.index()], self.gate.only_key());
+            let old = || only_key.and(own.report.lock().clone()).map(|(_, report)| report);
+            let report = own.recent_report().or_else(old).map(|it| Report { only_key, ..it });
             let mut frame = Vec::new();
             wire::put_frame(&mut frame, |frame| {
                 if let (Lane::Urgent, Some(report)) = (lane, report) {
