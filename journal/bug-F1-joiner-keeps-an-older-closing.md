@@ -11,7 +11,7 @@ The fix for [D1](bug-D1-old-machine-is-not-closed.md) does nothing on a replica 
 
 ## Fix
 
-None yet. `Gate::follow` could take the key that a majority honours, also if it is closed to another.
+None yet. `Gate::follow` could take a key that a majority of the cluster honours, also if it is closed to another. The runbook changes the key by editing each file and restarting, which would then need all replicas stopped at once.
 
 ## Test
 
