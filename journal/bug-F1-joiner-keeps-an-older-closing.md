@@ -11,8 +11,12 @@ The fix for [D1](bug-D1-old-machine-is-not-closed.md) does nothing on a replica 
 
 ## Fix
 
-A replica that has had no order takes the key that most of the closed majority honour, also if it is closed to another.
+A replica that has had no order takes the key that a majority of the cluster honours, also if it is closed to another.
 
 ## Test
 
 `check/cases/joiner_honours_the_key_of_an_earlier_closing.py`.
+
+## Cost
+
+To change that key by hand, the operator must stop all replicas at once. The runbook says so.

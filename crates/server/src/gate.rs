@@ -91,8 +91,11 @@ impl Gate {
         let _no_order_meanwhile = self.challenge.lock();
         let votes = |key: &KeyId| closed.iter().filter(|it| *it == key).count();
         let own = self.only_key();
-        let only_key = closed.iter().copied().max_by_key(|key| (votes(key), Some(*key) == own));
-        if only_key == own || self.has_obeyed.load(Ordering::Relaxed) {
+        let only_key = closed.iter().copied().max_by_key(votes);
+        // Any key is better than being open, but only a majority's replaces another.
+        let is_agreed = only_key.is_some_and(|key| 2 * votes(&key) > only_keys.len());
+        let is_better = own.is_none() || is_agreed && only_key != own;
+        if !is_better || self.has_obeyed.load(Ordering::Relaxed) {
             return Ok(());
         }
         self.only_key.send_replace(only_key);
@@ -205,6 +208,7 @@ mod tests {
         assert!(!gate.is_closed());
         follow([0, 0, 0, 2, 2, 2, 1]);
         follow([0; 7]);
+        follow([2, 0, 0, 0, 1, 1, 1]);
         assert_eq!(gate.only_key(), Some(KeyId(2)));
         assert_eq!(Gate::load(home.path()).unwrap().only_key(), Some(KeyId(2)));
     }
