@@ -22,23 +22,32 @@ A review found that a passing read error switched the check off for good (V3). A
 At first any kept file beside any gap caused that, and a read error exited with 78, which is not restarted (R5 and R6: `an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade`,
 `a_read_error_during_the_check_is_a_failure_of_the_disk`).
 
+The check at first ended at the first block that was gone. So under a retention it executed nothing once a release had run for longer than that, and nothing on a rebuilt disk.
+A replica now copies some of its snapshots, fetched ones too, to `builds-snapshot-HEIGHT`. It keeps four at most, spread over the heights that it retains. Where a block is gone, the check goes on from the next
+of those, or from the older snapshot. Retention does not wait for them, and a copy that fails is left to the next snapshot.
+
 ## Test
 
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
-Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `builds::a_wrong_verdict_…` in `crates/node/tests/workers`.
+Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `a_wrong_verdict_…` and `the_check_goes_on_above_a_gap_and_above_a_damaged_state` in `crates/node/tests/workers`.
 
 ## Cost
 
 Each start hashes its own program. **The first start after every change of build takes time in proportion to the history**: it executes all that the last build added, and reads the rest, before the replica serves.
 It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a second is at best nine hours for each month. It has not been measured at full size. The replicas hold the same blocks, so the [upgrade guide](../docs/operating.md#upgrading) says how to check on one and spare the others.
-The data directory holds one more snapshot.
+The data directory holds five more snapshots, and a sixth while it is copied. Under a retention, a whole snapshot is written four times in each retention period, and the first start of a build
+now executes most of the history that it used only to hash.
 
 ## Still open
 
-A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed if retention or damage has taken a block between the
-last build's first state and it. No start can do better in general, since what it would need is gone; `kestrel audit` finds it in the backups. The expected failure is
-`a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks`. Renewing `builds-snapshot` as retention advances was considered, and not built: it would cover
-the blocks since the last renewal, and still none of the earlier ones.
+A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed in two places, where only `kestrel audit` finds it:
+
+- In a block that is gone. No start can do better.
+- In a block that is kept, between one that is gone and the next state. Under a steady retention that is the oldest quarter of the heights at most, and two fifths while retention first sets in. It can be nearly all
+  just after the retention was cut sharply, and on a disk that was just rebuilt. To close it, retention would have to wait for the next state, which breaks `retention_mib`, or execute each block again before it
+  deletes it, which doubles the work of execution. Neither would help above a gap, or on a rebuilt disk.
+
+The expected failure is `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left`.
 
 Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
 in the blocks that a rebuilt replica fetches, whose hashes it does check.

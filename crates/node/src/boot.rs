@@ -222,7 +222,7 @@ pub fn boot<D: Disk>(
         resolver: Resolver::new(history.reader()),
         archive: ArchiveWorker::new(history, verifier.clone(), start.height),
         snapshot_reader: store.reader(),
-        snapshots: SnapshotWorker::new(store, verifier, supported_rules, &options, save)?,
+        snapshots: SnapshotWorker::new((store, reader), verifier, supported_rules, &options, save)?,
     })
 }
 

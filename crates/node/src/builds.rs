@@ -4,14 +4,18 @@
 //! results that it cannot reproduce, and then no release could check the whole history. The file `builds`
 //! lists those that have run here, the oldest first, each with the height of the snapshot that it
 //! started from. `builds-snapshot` holds the state at which the last of them began, unless that was the genesis.
+//! Where a block above that state is gone, the check goes on from the next of the [`waypoints`] and snapshots.
 
 use std::{io, thread};
 
 use kestrel_ledger::{Ledger, Options};
-use kestrel_store::{Disk, History, HistoryReader, history::StoredBlock};
+use kestrel_store::{Disk, History, HistoryReader, history::StoredBlock, snapshot};
 use kestrel_types::{Header, Height, RulesSet};
 
-use crate::{ExecutionWorker, Fatal, divergence::Reporter, load_snapshot, save_snapshot};
+use crate::{
+    ExecutionWorker, Fatal, divergence::Reporter, load_snapshot, save_snapshot,
+    snapshots::waypoints,
+};
 
 const NAME: &str = "builds";
 const SNAPSHOT: &str = "builds-snapshot";
@@ -63,7 +67,8 @@ impl Builds {
         let reader = &history.reader();
         let first = began.next().max(reader.extent().oldest);
         tracing::info!(from = %first, through = %snapshot, "checking what another build certified");
-        let saved = present(load_snapshot(disk, SNAPSHOT, options).map(|(ledger, _)| ledger))?;
+        let load = |name: &str| present(load_snapshot(disk, name, options).map(|(it, _)| it));
+        let saved = load(SNAPSHOT)?;
         let (mut base, mut reached, mut wrong) = (Height(0), Height(0), None);
         // A replica that has a snapshot does not need its genesis in order to start.
         if let Some(mut ledger) = saved.map_or_else(|| present(genesis()), |it| Ok(Some(it)))? {
@@ -71,11 +76,24 @@ impl Builds {
             wrong = execute(&mut ledger, reader, snapshot)?;
             reached = ledger.final_header().height;
         }
-        let reached = reached.max(first.previous());
-        if wrong.is_none() && reached < snapshot {
-            tracing::warn!(after = %reached, "a block or a state is gone, so the rest is only hashed");
+        let (mut reached, mut skipped) = (reached.max(first.previous()), Vec::new());
+        for (height, name) in later_states(disk)? {
+            if wrong.is_none()
+                && (reached..snapshot).contains(&height)
+                && !history.lacks(height.next())
+                && let Some(mut ledger) = load(&name)?
+                && ledger.final_header().height == height
+            {
+                skipped.push((reached.next(), height));
+                wrong = execute(&mut ledger, reader, snapshot)?;
+                reached = ledger.final_header().height;
+            }
         }
-        for (first, last) in [(first, base), (reached.next(), snapshot)] {
+        skipped.push((reached.next(), snapshot));
+        for (from, through) in skipped.iter().filter(|it| wrong.is_none() && it.0 <= it.1) {
+            tracing::warn!(%from, %through, "a block or a state is gone, so these are only hashed");
+        }
+        for (first, last) in [(first, base)].into_iter().chain(skipped) {
             wrong = wrong.or_else(|| hash(reader, first, last, options.threads));
         }
         if wrong.is_none() && history.has_failed_reads() {
@@ -121,6 +139,15 @@ impl Builds {
             tracing::warn!(%error, "could not note which build runs, so a rollback will check less");
         }
     }
+}
+
+/// The heights and names of the waypoints and the snapshots, lowest first.
+fn later_states(disk: &impl Disk) -> io::Result<Vec<(Height, String)>> {
+    let waypoints = waypoints::heights(disk)?.into_iter().map(|it| (it, waypoints::name(it)));
+    let snapshots = snapshot::heights(disk)?.into_iter().map(|it| (it, snapshot::name(it)));
+    let mut states = Vec::from_iter(waypoints.chain(snapshots));
+    states.sort_unstable();
+    Ok(states)
 }
 
 /// A state that is missing or damaged is gone, but one that cannot be read may not be.

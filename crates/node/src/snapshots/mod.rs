@@ -11,6 +11,7 @@ mod schedule;
 mod shredder;
 mod sources;
 mod store;
+pub(crate) mod waypoints;
 
 use std::{io, mem, sync::Arc, time::Duration};
 
@@ -20,13 +21,14 @@ pub(crate) use file::{Flaw, restore};
 pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};
-use kestrel_store::{Disk, snapshot::Anchor};
+use kestrel_store::{Disk, HistoryReader, snapshot::Anchor};
 use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
 pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
+use waypoints::Copying;
 
 use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker};
 
@@ -80,6 +82,10 @@ pub struct SnapshotWorker<D: Disk> {
     saving: Option<Saving<D>>,
     /// That does not go on before this time.
     rest_until: Duration,
+    /// The history over which [`waypoints`] are spread, unless builds are not told apart.
+    history: Option<HistoryReader<D>>,
+    /// The next of them, and when it goes on.
+    copying: Option<(Copying<D>, Duration)>,
     shredder: Shredder<D::File>,
     /// What was last reported as [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
@@ -91,7 +97,7 @@ pub struct SnapshotWorker<D: Disk> {
 
 impl<D: Disk> SnapshotWorker<D> {
     pub(crate) fn new(
-        store: SnapshotStore<D>,
+        (store, history): (SnapshotStore<D>, HistoryReader<D>),
         verifier: Arc<dyn Verifier>,
         supported_rules: RulesSet,
         options: &Options,
@@ -106,6 +112,8 @@ impl<D: Disk> SnapshotWorker<D> {
             peers: Vec::new(),
             saving: None,
             rest_until: Duration::ZERO,
+            history: options.build.map(|_| history),
+            copying: None,
             shredder: Shredder::new(),
             lent: None,
             fetch: None,
@@ -148,6 +156,7 @@ impl<D: Disk> SnapshotWorker<D> {
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.store.add(height, saving.draft, saving.parent.as_deref())?;
+            self.tend_waypoints()?;
             if self.fetch.is_none() && self.fetched.is_none() {
                 self.store.disk().remove(store::FETCHING)?;
             }
@@ -155,8 +164,48 @@ impl<D: Disk> SnapshotWorker<D> {
             out(Work::Log(LogWork::Compact(height)));
             out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
         }
-        let pause = Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second);
-        Ok(pause.min(self.options.writing_max.mul_f64(share)))
+        Ok(self.pause_after(bytes).min(self.options.writing_max.mul_f64(share)))
+    }
+
+    fn pause_after(&self, bytes: usize) -> Duration {
+        Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second)
+    }
+
+    /// Removes the waypoints that are not needed, and returns the others with the history's floor.
+    fn thin_waypoints(&mut self) -> io::Result<Option<(Vec<Height>, Height)>> {
+        let Some(history) = &self.history else { return Ok(None) };
+        let floor = history.extent().oldest.previous();
+        let mut kept = waypoints::heights(self.store.disk())?;
+        for height in waypoints::surplus(&kept, floor) {
+            self.discard(&waypoints::name(height))?;
+            kept.retain(|it| *it != height);
+        }
+        Ok(Some((kept, floor)))
+    }
+
+    /// Also begins to copy the newest snapshot, if a waypoint is due.
+    fn tend_waypoints(&mut self) -> io::Result<()> {
+        if let Some((kept, floor)) = self.thin_waypoints()?
+            && self.copying.is_none()
+        {
+            let due = self.store.newest().filter(|it| waypoints::is_due(&kept, floor, it.height()));
+            self.copying = due.map(|source| (Copying::new(source), Duration::ZERO));
+        }
+        Ok(())
+    }
+
+    /// Copies a chunk of the next waypoint if it is time, and says when it is time again.
+    fn copy_waypoint(&mut self, now: Duration) -> io::Result<Option<Duration>> {
+        if let Some((mut copying, _)) = self.copying.take_if(|(_, due)| now >= *due) {
+            if let Some(bytes) = copying.step(self.store.disk(), self.options.slice_bytes)? {
+                self.copying = Some((copying, now + self.pause_after(bytes)));
+            } else {
+                let closed = Arc::into_inner(copying.source).into_iter();
+                closed.flat_map(|it| it.into_files()).try_for_each(|it| self.shredder.take(it))?;
+                self.thin_waypoints()?;
+            }
+        }
+        Ok(self.copying.as_ref().map(|(_, due)| *due))
     }
 
     fn receive(
@@ -198,6 +247,7 @@ impl<D: Disk> SnapshotWorker<D> {
         let Fetched { ledger, finality, draft } =
             self.fetched.take().expect("only a fetch has the history synced");
         self.store.add(finality.header.height, draft, None)?;
+        self.tend_waypoints()?;
         // An older one would keep the whole of the replaced state in memory until it was done.
         let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
         older.map(|saving| saving.draft.abandon()).transpose()?;
@@ -257,6 +307,10 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         // Once it has read its draft, a fetch needs no timer: the replica's ticks drive it.
         let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);
         let saving_due = self.saving.is_some().then_some(self.rest_until);
-        Ok([fetch_due, saving_due, self.shredder.work(now)?].into_iter().flatten().min())
+        let copying_due = self.copy_waypoint(now)?;
+        Ok([fetch_due, saving_due, copying_due, self.shredder.work(now)?]
+            .into_iter()
+            .flatten()
+            .min())
     }
 }

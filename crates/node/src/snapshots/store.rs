@@ -12,7 +12,10 @@ use kestrel_store::{
 use kestrel_types::Height;
 use parking_lot::Mutex;
 
-use super::message::{Reply, Request};
+use super::{
+    message::{Reply, Request},
+    waypoints::COPYING,
+};
 
 /// The newest, and one more in case that is found damaged.
 const KEPT: usize = 2;
@@ -67,6 +70,7 @@ impl<D: Disk> SnapshotStore<D> {
     /// A crash may have left the names of superseded snapshots. They go with the next [`add`](Self::add).
     pub(crate) fn open(disk: D) -> io::Result<Self> {
         disk.remove(SAVING)?;
+        disk.remove(COPYING)?;
         let reader = SnapshotReader(Arc::default());
         let mut store = Self { disk, kept: Vec::new(), reader, passed_over: Vec::new() };
         for height in snapshot::heights(&store.disk)?.into_iter().rev() {
@@ -89,6 +93,10 @@ impl<D: Disk> SnapshotStore<D> {
     /// Oldest first.
     pub(crate) fn kept(&self) -> impl DoubleEndedIterator<Item = &SnapshotFile<D>> {
         self.kept.iter().map(|file| &**file)
+    }
+
+    pub(super) fn newest(&self) -> Option<Arc<SnapshotFile<D>>> {
+        self.kept.last().cloned()
     }
 
     /// The snapshot on which one at this height may be a layer.

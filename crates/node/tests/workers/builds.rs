@@ -1,6 +1,6 @@
 //! Files that a build with another encoding, another checksum or other verdicts has written.
 
-use kestrel_node::{Fatal, save_snapshot};
+use kestrel_node::{Fatal, load_snapshot, save_snapshot};
 use kestrel_store::{Disk, History, frame, snapshot};
 use kestrel_types::*;
 
@@ -67,14 +67,14 @@ fn a_second_cut_of_the_log_does_not_replace_the_first() {
     assert_eq!(host.disk.read(&format!("cut-{name}")).unwrap(), first);
 }
 
-fn on(host: &Host, build: fn() -> String) -> Host {
+pub(crate) fn on(host: &Host, build: fn() -> String) -> Host {
     let mut host = host.clone();
     host.options.build = Some(build);
     host
 }
 
 /// Adds block 27 and a snapshot of it, as a release would that gave its transfer this effect, and hashed that rightly.
-fn certify_block_27(host: &Host, effect: Effect) {
+pub(crate) fn certify_block_27(host: &Host, effect: Effect) {
     let mut executed = (*chain(27).executed).clone();
     executed.effects[0] = effect;
     executed.header.requests_root = executed.request_tree().root();
@@ -129,9 +129,8 @@ fn a_wrong_verdict_of_the_first_release_is_found_from_the_genesis() {
     assert!(matches!(on(&host, || "2".into()).try_boot(), Err(Fatal::Diverged(_))));
 }
 
-/// No state is left from which those blocks could be executed.
+/// Neither the genesis nor an earlier snapshot leads to that block.
 #[test]
-#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
 fn a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_blocks() {
     let mut host = on(&Host::new(0), || "1".into());
     host.options.history.segment_blocks_max = 8;
@@ -145,6 +144,82 @@ fn a_wrong_verdict_is_noticed_after_retention_has_taken_its_releases_first_block
         .for_each(|it| host.disk.remove(it).unwrap());
     let is_refused = on(&host, || "2".into()).try_boot().is_err();
     assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
+}
+
+/// Release 1 settled 27 blocks, in segments of eight. Only the last of its snapshots is left.
+fn released(effect: Effect) -> Host {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 8;
+    host.trusted().settle(1..=24).unwrap();
+    certify_block_27(&host, effect);
+    let older = host.files("snapshot-").into_iter().filter(|it| *it != snapshot::name(Height(27)));
+    older.for_each(|it| host.disk.remove(&it).unwrap());
+    host
+}
+
+#[test]
+fn the_check_goes_on_above_a_gap_and_above_a_damaged_state() {
+    for (effect, is_sound) in [(chain(27).executed.effects[0], true), (Effect::OverBound, false)] {
+        for lost in ["history-0000000000", "history-0000000001"] {
+            let host = on(&released(effect), || "2".into());
+            host.files(lost).iter().for_each(|name| host.disk.remove(name).unwrap());
+            host.disk.replace("builds-snapshot-10", b"damage").unwrap();
+            match host.try_boot() {
+                Ok(_) => assert!(is_sound, "W11: it serves on a verdict that it cannot reproduce"),
+                Err(Fatal::Diverged(why)) => assert!(!is_sound && why.contains("block 27")),
+                Err(other) => panic!("{other}"),
+            }
+        }
+    }
+}
+
+/// The last state before block 27 was at 20, and retention has taken the blocks from there to 24.
+#[test]
+#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
+fn a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left() {
+    let host = released(Effect::OverBound);
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    history.give_up_through(Height(24)).unwrap();
+    let is_refused = on(&host, || "2".into()).try_boot().is_err();
+    assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
+}
+
+fn waypoints(host: &Host) -> Vec<u64> {
+    let load = |name: String| load_snapshot(&host.disk, &name, Default::default()).unwrap().0;
+    let loaded = host.files("builds-snapshot-").into_iter().map(load);
+    loaded.map(|ledger| ledger.final_header().height.0).collect()
+}
+
+#[test]
+fn a_few_states_are_kept_across_the_history_and_follow_its_retention() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 5;
+    host.trusted().settle(1..=72).unwrap();
+    assert_eq!(waypoints(&host), [20, 30, 40, 60]);
+    let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
+    history.give_up_through(Height(45)).unwrap();
+    host.boot().settle(73..=99).unwrap();
+    assert_eq!(waypoints(&host), [60, 80]);
+}
+
+#[test]
+fn a_crash_or_a_full_disk_leaves_only_whole_states() {
+    let base = on(&Host::new(0), || "1".into());
+    base.trusted().settle(1..=27).unwrap();
+    for nth in 0..200 {
+        for is_full in [false, true] {
+            let mut host = base.fork();
+            let mut rig = host.boot();
+            match is_full {
+                true => host.disk.limit_capacity(host.disk.used_bytes() + 50 * nth),
+                false => host.disk.fail_after(nth),
+            }
+            drop(rig.settle(rig.status().final_header.height.0 + 1..=42));
+            host.lose_power(nth);
+            on(&host, || "2".into()).boot();
+            assert!(waypoints(&host).len() >= 2);
+        }
+    }
 }
 
 /// Each file fails to be read during one start of release 1, and is sound again at the next.

@@ -1,0 +1,121 @@
+//! Copies of earlier snapshots, from which [another build](crate::builds) can execute the history again.
+//!
+//! A state is of use only while every block above it is kept. So a few are spread over the heights that are
+//! kept, and retention or a gap takes no more from the check than the blocks up to the next of them.
+
+use std::{io, sync::Arc};
+
+use kestrel_store::{
+    Disk,
+    snapshot::{Draft, SnapshotFile},
+};
+use kestrel_types::Height;
+
+const PREFIX: &str = "builds-snapshot-";
+pub(super) const COPYING: &str = "builds-snapshot-copying.draft";
+/// How many are kept. The next is due once this share of the history lies above the last.
+const KEPT: usize = 4;
+
+pub(crate) fn name(height: Height) -> String {
+    format!("{PREFIX}{height}")
+}
+
+/// Those on the disk, lowest first.
+pub(crate) fn heights(disk: &impl Disk) -> io::Result<Vec<Height>> {
+    let height = |name: &String| name.strip_prefix(PREFIX)?.parse().ok();
+    let mut heights = Vec::from_iter(disk.list()?.iter().filter_map(height));
+    heights.sort_unstable();
+    Ok(heights)
+}
+
+/// Whether the snapshot at `newest` is to be copied. The history is kept above `floor`.
+pub(super) fn is_due(kept: &[Height], floor: Height, newest: Height) -> bool {
+    let last = kept.last().map_or(floor, |last| floor.max(*last));
+    newest > last && newest.above(last) >= newest.above(floor).div_ceil(KEPT as u64)
+}
+
+/// Those that retention has passed, and then those without which the others are spread most evenly.
+pub(super) fn surplus(kept: &[Height], floor: Height) -> Vec<Height> {
+    let (passed, useful) = kept.split_at(kept.partition_point(|it| *it < floor));
+    let (mut surplus, mut marks) = (passed.to_vec(), [&[floor], useful].concat());
+    while marks.len() > KEPT + 1 {
+        let crowded = (1..marks.len() - 1).min_by_key(|nth| marks[nth + 1].above(marks[nth - 1]));
+        surplus.extend(crowded.map(|nth| marks.remove(nth)));
+    }
+    surplus
+}
+
+/// A snapshot on its way into one file of its own.
+pub(super) struct Copying<D: Disk> {
+    pub(super) source: Arc<SnapshotFile<D>>,
+    /// Once it is begun, with the next chunk.
+    draft: Option<(Draft<D>, u32)>,
+}
+
+impl<D: Disk> Copying<D> {
+    pub(super) fn new(source: Arc<SnapshotFile<D>>) -> Self {
+        Self { source, draft: None }
+    }
+
+    /// Copies one chunk and returns its size, or `None` if the copy is over. A full disk or a bad source ends
+    /// it, and leaves the task to the next snapshot.
+    pub(super) fn step(&mut self, disk: &D, sync_bytes: usize) -> io::Result<Option<usize>> {
+        match self.try_step(disk, sync_bytes) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => give_up(disk, &error),
+            result => result,
+        }
+    }
+
+    fn try_step(&mut self, disk: &D, sync_bytes: usize) -> io::Result<Option<usize>> {
+        let summary = self.source.summary();
+        let (mut draft, index) = match self.draft.take() {
+            Some(begun) => begun,
+            None => (Draft::create(disk, COPYING, summary)?, 0),
+        };
+        if index == summary.chunks {
+            return draft.publish(&name(self.source.height())).map(|()| None);
+        }
+        let chunk = match self.source.chunk(index) {
+            Ok(Some(chunk)) => chunk,
+            Ok(None) => return give_up(disk, &io::ErrorKind::InvalidData.into()),
+            Err(error) => return give_up(disk, &error),
+        };
+        draft.add(index, &chunk, sync_bytes)?;
+        self.draft = Some((draft, index + 1));
+        Ok(Some(chunk.len()))
+    }
+}
+
+fn give_up(disk: &impl Disk, error: &io::Error) -> io::Result<Option<usize>> {
+    tracing::warn!(%error, "could not copy a snapshot, so another build may check less");
+    disk.remove(COPYING).map(|()| None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The largest share of the history, in percent, that lies below all of them once `expired` blocks are gone.
+    fn most_unchecked(retained: u64, expired: u64) -> u64 {
+        let (mut kept, mut most) = (Vec::new(), 0);
+        for newest in (1..20_000).map(|nth| Height(10 * nth)) {
+            let floor = Height(newest.0.saturating_sub(retained));
+            kept.extend(is_due(&kept, floor, newest).then_some(newest));
+            let surplus = surplus(&kept, floor);
+            kept.retain(|it| !surplus.contains(it));
+            assert!(kept.len() <= KEPT);
+            if floor > Height(expired) {
+                most = most.max(100 * kept[0].above(floor) / retained);
+            }
+        }
+        most
+    }
+
+    #[test]
+    fn few_are_kept_and_most_of_the_history_lies_above_the_first() {
+        for retained in (1000..40_000).step_by(397) {
+            assert!(most_unchecked(retained, 0) <= 40, "{retained}");
+            assert!(most_unchecked(retained, 2 * retained) <= 26, "{retained}");
+        }
+    }
+}
