@@ -48,6 +48,17 @@ later of the two times (`a_hold_that_is_made_after_the_clocks_were_set_right_out
 error, unless its member releases it. So an error of over a day is not counted for its first ten minutes. If such a step was a correction, a hold of about a day that was made in those
 minutes can still expire early.
 
+## A hole at the oldest block (V5 and R4)
+
+If no replica had a retention clock and the oldest block was lost everywhere, retention by age never began. A provisional clock above the gap was tried and undone, since it aged the blocks that then filled the gap (R1).
+
+Now no clock runs above the gap. The replica only counts for how long the top of the gap has not moved, by its monotonic clock, in the file `history-wait`. The missing blocks were final before that wait began. So once it has lasted
+for `retention_days`, they are past retention whatever any wall clock says, and the gap is given up. The clock then begins at the oldest block, as usual. Such a clock is never given to a peer, which may keep more and
+yet be sent the missing blocks. The same holds for a gap just above the blocks that are stamped 1970, and a clock that began at those no longer leaves January 1970 by counting.
+
+The tests are `a_hole_…`, `a_wait_…` and `a_clock_that_began_after_a_wait_is_given_to_no_peer` in `ages::`. The cost is that such a cluster's history first grows by one and a half times `retention_days`,
+and that a replica which is rebuilt in it begins a clock of its own.
+
 ## Still open
 
 If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The disks, the clocks and the messages
@@ -57,9 +68,3 @@ times that members are shown are ahead until the true time has caught up. No his
 
 After a restore, or an upgrade from a release without the retention clock, `retention_days` frees nothing on a full disk for a while (V6). To free it the start would have to believe the wall clock, which is
 this bug. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.
-
-If no replica has a retention clock and the oldest block is lost everywhere, retention by age never begins (V5). That only keeps too much, and `retention_mib` still works.
-We tried a provisional clock, which began above the gap, was neither saved nor shared, and began again whenever an older block came. But the archive worker applies retention straight after it has
-filled in a piece, before the clock could begin again. With clocks that were ahead, a rebuilt replica deleted what it had just copied, and peers that took its clock deleted too (R1). Since that clock was not saved, frequent
-restarts also still stopped retention (R4). A deletion is worse than V5, so the provisional clock was undone. A sound one must begin again in the same step that adds an older block, and be saved with the time at which it began.
-The expected failures are `a_hole_at_the_oldest_block_does_not_stop_retention` and `a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts`.

@@ -88,7 +88,6 @@ fn the_replica_tells_the_archive_the_time() {
 
 /// No replica has a clock yet, as after a restore or an upgrade, and none has the first block.
 #[test]
-#[should_panic(expected = "V5: retention by age never begins")]
 fn a_hole_at_the_oldest_block_does_not_stop_retention() {
     let host = host();
     host.files("history-0000000000").iter().for_each(|name| host.disk.remove(name).unwrap());
@@ -137,7 +136,6 @@ fn a_first_block_from_before_the_time_was_known_does_not_stop_retention() {
 
 /// It keeps 70 s, and is restarted every 31 s. Each life is long enough to save the clock.
 #[test]
-#[should_panic(expected = "R4: retention by age never begins")]
 fn a_hole_at_the_oldest_block_does_not_stop_retention_across_restarts() {
     let [whole, holed] = [false, true].map(|has_hole| {
         let mut host = host();
@@ -167,4 +165,77 @@ fn the_clock_does_not_begin_above_a_gap_that_follows_the_first_stamps() {
     }
     (0..30).for_each(|_| history.expire(Height(30)).unwrap());
     assert_eq!(history.reader().extent().oldest, Height(4));
+}
+
+/// The chain's block, as if blocks up to `unknown` were made before the time was known, and those above 20 after
+/// the ledger's time had jumped by a year.
+fn stamped(height: u64, unknown: u64) -> FinalBlock {
+    let mut executed = (*chain(height).executed).clone();
+    executed.header.time.0 +=
+        A_YEAR_AHEAD.0 * (u64::from(height > unknown) + u64::from(height > 20));
+    FinalBlock { executed: executed.into(), certificate: None }
+}
+
+/// Runs retention at these seconds under a wall clock that is far ahead, and returns the oldest height.
+fn age(history: &mut History<SimDisk>, seconds: impl IntoIterator<Item = u64>) -> u64 {
+    for second in seconds {
+        history.advance_clock(Timestamp(3 * A_YEAR_AHEAD.0), Duration::from_secs(second)).unwrap();
+        (0..3).for_each(|_| history.expire(Height(99)).unwrap());
+    }
+    history.reader().extent().oldest.0
+}
+
+fn holding(disk: &SimDisk, blocks: impl Iterator<Item = FinalBlock>) -> History<SimDisk> {
+    let mut history = History::open(disk.clone(), host().options.history).unwrap();
+    blocks.for_each(|block| history.append(&block).unwrap());
+    history
+}
+
+/// Retention is ten seconds. The older blocks come after nine, and are then kept as if they had been there.
+#[test]
+fn a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time() {
+    let mut history = holding(&SimDisk::new(), (21..=40).map(|it| stamped(it, 0)));
+    assert_eq!(age(&mut history, 0..=9), 1);
+    for height in (1..=20).rev() {
+        history.append(&stamped(height, 0)).unwrap();
+        history.expire(Height(99)).unwrap();
+    }
+    assert_eq!(age(&mut history, 9..=13), 1);
+    assert!(history.clock().is_some_and(|it| it < stamped(21, 0).executed.header.time));
+}
+
+/// A peer that keeps more may yet be sent the blocks from before the jump.
+#[test]
+fn a_clock_that_began_after_a_wait_is_given_to_no_peer() {
+    let disk = SimDisk::new();
+    let mut history = holding(&disk, (21..=40).map(|it| stamped(it, 0)));
+    assert_eq!(age(&mut history, 0..=10), 21);
+    assert_eq!((age(&mut history, 11..=60), history.clock()), (30, None));
+    let mut history = holding(&disk, [].into_iter());
+    assert_eq!((age(&mut history, 0..=1), history.clock()), (30, None));
+}
+
+#[test]
+fn a_wait_counts_for_no_block_that_was_made_after_it_began() {
+    let disk = SimDisk::new();
+    let mut history = holding(&disk, [stamped(5, 0)].into_iter());
+    let mut options = *history.options();
+    options.retention.age_max = Some(Duration::from_secs(40));
+    history.sync().unwrap();
+    assert_eq!(age(&mut History::open(disk.clone(), options).unwrap(), 0..=31), 1);
+    let blocks = disk.list().unwrap().into_iter().filter(|it| it.starts_with("history-0"));
+    blocks.for_each(|name| disk.remove(&name).unwrap());
+    let mut history = History::open(disk, options).unwrap();
+    history.append(&stamped(30, 0)).unwrap();
+    assert_eq!(age(&mut history, 0..=39), 1);
+    assert_eq!(age(&mut history, [40]), 30);
+}
+
+/// The clock begins in 1970. After 16 days it would have passed for a true one, and stayed decades behind.
+#[test]
+fn a_hole_above_the_first_stamps_does_not_stop_retention() {
+    const LATER: u64 = 16 * 86_400;
+    let mut history = holding(&SimDisk::new(), (1..=3).chain(5..=30).map(|it| stamped(it, 3)));
+    assert_eq!(age(&mut history, [0, LATER]), 4);
+    assert_eq!(age(&mut history, LATER..LATER + 60), 21);
 }

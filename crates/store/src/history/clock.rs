@@ -5,19 +5,26 @@
 //!
 //! ```text
 //! history-clock     frame("KSTL-CLK", version, Salt, Timestamp)
+//! history-wait      frame("KSTL-WAI", version, Salt, Wait)
 //! ```
 //!
-//! Without that file it begins at the time of the oldest block, which ages nothing, or at a peer's.
+//! Without that file it begins at the time of the oldest block, which ages nothing, or at a peer's. If that block
+//! is missing, it [waits](Wait) until the block has come or is past retention.
 
 use std::{io, time::Duration};
 
 use kestrel_types::{Height, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::{History, Salt, catalog::Catalog};
 use crate::{Disk, version::Format};
 
 const NAME: &str = "history-clock";
 const FORMAT: Format = Format { kind: *b"KSTL-CLK", version: 1 };
+const WAIT_NAME: &str = "history-wait";
+const WAIT_FORMAT: Format = Format { kind: *b"KSTL-WAI", version: 1 };
+/// A longer pause is no wait, since no peer was asked for the gap meanwhile.
+const WAIT_STEP_MAX: Duration = Duration::from_secs(2);
 /// It makes up for the time in which its replica was down, at this many times the true rate.
 const SPEED_MAX: u32 = 2;
 /// It is written each time that it has gone on by this much.
@@ -33,17 +40,48 @@ pub(super) struct RetentionClock {
     save_at: Option<Timestamp>,
     /// Whether the time comes from the file or from a peer, and not only from the oldest block.
     is_set: bool,
+    wait: Wait,
+}
+
+/// How long a gap has kept the clock from beginning. Its blocks were final before the wait began, so they are at
+/// least that old, whatever any wall clock or any block's time says.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Wait {
+    /// The end of the gap.
+    through: Height,
+    /// By the monotonic clock, while the replica ran.
+    elapsed_us: u64,
+    /// Whether a gap was ever given up for this. The clock has then begun above blocks that a peer may yet
+    /// supply to one that keeps more, and would age them.
+    has_ended: bool,
 }
 
 impl RetentionClock {
     /// A file that is damaged, unreadable or another directory's counts as missing.
     pub(super) fn open(disk: &impl Disk, salt: Salt) -> io::Result<Self> {
-        let found = match FORMAT.read::<(Salt, Timestamp)>(disk, NAME) {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            found => found.ok().flatten(),
-        };
-        let time = found.filter(|it| it.0 == salt).map(|it| it.1);
-        Ok(Self { time, is_set: time.is_some(), ..Self::default() })
+        let time = FORMAT.read_copy::<(Salt, Timestamp)>(disk, NAME)?;
+        let time = time.filter(|it| it.0 == salt).map(|it| it.1);
+        let wait = WAIT_FORMAT.read_copy::<(Salt, Wait)>(disk, WAIT_NAME)?;
+        let wait = wait.filter(|it| it.0 == salt).map(|it| it.1).unwrap_or_default();
+        Ok(Self { time, is_set: time.is_some(), wait, ..Self::default() })
+    }
+
+    /// The end of the first gap, if that keeps the clock from beginning at a true time.
+    fn obstacle(&self, catalog: &Catalog) -> Option<Height> {
+        let is_true = |time: Timestamp| time >= TRUE_TIME_MIN;
+        let is_behind = |time| !is_true(time) && catalog.tip.is_some_and(|it| is_true(it.time));
+        let gap = self.time.is_none_or(is_behind).then(|| catalog.gaps().next())??;
+        Some(*gap.end()).filter(|end| *end < catalog.newest())
+    }
+}
+
+/// Writes one of the two files. If the disk is full, an older record only keeps more.
+fn save(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    match disk.replace(name, bytes) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            disk.remove(&format!("{name}.draft"))
+        }
+        result => result,
     }
 }
 
@@ -62,8 +100,10 @@ impl<D: Disk> History<D> {
     /// Moves the retention clock towards the wall clock, as far as the monotonic time `now` allows.
     /// Retention then counts ages up to the earliest of those two and the newest block's time.
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
+        let as_of = self.clock.as_of.replace(now);
+        let elapsed = as_of.map_or(Duration::ZERO, |it| now.saturating_sub(it));
+        self.wait(elapsed)?;
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
-        let elapsed = clock.as_of.replace(now).map_or(Duration::ZERO, |it| now.saturating_sub(it));
         if clock.time < Some(TRUE_TIME_MIN)
             && let Some(oldest) = oldest_time(&catalog)
             && (clock.time.is_none() || oldest >= TRUE_TIME_MIN)
@@ -75,6 +115,8 @@ impl<D: Disk> History<D> {
             return Ok(());
         };
         let reach = before.0.saturating_add((elapsed * SPEED_MAX).as_micros() as u64);
+        // Counting on from a time that was not true must not make it pass for one.
+        let reach = if before < TRUE_TIME_MIN { reach.min(TRUE_TIME_MIN.0 - 1) } else { reach };
         let time = wall.clamp(before, Timestamp(reach));
         (clock.time, catalog.age_until) = (Some(time), Some(time.min(wall)));
         drop(catalog);
@@ -83,18 +125,51 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         clock.save_at = Some(next_save(time));
-        match self.shared.disk.replace(NAME, &FORMAT.encode(&(self.manifest.keeper.salt, time))) {
-            // An older record only keeps more.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.shared.disk.remove(&format!("{NAME}.draft"))
-            }
-            result => result,
+        save(&self.shared.disk, NAME, &FORMAT.encode(&(self.manifest.keeper.salt, time)))
+    }
+
+    /// Counts this time towards the wait, which begins again whenever the top of the gap moves.
+    fn wait(&mut self, elapsed: Duration) -> io::Result<()> {
+        let obstacle = self.clock.obstacle(&self.shared.catalog.read());
+        let Some(through) = obstacle.filter(|_| self.shared.options.retention.age_max.is_some())
+        else {
+            return Ok(());
+        };
+        let wait = &mut self.clock.wait;
+        if through != wait.through {
+            (wait.through, wait.elapsed_us) = (through, 0);
+            return Ok(());
         }
+        let periods = |wait: &Wait| wait.elapsed_us / (SAVE_EVERY_US / u64::from(SPEED_MAX));
+        let before = periods(wait);
+        wait.elapsed_us =
+            wait.elapsed_us.saturating_add(elapsed.min(WAIT_STEP_MAX).as_micros() as u64);
+        if periods(wait) == before {
+            return Ok(());
+        }
+        save(&self.shared.disk, WAIT_NAME, &WAIT_FORMAT.encode(&(self.manifest.keeper.salt, *wait)))
+    }
+
+    /// Gives up the gap that the clock waits for, once the wait alone has lasted as long as the retention.
+    pub(super) fn end_wait(&mut self, snapshot: Height) -> io::Result<()> {
+        let wait = Wait { has_ended: true, ..self.clock.wait };
+        let age_max = self.shared.options.retention.age_max;
+        if age_max.is_none_or(|age| Duration::from_micros(wait.elapsed_us) < age) {
+            return Ok(());
+        }
+        let obstacle = self.clock.obstacle(&self.shared.catalog.read());
+        let Some(end) = obstacle.filter(|end| *end == wait.through && *end <= snapshot) else {
+            return Ok(());
+        };
+        let bytes = WAIT_FORMAT.encode(&(self.manifest.keeper.salt, wait));
+        self.shared.disk.replace(WAIT_NAME, &bytes)?;
+        self.clock.wait = wait;
+        self.give_up_through(end)
     }
 
     /// What the retention clock says, for a peer that has none.
     pub fn clock(&self) -> Option<Timestamp> {
-        self.clock.time
+        self.clock.time.filter(|_| !self.clock.wait.has_ended)
     }
 
     /// Whether this history has no record of the clock, and is worse off for that. A rebuilt replica would

@@ -12,6 +12,7 @@
 //!
 //! history-manifest     see `manifest`
 //! history-clock        see `clock`
+//! history-wait         see `clock`
 //! history-floor-H      see `manifest`
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed

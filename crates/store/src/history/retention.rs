@@ -45,6 +45,7 @@ impl<D: Disk> History<D> {
     /// Gives up the oldest segment, or the gap before it, if that is past retention and not above
     /// `snapshot`.
     pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
+        self.end_wait(snapshot)?;
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
         let height = catalog.tip.and_then(|tip| expired(&catalog, options, &tip, snapshot));
         drop(catalog);
