@@ -9,6 +9,8 @@
 
 mod early;
 mod entries;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
