@@ -67,4 +67,5 @@ times that members are shown are ahead until the true time has caught up. No his
 `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and is expected to fail.
 
 After a restore, or an upgrade from a release without the retention clock, `retention_days` frees nothing on a full disk for a while (V6). To free it the start would have to believe the wall clock, which is
-this bug. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.
+this bug. A history that spans a year on a disk that has run for seconds is also what a few seconds of wrong clocks leave, and the wall clock then agrees with it too. That the disk is full says nothing
+of which it is. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.

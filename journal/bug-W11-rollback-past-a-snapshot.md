@@ -54,3 +54,8 @@ in the blocks that a rebuilt replica fetches, whose hashes it does check.
 
 One replica's bad copy of an old block, with a sound checksum, stops a sound build with 65 (V4). Alone it cannot tell that from a faulty release, and to go on would undo the fix. Nothing is lost, and the way out is
 to rebuild it. The expected failure is `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade`.
+
+No start can pass that test safely. A header commits to its block only through the hash of the parsed requests and the digest of the state, and a build computes both. So a release that misread one amount
+leaves exactly the disk of that test: sound checksums, a whole chain of headers, and one block that gives neither digest. A start that set the block aside would then do so on every replica, delete the evidence, and serve.
+Only a peer's different copy tells the two apart, and a start has no peers. A hash of the raw bytes in each header would do too, but changes every receipt and verifier. To have the running build hash its blocks
+as it rereads them was rejected, since a faulty build would then set sound blocks aside everywhere.

@@ -26,4 +26,10 @@ One more small file.
 
 A disk that loses the log and both files is still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
 Its other files do not record where the timeline branched, so a start cannot tell them from files that were put back. To ask its peers, it would have to run without opening them, which was not built.
+Two ways without peers were considered, and neither is safe:
+
+- **To read the timeline from the blocks.** The terms show where each timeline began, but only while retention keeps those blocks, and the storm's cluster had a retention. A new directory into which the files of
+  a timeline that was given up have been copied also looks the same, and would then join that timeline instead of being refused ([L11](bug-L11-history-put-back.md)).
+- **To set all files aside and start empty.** They may hold the last copies of payments, and `kestrel recover` would count the disk as empty. That is for the operator to decide, by renaming the directory.
+
 The expected failures are `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.
