@@ -43,7 +43,7 @@ now executes most of the history that it used only to hash.
 A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed in two places, where only `kestrel audit` finds it:
 
 - In a block that is gone. No start can do better.
-- In a block that is kept, between one that is gone and the next state. Under a steady retention that is the oldest quarter of the heights at most, and two fifths while retention first sets in. It can be nearly all
+- In a block that is kept, between one that is gone and the next state. Under a steady load and retention that is up to about the oldest quarter of the heights, and two fifths while retention first sets in. It can be nearly all
   just after the retention was cut sharply, and on a disk that was just rebuilt. To close it, retention would have to wait for the next state, which breaks `retention_mib`, or execute each block again before it
   deletes it, which doubles the work of execution. Neither would help above a gap, or on a rebuilt disk.
 
