@@ -209,8 +209,8 @@ fn a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time() {
 fn a_clock_that_began_after_a_wait_is_given_to_no_peer() {
     let disk = SimDisk::new();
     let mut history = holding(&disk, (21..=40).map(|it| stamped(it, 0)));
-    assert_eq!(age(&mut history, 0..=10), 21);
-    assert_eq!((age(&mut history, 11..=60), history.clock()), (30, None));
+    assert_eq!(age(&mut history, 0..=11), 21);
+    assert_eq!((age(&mut history, 12..=60), history.clock()), (30, None));
     let mut history = holding(&disk, [].into_iter());
     assert_eq!((age(&mut history, 0..=1), history.clock()), (30, None));
 }
@@ -226,9 +226,18 @@ fn a_wait_counts_for_no_block_that_was_made_after_it_began() {
     let blocks = disk.list().unwrap().into_iter().filter(|it| it.starts_with("history-0"));
     blocks.for_each(|name| disk.remove(&name).unwrap());
     let mut history = History::open(disk, options).unwrap();
-    history.append(&stamped(30, 0)).unwrap();
-    assert_eq!(age(&mut history, 0..=39), 1);
-    assert_eq!(age(&mut history, [40]), 30);
+    (30..=99).for_each(|height| history.append(&stamped(height, 0)).unwrap());
+    assert_eq!(age(&mut history, 0..=40), 1);
+    assert_eq!(age(&mut history, [41]), 30);
+}
+
+#[test]
+fn a_wait_gives_up_nothing_that_is_young_by_the_newest_block_or_by_the_wall_clock() {
+    let mut idle = holding(&SimDisk::new(), (21..=30).map(|it| stamped(it, 0)));
+    assert_eq!(age(&mut idle, 0..=60), 1);
+    let host = Host { wall: header(11).time, ..host() };
+    host.files("history-0000000000").iter().for_each(|name| host.disk.remove(name).unwrap());
+    assert_eq!(oldest_after(&host, 60), 1);
 }
 
 /// The clock begins in 1970. After 16 days it would have passed for a true one, and stayed decades behind.

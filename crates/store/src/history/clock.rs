@@ -41,6 +41,8 @@ pub(super) struct RetentionClock {
     /// Whether the time comes from the file or from a peer, and not only from the oldest block.
     is_set: bool,
     wait: Wait,
+    /// What the wall clock said at `as_of`.
+    wall: Timestamp,
 }
 
 /// How long a gap has kept the clock from beginning. Its blocks were final before the wait began, so they are at
@@ -102,6 +104,7 @@ impl<D: Disk> History<D> {
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
         let as_of = self.clock.as_of.replace(now);
         let elapsed = as_of.map_or(Duration::ZERO, |it| now.saturating_sub(it));
+        self.clock.wall = wall;
         self.wait(elapsed)?;
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
         if clock.time < Some(TRUE_TIME_MIN)
@@ -150,17 +153,23 @@ impl<D: Disk> History<D> {
         save(&self.shared.disk, WAIT_NAME, &WAIT_FORMAT.encode(&(self.manifest.keeper.salt, *wait)))
     }
 
-    /// Gives up the gap that the clock waits for, once the wait alone has lasted as long as the retention.
+    /// Gives up the gap that the clock waits for, once the wait alone has lasted as long as the retention. Like
+    /// any block, the one above it must also be that old by the wall clock and by the newest block's time.
     pub(super) fn end_wait(&mut self, snapshot: Height) -> io::Result<()> {
-        let wait = Wait { has_ended: true, ..self.clock.wait };
-        let age_max = self.shared.options.retention.age_max;
-        if age_max.is_none_or(|age| Duration::from_micros(wait.elapsed_us) < age) {
+        let (clock, catalog) = (&self.clock, self.shared.catalog.read());
+        let (wait, age_max) =
+            (Wait { has_ended: true, ..clock.wait }, self.shared.options.retention.age_max);
+        let exceeds = |age_us| age_max.is_some_and(|max| Duration::from_micros(age_us) > max);
+        let (end, now) = (wait.through, clock.wall.min(catalog.tip.unwrap_or_default().time));
+        let above = catalog.segment(end.next()).map(|it| it.summary.first_time);
+        let is_over = exceeds(wait.elapsed_us)
+            && above.is_ok_and(|time| exceeds(now.0.saturating_sub(time.0)))
+            && end <= snapshot
+            && clock.obstacle(&catalog) == Some(end);
+        drop(catalog);
+        if !is_over {
             return Ok(());
         }
-        let obstacle = self.clock.obstacle(&self.shared.catalog.read());
-        let Some(end) = obstacle.filter(|end| *end == wait.through && *end <= snapshot) else {
-            return Ok(());
-        };
         let bytes = WAIT_FORMAT.encode(&(self.manifest.keeper.salt, wait));
         self.shared.disk.replace(WAIT_NAME, &bytes)?;
         self.clock.wait = wait;
