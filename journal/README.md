@@ -192,7 +192,7 @@ What is open is also among the [known issues](../README.md#known-issues).
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
 | [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
-| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
+| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
 | [E6: the Rust client waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |

@@ -11,7 +11,7 @@ A cursor was a height and an index, and named no timeline.
 
 ## Fix
 
-The cursors of feeds and statements carry a tag of their timeline in the upper 12 bits of the index. The first timeline's tag is zero, so nothing
+The cursors of feeds and statements carry a tag of their timeline in the upper bits of the index. The first timeline's tag is zero, so nothing
 changes for a cluster that has never been recovered. The tag is in the index, and not in a field of its own, so that every client that saves a
 cursor as two numbers keeps it.
 
@@ -26,5 +26,5 @@ Both clients now ask a replica for the cursor of "now".
 ## Cost
 
 On a cluster that has been recovered, a cursor that a member makes from a height above the recovery is refused unless it has the tag, since it
-cannot be told from an old one. The error gives the index to use. A recovery draws a tag that no timeline on its disks has, but
-[may meet one that it does not know of](bug-X4-cursor-after-restore.md#still-open).
+cannot be told from an old one. The error gives the index to use. A recovery draws a tag that no timeline on its disks has, and
+[is most unlikely to meet another](bug-X4-cursor-after-restore.md#a-tag-that-was-too-short).

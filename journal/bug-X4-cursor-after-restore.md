@@ -28,9 +28,19 @@ In `crates/cli/tests/operating`: `a_cursor_from_above_the_backup_is_refused`, `a
 A restored cluster's id has 192 random bits, not 256. As after a recovery, a cursor that a member makes from a height above the backup needs the index that the error gives.
 So does the rare cursor at a kept block of which the backup cannot tell: one that another restore of the same backup gave out, or one at the end of a backup that holds no block.
 
-## Still open
+## A tag that was too short
 
-The tag has 12 bits. A restore draws one that is not zero, and that no timeline of the old profile or of the backup's end has. A recovery draws one that no timeline on its
-disks has. But neither knows of every earlier timeline: not of another restore of the same backup, nor of those in the cluster from which the old one was itself restored.
-It has the tag of such a one once in 4,095, and cursors from that one are then not refused. `a_thousand_restores_of_one_backup_all_have_different_tags` is expected to fail.
-A longer tag does not fit into the two numbers that members save as a cursor.
+The tag had 12 bits. A restore draws one that no timeline of the old profile or of the backup's end has, and a recovery one that no timeline on its disks has.
+But neither knows of another restore of the same backup, nor of the timelines of the cluster from which the old one was itself restored. So it had the tag of such a one once in 4,095,
+and then accepted its cursors.
+
+A cursor's index is now 64 bits wide on the wire, and the tag has 33 of them. Two restores meet once in 8.6 billion. Two recoveries that know nothing of each other meet as often
+as their [timelines](../crates/types/src/timeline.rs) do, which is once in 67 million. The tag is no longer than that so that an index stays below 2^53: a reader that rounded it to a
+JavaScript number would keep the tag, and skip entries. The test is `a_thousand_restores_of_one_backup_all_have_different_tags`.
+
+It cost these changes:
+
+- A member needs a 64-bit column for a saved index. In the HTTP API's JSON the index is now a string, as all 64-bit numbers are.
+- The Rust client has a type `Cursor`, where it used `Place`.
+- A cluster that was recovered or restored by an earlier build gets a new tag. Its members' cursors from since then are refused once, and the error gives the index to use.
+- On a recovered or restored cluster, a client that was built from the earlier `ledger.proto` cuts the tag short, so its new cursors are refused. Nothing changes for it on any other cluster.

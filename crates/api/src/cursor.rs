@@ -1,17 +1,40 @@
-//! A cursor is a [`Place`] in the log. After a recovery its index also names a timeline, which
-//! only replicas look at.
+//! Where a feed or a statement goes on.
 
 use kestrel_types::{Height, Place};
+use serde::Serialize;
 
 use crate::pb;
 
-impl From<Place> for pb::Cursor {
+/// A [`Place`] in the log. After a recovery or a restore its index also names a timeline, which only
+/// replicas look at.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Cursor {
+    /// The block of the next request.
+    pub height: Height,
+    /// That request's position in the block, below the timeline's tag. It is less than 2^53.
+    pub index: u64,
+}
+
+/// A place names no timeline, so this is the cursor of a cluster's first.
+impl From<Place> for Cursor {
     fn from(place: Place) -> Self {
-        Self { height: place.height.0, index: place.index }
+        Self { height: place.height, index: place.index.into() }
     }
 }
 
-impl From<pb::Cursor> for Place {
+impl From<Place> for pb::Cursor {
+    fn from(place: Place) -> Self {
+        Cursor::from(place).into()
+    }
+}
+
+impl From<Cursor> for pb::Cursor {
+    fn from(cursor: Cursor) -> Self {
+        Self { height: cursor.height.0, index: cursor.index }
+    }
+}
+
+impl From<pb::Cursor> for Cursor {
     fn from(cursor: pb::Cursor) -> Self {
         Self { height: Height(cursor.height), index: cursor.index }
     }

@@ -14,6 +14,7 @@ mod receipt;
 mod statement;
 mod text;
 
+pub use cursor::Cursor;
 pub use operation::{currency, requests};
 pub use problem::{Invalid, Problem, ProblemCode};
 pub use statement::StatementCsv;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_client::{Client, Decision, Error, Freshness, Logbook, Period};
+use kestrel_client::{Client, Cursor, Decision, Error, Freshness, Logbook, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
     Disk, File, RealDisk,
@@ -499,7 +499,7 @@ async fn the_feed_command_starts_where_the_history_does() {
     assert!(matches!(before, Err(Error::TooOld)), "{before:?}");
     // Nothing shows whether another timeline had the block before the first. Its reader is told the way on.
     let own = bank.feed_from_now().await.unwrap().cursor().index >> 20;
-    let foreign = Place { height: Height(first), index: (own % 4095 + 1) << 20 };
+    let foreign = Cursor { height: Height(first), index: (own % 4095 + 1) << 20 };
     let unknown = bank.feed(foreign).next().await;
     assert!(matches!(unknown, Err(Error::Invalid(_))), "{unknown:?}");
     assert_eq!(

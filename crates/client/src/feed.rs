@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_api::{Invalid, pb};
+use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
     AccountId, Amount, ClientId, Effect, Height, Outcome, Place, Request, Timestamp,
 };
@@ -58,7 +58,7 @@ pub struct Credit {
 /// A reader of the member's entries. It reads only as fast as it is asked to.
 pub struct Feed {
     client: Client,
-    cursor: Place,
+    cursor: Cursor,
     pages: Option<Streaming<pb::FeedPage>>,
 }
 
@@ -67,8 +67,8 @@ impl Client {
     ///
     /// After a recovery or a restore, a cursor above the height that was kept is [`Error::Invalid`],
     /// unless a feed has given it since.
-    pub fn feed(&self, cursor: Place) -> Feed {
-        Feed { client: self.clone(), cursor, pages: None }
+    pub fn feed(&self, cursor: impl Into<Cursor>) -> Feed {
+        Feed { client: self.clone(), cursor: cursor.into(), pages: None }
     }
 
     /// The member's entries that become final from now on.
@@ -85,7 +85,7 @@ impl Client {
     }
 
     /// Only a replica can make a cursor that names its timeline.
-    async fn first_cursor(&self, from_earliest: bool) -> Result<Place, Error> {
+    async fn first_cursor(&self, from_earliest: bool) -> Result<Cursor, Error> {
         let request = pb::FeedRequest { from_earliest: Some(from_earliest), ..Default::default() };
         let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
         Ok(decode(page)?.1)
@@ -95,7 +95,7 @@ impl Client {
 impl Feed {
     /// Where a later feed resumes to get just what this one has not returned. Save it together
     /// with the effects of the entries before it.
-    pub fn cursor(&self) -> Place {
+    pub fn cursor(&self) -> Cursor {
         self.cursor
     }
 
@@ -140,7 +140,7 @@ async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Statu
     page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
 }
 
-fn decode(page: pb::FeedPage) -> Result<(Vec<FeedEntry>, Place), Invalid> {
+fn decode(page: pb::FeedPage) -> Result<(Vec<FeedEntry>, Cursor), Invalid> {
     let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
     Ok((page.entries.into_iter().map(entry).collect::<Result<_, _>>()?, next.into()))
 }
@@ -194,7 +194,7 @@ mod tests {
         let body = Full::new(pages.iter().flat_map(frame).collect::<bytes::Bytes>());
         let pages = Streaming::new_request(ProstDecoder::new(Default::default()), body, None, None);
         let client = Client::new(&profile, key, options).unwrap();
-        Feed { client, cursor: Place::default(), pages: Some(pages) }
+        Feed { client, cursor: Cursor::default(), pages: Some(pages) }
     }
 
     #[tokio::test]

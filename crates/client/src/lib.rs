@@ -53,6 +53,7 @@ pub use call::Freshness;
 pub use client::{Client, Stats};
 pub use error::{Delay, Error, Obstacle, Trouble, Troubles};
 pub use feed::{Credit, Feed, FeedEntry, Sent};
+pub use kestrel_api::Cursor;
 pub use kestrel_types as types;
 pub use keyless::{bootstrap_replica, recover_replica, set_replica_closed};
 pub use lease::Lease;

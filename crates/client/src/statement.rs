@@ -1,6 +1,6 @@
 //! An account's entries, page by page.
 
-use kestrel_api::{currency, pb};
+use kestrel_api::{Cursor, currency, pb};
 use kestrel_types::{AccountId, Balance, Currency, Height, Place, Timestamp};
 use serde::Serialize;
 
@@ -18,7 +18,7 @@ pub struct Period {
     /// The end in block time, excluded.
     pub to_time: Option<Timestamp>,
     /// The [`next`](Statement::next) of the previous page.
-    pub cursor: Option<Place>,
+    pub cursor: Option<Cursor>,
     /// About how many entries a page holds: 100 by default, 1,000 at most.
     pub limit: Option<u32>,
 }
@@ -36,7 +36,7 @@ pub struct Statement {
     /// The balance after the last entry, and the next page's opening balance.
     pub closing_balance: Balance,
     /// Where the next page starts, or `None` on the last.
-    pub next: Option<Place>,
+    pub next: Option<Cursor>,
 }
 
 /// One change to an account's balance.
@@ -110,7 +110,7 @@ impl Client {
             opening_balance: Balance(page.opening_balance),
             entries: page.entries.into_iter().map(entry).collect(),
             closing_balance: Balance(page.closing_balance),
-            next: page.next.map(Place::from),
+            next: page.next.map(Cursor::from),
         };
         // A replica may take a cursor for a token, so only a first page is known to be linearizable.
         let height = match period.cursor {

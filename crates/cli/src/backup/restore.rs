@@ -115,7 +115,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 }
 
 /// Draws until the new cluster's cursors can be told from those with the old one's tags.
-fn draw_cluster_id(old_tags: &[u32], mut random: impl FnMut() -> [u8; 32]) -> ClusterId {
+fn draw_cluster_id(old_tags: &[u64], mut random: impl FnMut() -> [u8; 32]) -> ClusterId {
     loop {
         let cluster = ClusterId::restored(random());
         if !old_tags.contains(&Term(0).timeline_tag(cluster)) {
@@ -202,9 +202,11 @@ fn copy_files(from: &RealDisk, to: &Path) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
     use super::*;
 
-    fn tag_of_restore(old_tags: &[u32], draws: &[u8]) -> u32 {
+    fn tag_of_restore(old_tags: &[u64], draws: &[u8]) -> u64 {
         let mut draws = draws.iter();
         Term(0).timeline_tag(draw_cluster_id(old_tags, || [*draws.next().unwrap(); 32]))
     }
@@ -215,11 +217,11 @@ mod tests {
         assert_ne!(tag_of_restore(&[old], &[1, 2]), old);
     }
 
-    /// Neither knows of the other, and a tag is too short for chance to keep them apart.
+    /// None knows of another, so chance alone keeps them apart. The draws are the same in each run.
     #[test]
-    #[should_panic(expected = "X4: two restored clusters accept each other's cursors")]
     fn a_thousand_restores_of_one_backup_all_have_different_tags() {
-        let restore = |_| Term(0).timeline_tag(draw_cluster_id(&[0], rand::random));
+        let mut random = StdRng::seed_from_u64(0);
+        let restore = |_| Term(0).timeline_tag(draw_cluster_id(&[0], || random.random()));
         let tags = std::collections::BTreeSet::from_iter((0..1000).map(restore));
         assert_eq!(tags.len(), 1000, "X4: two restored clusters accept each other's cursors");
     }

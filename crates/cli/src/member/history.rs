@@ -4,7 +4,7 @@ use std::{io, process::ExitCode};
 
 use anyhow::{Context, Result};
 use kestrel_api::StatementCsv;
-use kestrel_client::{Decision, Entry, FeedEntry, Freshness, Period, Statement};
+use kestrel_client::{Cursor, Decision, Entry, FeedEntry, Freshness, Period, Statement};
 use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 use serde_json::{Value, json};
 
@@ -19,8 +19,14 @@ pub(super) fn place(text: &str) -> Result<Place> {
     Ok(Place { height: height.parse()?, index: index.parse()? })
 }
 
-fn place_text(place: Place) -> String {
-    format!("{}:{}", place.height, place.index)
+fn cursor(text: &str) -> Result<Cursor> {
+    let (height, index) = text.split_once(':').context("a cursor is HEIGHT:INDEX, such as 12:0")?;
+    Ok(Cursor { height: height.parse()?, index: index.parse()? })
+}
+
+fn place_text(place: impl Into<Cursor>) -> String {
+    let Cursor { height, index } = place.into();
+    format!("{height}:{index}")
 }
 
 pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
@@ -51,8 +57,8 @@ pub(crate) struct StatementArgs {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Timestamp>,
     /// Where the last page said that the next one starts.
-    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
-    cursor: Option<Place>,
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = cursor)]
+    cursor: Option<Cursor>,
     /// About how many entries a page holds, up to 1,000.
     #[arg(long, default_value_t = 100)]
     limit: u32,
@@ -127,8 +133,8 @@ fn table(page: &Statement) -> String {
 #[derive(clap::Args)]
 pub(crate) struct FeedArgs {
     /// Where to resume [default: the earliest block that a replica in touch keeps, or now with --follow]
-    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = place)]
-    cursor: Option<Place>,
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = cursor)]
+    cursor: Option<Cursor>,
     /// Keep writing entries as they become final. With --json, each page is one line.
     #[arg(long)]
     follow: bool,

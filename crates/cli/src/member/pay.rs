@@ -4,7 +4,7 @@ use std::{iter, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use kestrel_client::{Error, Freshness, OpenHold, Read, Recorded, Sent};
+use kestrel_client::{Cursor, Error, Freshness, OpenHold, Read, Recorded, Sent};
 use kestrel_types::{
     AccountId, Amount, Confirm, Height, Hold, HoldId, Operation, Outcome, Place, Transfer,
 };
@@ -211,7 +211,7 @@ async fn reserved(session: &Session, id: HoldId, mut end: Place) -> Result<Optio
     let mut blocks = 1;
     while end > (Place { height: Height(1), index: 0 }) {
         let height = Height(end.height.0.saturating_sub(blocks).max(1));
-        let (mut feed, mut amount) = (session.client.feed(Place { height, index }), None);
+        let (mut feed, mut amount) = (session.client.feed(Cursor { height, index }), None);
         let span = async {
             loop {
                 for entry in feed.next().await? {

@@ -65,8 +65,11 @@ async fn a_statement_adds_up_page_by_page_in_json_and_csv() {
         }
         assert_eq!(number(&page["closing_balance"]), balance);
         let Some(next) = page.get("next") else { break };
-        cursor =
-            format!("&cursor.height={}&cursor.index={}", number(&next["height"]), next["index"]);
+        cursor = format!(
+            "&cursor.height={}&cursor.index={}",
+            number(&next["height"]),
+            number(&next["index"])
+        );
     }
     assert_eq!(
         entries.iter().map(|it| number(&it["change"])).collect::<Vec<_>>(),

@@ -51,7 +51,7 @@ async fn survives(strike: impl Fn(&Cluster), mend: impl Fn(&Cluster)) {
     let mut places: Vec<_> = decisions.iter().map(|decision| decision.place).collect();
     places.sort_unstable();
     let mut fed = Vec::new();
-    while feed.cursor() <= places[199] {
+    while feed.cursor() <= places[199].into() {
         fed.extend(feed.next().await.unwrap().iter().map(|entry| entry.place));
     }
     assert_eq!(fed, places);

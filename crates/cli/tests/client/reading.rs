@@ -60,7 +60,7 @@ async fn a_quiet_feed_advances_under_a_deadline_of_less_than_a_second() {
     let options = Options { deadline: Duration::from_millis(900), ..Options::default() };
     let mut feed = cluster.client_at(0, MemberId(2), options).unwrap().feed(elsewhere);
     let give_up_at = Instant::now() + PATIENCE;
-    while feed.cursor() <= elsewhere {
+    while feed.cursor() <= elsewhere.into() {
         let page = feed.next().await;
         assert!(page.is_ok() || Instant::now() < give_up_at, "{page:?}");
     }

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::symlink;
 
-use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
+use kestrel_client::{Cursor, Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Seq};
 
@@ -336,7 +336,7 @@ async fn no_payment_is_applied_without_its_binding_after_a_recovery() -> Result<
 }
 
 /// The places of the entries from `cursor` on, up to that of the request at `last`.
-async fn read_feed(bank: &Client, cursor: Place, last: Place) -> Result<Vec<Place>, Error> {
+async fn read_feed(bank: &Client, cursor: Cursor, last: Place) -> Result<Vec<Place>, Error> {
     let (mut feed, mut places) = (bank.feed(cursor), Vec::new());
     while places.last() < Some(&last) {
         places.extend(feed.next().await?.iter().map(|entry| entry.place));
@@ -366,7 +366,7 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
     let mut void = Vec::new();
     for seq in (2..30).map(Seq) {
         let height = far.submit(2, seq, one_cent()).await?.place.height;
-        void.push(Place { height: height.next(), index: 0 });
+        void.push(Cursor { height: height.next(), index: 0 });
     }
     drop((unanswered, near, far));
     // Once healed, the network would bring it what the others sent, and nothing would be lost.
@@ -375,7 +375,7 @@ async fn a_cursor_from_among_the_lost_blocks_is_refused_and_all_others_go_on() -
 
     let bank = client(&cluster)?;
     let (mut paid, mut since) = (Vec::new(), Vec::new());
-    while paid.last() <= void.last() {
+    while paid.last().copied().map(Cursor::from) <= void.last().copied() {
         since.push(bank.feed_from_now().await?.cursor());
         paid.push(bank.submit(3, Seq(1 + paid.len() as u64), one_cent()).await?.place);
     }
@@ -493,7 +493,7 @@ async fn a_rebuilt_replica_accepts_a_cursor_that_the_recovery_kept() -> Result<(
     let cluster = launch(3).await?;
     let (survivor, rebuilt) = (ReplicaId(2), ReplicaId(1));
     let first = client(&cluster)?.submit(1, Seq(1), one_cent()).await?.place;
-    let kept = Place { height: first.height.next(), index: 0 };
+    let kept = Cursor { height: first.height.next(), index: 0 };
     received(&cluster, survivor).await?;
     cluster.terminate(survivor).await?;
     recover_without(&cluster, &[ReplicaId(0), rebuilt]).await?;
@@ -541,7 +541,7 @@ async fn a_recovery_after_a_restore_keeps_the_receipts_from_before_both() -> Res
 }
 
 /// Pays past all these cursors, and says which of them the feed and a statement accept.
-async fn accepted<const N: usize>(cluster: &Cluster, cursors: [Place; N]) -> Result<[bool; N]> {
+async fn accepted<const N: usize>(cluster: &Cluster, cursors: [Cursor; N]) -> Result<[bool; N]> {
     let (bank, mut verdicts) = (client(cluster)?, [false; N]);
     let (mut sender, mut last) = (bank.sender().await?, Place::default());
     while cursors.iter().any(|cursor| last.height <= cursor.height) {
@@ -560,7 +560,7 @@ async fn accepted<const N: usize>(cluster: &Cluster, cursors: [Place; N]) -> Res
 }
 
 /// The cursor after a new payment.
-async fn pay_and_read(cluster: &Cluster) -> Result<Place> {
+async fn pay_and_read(cluster: &Cluster) -> Result<Cursor> {
     let bank = client(cluster)?;
     _ = bank.sender().await?.number(one_cent()).send().await?;
     Ok(bank.feed_from_now().await?.cursor())
@@ -576,7 +576,7 @@ async fn a_restore_revives_no_cursor_that_a_recovery_made_void() -> Result<()> {
     recover_without(&old, &[0, 1].map(ReplicaId)).await?;
     assert_eq!(accepted(&old, [kept, void]).await?, [true, false]);
     // A reader that went back, and so has the new timeline's tag at a block of the first.
-    let behind = Place { height: kept.height, ..pay_and_read(&old).await? };
+    let behind = Cursor { height: kept.height, ..pay_and_read(&old).await? };
 
     let new = Cluster::launch(super::after_restore::back_up(&old)?).await?;
     assert_eq!(accepted(&new, [kept, behind, void]).await?, [true, true, false]);
@@ -604,13 +604,7 @@ async fn a_cursor_outlasts_just_those_restores_that_keep_its_block() -> Result<(
 
     let cursors = [kept, lost, of_first, lost_by_first];
     for (from, has_first) in [(&old, false), (&first, true)] {
-        // Two clusters have the same tag once in 4,095, and then cannot tell their cursors apart.
-        let new = loop {
-            let new = restore(from).await?;
-            if pay_and_read(&new).await?.index != of_first.index {
-                break new;
-            }
-        };
+        let new = restore(from).await?;
         assert_eq!(accepted(&new, cursors).await?, [true, false, has_first, false]);
     }
     Ok(())

@@ -12,18 +12,20 @@ use kestrel_types::{Header, Height, MemberKey, Place, TIMELINE_TAG_BITS, Term};
 use super::{Service, history::History};
 
 /// A block holds about a megabyte, and so far fewer requests than these bits can count.
-const INDEX_BITS: u32 = u32::BITS - TIMELINE_TAG_BITS;
+const INDEX_BITS: u32 = 20;
+// A reader that rounded an index to a JavaScript number would keep the tag, and skip entries.
+const _: () = assert!(INDEX_BITS + TIMELINE_TAG_BITS <= f64::MANTISSA_DIGITS);
 
 /// The place that a cursor names, in whichever timeline.
 pub(super) fn place_of(cursor: pb::Cursor) -> Place {
-    Place { height: Height(cursor.height), index: cursor.index % (1 << INDEX_BITS) }
+    Place { height: Height(cursor.height), index: (cursor.index % (1 << INDEX_BITS)) as u32 }
 }
 
 impl Service {
     /// The cursor for a place in this cluster's timeline of that name.
     pub(super) fn cursor_at(&self, place: Place, timeline: Term) -> pb::Cursor {
         let tag = timeline.timeline_tag(self.gateway.keys().cluster);
-        pb::Cursor { height: place.height.0, index: tag << INDEX_BITS | place.index }
+        pb::Cursor { height: place.height.0, index: tag << INDEX_BITS | u64::from(place.index) }
     }
 
     /// Fails unless all that lies before `cursor` in its own timeline lies before it in this one too.
@@ -87,7 +89,7 @@ impl Service {
 fn is_in_backup(
     history: &History,
     genesis: &Header,
-    tag: u32,
+    tag: u64,
     height: Height,
 ) -> Result<bool, Unavailable> {
     let mut end = *genesis;
