@@ -32,6 +32,9 @@ The Rust client, and so the command line, lists a token among the ALPN names of 
 all keys in force. It looks for one in the first bytes of a connection from an unknown address, which costs one system call and a lookup, and moves that connection to a queue of its own.
 Each member has a share of that queue, and nobody is evicted from it. [Peers do the same](bug-S8-stranger-keeps-replicas-apart.md).
 
+gRPC's Python library and `curl` have no setting for further ALPN names, but they can set the server name. So the Python client asks for `kestrel-token-HEX.replica-N.kestrel`, and a replica finds
+the token there too. The certificate that members are shown has the name `*.replica-N.kestrel`, so it is verified as before. `curl` does the same with `--connect-to` and the name that `Profile.server_name` gives.
+
 A token can be replayed by whoever reads the network. That only fills its member's share of the new queue, after which the member waits where it waited before.
 
 ## Test
@@ -40,6 +43,7 @@ A token can be replayed by whoever reads the network. That only fills its member
 
 `a_client_at_a_new_address_is_answered_in_a_flood_from_many` in `crates/cli/tests/client/flood.rs` floods a real replica from 2,000 addresses.
 `a_member_with_a_token_keeps_its_place_at_a_new_address_in_a_flood_of_handshakes` in `crates/server/src/listener.rs` adds forged and replayed tokens.
+`clients/python/tests/test_flood.py` floods a real replica around the first message of the Python client, and of `curl`.
 
 ## Cost
 
@@ -62,10 +66,13 @@ reads now get a twentieth of that thread, where they got a tenth.
 Whoever reads the network can tell which connections to a replica use the same key. Each public port may hold 1,024 more sockets, which members' connections can no longer use.
 While blocks become final, a replica reads the table of keys once a second.
 
+The Python client cannot reach a replica whose certificate lacks the wildcard. So a start refuses such a `tls.key` by name, and a cluster that an earlier build made must first run `kestrel certificate renew`
+(`a_sealed_certificate_without_the_names_for_tokens_is_refused_by_name`). A proxy that ends TLS needs the wildcard too.
+
 ## Still open
 
-**A member whose library sends no token,** such as the Python client or `curl`, is still evicted by a flood from many addresses while its own is unknown. gRPC's Python library and `curl` have no setting
-for further ALPN names. Such a caller's address and bytes could as well be a stranger's, so no rule at the replica can prefer it, and a queue that is bounded must drop someone.
+**A member that sends no token,** such as the minimal client, or `curl` with a plain host name, is still evicted by a flood from many addresses while its own is unknown.
+Such a caller's address and bytes could as well be a stranger's, so no rule at the replica can prefer it, and a queue that is bounded must drop someone.
 `a_member_at_a_new_address_keeps_its_place_in_a_flood_of_handshakes` is expected to fail. In it the member and the 399 strangers do exactly the same.
 
 **Requests are not signed,** which would be a new feature. `a_replica_cannot_make_a_members_request` in `crates/ledger/tests/ledger/privacy.rs` is expected to fail. It shows only that the

@@ -82,7 +82,7 @@ def proxy(cluster: Dev, id: int, has_history: bool) -> Iterator[str]:
     """The address of a proxy for replica `id`, which is the farther the higher its id."""
     trust = grpc.ssl_channel_credentials(cluster.profile.ca_certificate.encode())
     name = [("grpc.ssl_target_name_override", f"replica-{id}.kestrel")]
-    identity = [certify(cluster, f"replica-{id}.kestrel")]
+    identity = [certify(cluster, f"*.replica-{id}.kestrel")]
     with grpc.secure_channel(cluster.profile.replicas[id].address, trust, name) as replica:
         server = grpc.server(ThreadPoolExecutor(32), [Proxy(replica, 0.025 * id, has_history)])
         port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials(identity))

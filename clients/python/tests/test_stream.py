@@ -22,7 +22,9 @@ from kestrel.v1 import operation_pb2 as wire
 def bare_stream(cluster: Dev, member: int) -> "closing[Link]":
     """A stream to replica 0 that follows no rule."""
     tls = grpc.ssl_channel_credentials(cluster.profile.ca_certificate.encode())
-    return closing(Link(0, cluster.profile.replicas[0].address, tls, cluster.key(member)))
+    return closing(
+        Link("replica-0.kestrel", cluster.profile.replicas[0].address, tls, cluster.key(member))
+    )
 
 
 def message(id: int, seqs: range, operation: Operation) -> ledger_pb2.SubmitRequest:

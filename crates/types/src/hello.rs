@@ -3,6 +3,9 @@
 //! The caller lists a token among the ALPN names of its ClientHello, and the replica finds it there with
 //! no parsing and no public-key operation, as WireGuard does with its `mac1`. A token travels in the clear
 //! and can be replayed. So it proves nothing, and only decides in which queue a connection waits.
+//!
+//! A library that cannot add an ALPN name puts the token, in hex, into the server name that it asks for:
+//! `kestrel-token-HEX.replica-N.kestrel`. The replica's certificate covers that with a wildcard.
 
 use crate::{ClusterId, ReplicaId, merkle::Domain};
 
@@ -28,6 +31,8 @@ impl HelloToken {
     /// The first that these bytes carry.
     pub fn find(hello: &[u8]) -> Option<Self> {
         let start = hello.windows(PREFIX.len()).position(|it| it == PREFIX)?;
-        hello[start + PREFIX.len()..].first_chunk().copied().map(Self)
+        let rest = &hello[start + PREFIX.len()..];
+        let in_hex = rest.first_chunk::<32>().and_then(|it| hex::FromHex::from_hex(it).ok());
+        in_hex.or(rest.first_chunk().copied()).map(Self)
     }
 }

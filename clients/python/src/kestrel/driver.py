@@ -42,9 +42,9 @@ RETRY_AFTER_MAX_S = 1.0
 class Link:
     """One connection to one replica, with its `Submit` stream."""
 
-    def __init__(self, id: int, address: str, tls: grpc.ChannelCredentials, key: str) -> None:
+    def __init__(self, name: str, address: str, tls: grpc.ChannelCredentials, key: str) -> None:
         options: list[tuple[str, int | str]] = [
-            ("grpc.ssl_target_name_override", f"replica-{id}.kestrel"),
+            ("grpc.ssl_target_name_override", name),
             ("grpc.max_receive_message_length", 16 << 20),
             # Or gRPC would keep a backoff of its own from one link to the next.
             ("grpc.use_local_subchannel_pool", 1),
@@ -264,7 +264,8 @@ class Driver:
         match action:
             case Action.DIAL:
                 address = self._profile.replicas[replica.id].address
-                self._links[replica.id] = Link(replica.id, address, self._tls, self._key)
+                name = self._profile.server_name(replica.id, self._key)
+                self._links[replica.id] = Link(name, address, self._tls, self._key)
                 self._start_listening(replica)
             case Action.PING:
                 self._links[replica.id].unsent.put(SubmitRequest())

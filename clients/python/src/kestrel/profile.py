@@ -1,9 +1,12 @@
 """`cluster.toml`: all that a member needs to reach a cluster and to check its word."""
 
+import re
 import tomllib
 from dataclasses import dataclass
 from os import PathLike
 from typing import Self
+
+from blake3 import blake3
 
 
 @dataclass(frozen=True)
@@ -45,3 +48,13 @@ class Profile:
             timeline = Timeline(timeline["first_term"], points)
         cluster = bytes.fromhex(text["cluster"])
         return cls(cluster, text["ca_certificate"], tuple(replicas), timeline)
+
+    def server_name(self, replica: int, key: str) -> str:
+        """The TLS name to ask a replica for. Its token gets a member past a flood of handshakes."""
+        name = f"replica-{replica}.kestrel"
+        if not (secret := re.fullmatch(r"kestrel_\d+_\d+_([0-9a-fA-F]{64})", key)):
+            return name
+        hashed = blake3(bytes.fromhex(secret[1]), derive_key_context="kestrel member key v1")
+        message = hashed.digest() + self.cluster + bytes([replica])
+        token = blake3(message, key=b"kestrel hello token v1".ljust(32, b"\0")).hexdigest(16)
+        return f"kestrel-token-{token}.{name}"

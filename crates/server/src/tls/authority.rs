@@ -9,7 +9,7 @@ use rcgen::{
     IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
-use super::{member_name, peer_name, sealed};
+use super::{member_name, peer_name, sealed, token_name};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -46,15 +46,16 @@ impl Authority {
     }
 
     /// A replica's `tls.pem` and `tls.key`. By themselves they serve only where the replica also proves
-    /// its signing key. A second certificate has the `names` that other clients expect, and is sealed
-    /// for that key.
+    /// its signing key. A second certificate has the `names` that other clients expect, and those that
+    /// carry their tokens. It is sealed for that key.
     pub fn issue_sealed(
         &self,
         replica: ReplicaId,
         public_key: &VerifyingKey,
-        names: Vec<String>,
+        mut names: Vec<String>,
         valid_days: u32,
     ) -> Result<Credentials, rcgen::Error> {
+        names.push(token_name("*", replica));
         let mut credentials = self.issue(replica, Vec::new(), valid_days)?;
         credentials.key += &sealed::seal(&self.issue(replica, names, valid_days)?, public_key);
         Ok(credentials)

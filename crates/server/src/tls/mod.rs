@@ -67,6 +67,11 @@ fn member_name(cluster: ClusterId, member: MemberId) -> ServerName<'static> {
     name.try_into().expect("letters, digits and hyphens make a DNS name")
 }
 
+/// The name for which a client asks to show its [token](kestrel_types::HelloToken), if it cannot use ALPN.
+fn token_name(token: &str, replica: ReplicaId) -> String {
+    format!("{token}.replica-{replica}.kestrel")
+}
+
 /// Whether a certificate, whose chain has been verified, is that of this replica of this cluster.
 pub(crate) fn names(certificate: &CertificateDer<'_>, cluster: ClusterId, id: ReplicaId) -> bool {
     has_name(certificate, &peer_name(cluster, id))
@@ -109,10 +114,20 @@ impl Tls {
             ConfigError::new("tls.key", problem, remedy)
         })?;
         let opened = sealed::open(sealed, signing_key);
-        let for_clients = opened.as_ref().and_then(|it| with(it).ok()).ok_or_else(|| {
+        let usable = opened.as_ref().and_then(|it| Some((with(it).ok()?, &it.certificate)));
+        let (for_clients, certificate) = usable.ok_or_else(|| {
             let problem = "its sealed line is damaged, or is not for this replica's signing key";
             ConfigError::new("tls.key", problem, REISSUE)
         })?;
+        let any = token_name("any", id).try_into().expect("it is a DNS name");
+        if !has_name(&certificates("tls.key", certificate)?[0], &any) {
+            let problem = format!(
+                "it is of an older format, whose certificate lacks the name {} that the Python \
+                 client expects",
+                token_name("*", id)
+            );
+            return Err(ConfigError::new("tls.key", problem, REISSUE));
+        }
         let Self { accept_certified, accept_anyone, .. } = for_clients;
         Ok(Self { accept_certified, accept_anyone, ..for_peers })
     }
