@@ -365,3 +365,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `an_idle_connection_is_charged_for_the_most_frames…` also ends when five connections in a row are refused for the member's memory, and fails after 200 rounds | Yes. Once the idle connections left room for a read but none for another connection, which is what the test is to show, and it looped for ten minutes until it was killed | Yes. The first connection fitted, so only a charge for the idle ones can keep later ones out. The limit of 256 MiB is unchanged. Checked by reading, and then tightened as the reviewer asked |
 | `a_thousand_restores_of_one_backup…` is an ordinary test, and draws from a seeded generator. `a_cursor_outlasts_just_those_restores…` no longer restores again when two tags meet. Other tests use the type `Cursor`, and read its index from JSON as a string | They follow [X4](bug-X4-cursor-after-restore.md#a-tag-that-was-too-short). With fresh draws the first would fail once in 17,000 runs | Not yet reviewed |
 | The proxies of `test_missing_history.py` have a certificate for `*.replica-N.kestrel`, and `test_stream.py` gives its link a name where it gave an id | They follow [S6](bug-S6-admitted-exposures.md#floods). No assertion moved | Not yet reviewed |
+| The simulator's oracle accepts `too old` for a number in a gap of the replica that answers, if every other replica has given up all of that gap. `gap_that_every_peer_let_expire_stays_open.py` is still expected to fail, and demands that answer where it demanded `history_missing` | They follow [Y6](bug-Y6-gap-that-every-peer-let-expire.md). The oracle knew only of floors, and its rule for all other reads is unchanged | Not yet reviewed |

@@ -5,7 +5,7 @@ Promised (docs/guarantees.md): killing a process costs only time. And (docs/back
 
 What happens: it comes back by a snapshot, with a gap between its old blocks and what its peers still keep. It gives up
 only a gap at the very start of its history, so this one stays. With every replica up, `kestrel status` is degraded for
-good, and a retry from the gap is told `history missing` everywhere, so that its client never stops.
+good. A retry from the gap was also told `history missing` everywhere, and that is fixed.
 """
 
 import signal
@@ -36,13 +36,14 @@ assert not any((cluster.data(i) / f"log-{0:020}").exists() for i in (0, 1))
 cluster.start(2)
 assert cluster.ready(*ALL)
 
-deadline = time.time() + 25
+deadline, told = time.time() + 25, set()
 while time.time() < deadline:
     status, verdicts = cluster.status(), {pay(i, 30) for i in ALL}
     if status["health"] == "healthy" and "too_old" in verdicts:
         print("OK: the cluster is healthy, and the retry is too old")
         sys.exit(0)
+    told |= verdicts
     time.sleep(1)
-assert "history_missing" in verdicts, (status, verdicts)
+assert "too_old" in told, (status, told)
 print(f"BUG: all three are up, and a retry is told {verdicts}. The cluster is {status['health']}: {status['advice']}")
 sys.exit(1)

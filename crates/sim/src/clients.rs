@@ -312,7 +312,8 @@ impl World {
             self.check_acknowledged(height)?;
         }
         let oldest = self.too_old_below(replica);
-        self.answers.check_batch((&self.chain, oldest), batch, answers, &mut self.marks)
+        let gaps = self.expired_gaps(replica);
+        self.answers.check_batch((&self.chain, oldest, &gaps), batch, answers, &mut self.marks)
     }
 
     fn take_answers(&mut self, client: usize, errand: ErrandId, batch: &Batch, answers: &[Answer]) {

@@ -82,6 +82,8 @@ pub(crate) struct World {
     pub(crate) past_retention: Height,
     /// By replica, the highest block that its history has ever lacked.
     pub(crate) lacked: Vec<Height>,
+    /// By replica, the highest block that its history has ever given up.
+    pub(crate) given_up: Vec<Height>,
     pub(crate) marks: Marks,
     pub(crate) trace: Trace,
     pub(crate) steps: u64,
@@ -137,6 +139,7 @@ impl World {
             feed_cursors: BTreeMap::new(),
             past_retention: past.as_ref().map_or(Height(0), |past| past.floor),
             lacked: vec![Height(0); replicas],
+            given_up: vec![Height(0); replicas],
             past,
             keys: Arc::new(keys),
             marks: Marks::default(),

@@ -676,6 +676,48 @@ fn with_an_expired_gap(peer: Archive) -> [Archive; 3] {
     archives
 }
 
+fn find(archive: &Archive, seq: u64) -> Result<Option<u64>, Unavailable> {
+    let found = archive.reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(seq))?;
+    Ok(found.map(|it| it.place.height.0))
+}
+
+#[test]
+fn a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so() {
+    let mut archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
+    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
+    assert_eq!([10, 80].map(|seq| find(&archives[0], seq)), [Ok(Some(10)), Ok(Some(80))]);
+
+    // Its disk may be replaced meanwhile by one that holds the gap.
+    run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
+    assert!(matches!(find(&archives[0], 50), Err(Unavailable::Missing(_))));
+    archives[2] = Archive::holding(1..=99);
+    run(&mut archives, |_| {});
+    archives[0].assert_whole();
+}
+
+/// Block 90 is lost everywhere but not past retention, and an unreadable file may yet be read.
+#[test]
+fn a_retry_is_not_too_old_while_another_gap_or_an_unreadable_file_may_hold_it() {
+    for has_file in [false, true] {
+        let recent = || (78..=99).filter(|height| has_file || *height != 90);
+        let keeper = Archive::holding((1..=20).chain(recent()));
+        if has_file {
+            let name = "unreadable-history-0000000077.blocks";
+            keeper.disk.replace(name, &[1; 512]).unwrap();
+            keeper.disk.fail_reads_of(name, 0..512);
+        }
+        let trimmed = || Archive::above(77, options(), recent());
+        let mut archives = [keeper, trimmed(), trimmed()];
+        for _ in 0..2 {
+            let reader = archives[0].reader.clone();
+            run(&mut archives, |_| {
+                let found = reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(50));
+                assert!(matches!(found, Err(Unavailable::Missing(_))), "{has_file}: {found:?}");
+            });
+        }
+    }
+}
+
 /// Account 3 moves in block 18, and next in block 23.
 #[test]
 fn a_statement_below_an_expired_gap_is_not_too_old() {

@@ -131,6 +131,12 @@ impl World {
             Ok(found) => found,
             Err(why) => {
                 let held = first.map(|(.., place)| place.height).filter(|height| *height <= floor);
+                let (gaps, oldest) = (self.expired_gaps(replica), self.too_old_below(replica));
+                if gaps.iter().any(|gap| why == Unavailable::Expired { oldest: gap.end().next() })
+                    && held.is_none_or(|it| it < oldest || gaps.iter().any(|gap| gap.contains(&it)))
+                {
+                    return Ok(());
+                }
                 return self.check_excuse(replica, held.unwrap_or(Height(0)), &why);
             }
         };

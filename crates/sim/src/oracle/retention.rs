@@ -1,6 +1,6 @@
 //! When a history may forget a block, and when it may say that it lacks one.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_store::{
     History, HistoryOptions, HistoryReader, Retention, SimDisk,
@@ -40,6 +40,7 @@ impl World {
         let history = &self.process(replica).node.history;
         let (given_up, lacks) = (history.extent().oldest.previous(), highest_lacking(history));
         self.lacked[replica.index()] = self.lacked[replica.index()].max(lacks);
+        self.given_up[replica.index()] = self.given_up[replica.index()].max(given_up);
         let bytes = baseline + self.machines[replica.index()].disk.bytes_written() as i64;
         self.check_floor(replica, given_up, bytes)
     }
@@ -109,6 +110,15 @@ impl World {
             false => own,
         };
         self.replicas().map(bound).min().unwrap_or(own)
+    }
+
+    /// It may say so of a number, but of no other read, in a gap of its own that all others have given up.
+    pub(crate) fn expired_gaps(&self, replica: ReplicaId) -> Vec<RangeInclusive<Height>> {
+        let process = self.machines[replica.index()].process.as_ref().expect("it is running");
+        let others = self.replicas().filter(|id| *id != replica);
+        let given_up = others.map(|id| self.given_up[id.index()]).min();
+        let gaps = process.node.history.gaps().into_iter();
+        gaps.filter(|gap| Some(*gap.end()) <= given_up).collect()
     }
 
     /// How many of the blocks that it has given up a replica gives the wrong answer for. It must refer

@@ -77,6 +77,8 @@ pub(super) struct Catalog {
     pub(super) skips: Skips,
     /// This height and all below it are given up. It never falls.
     pub(super) floor: Height,
+    /// Gaps that every peer has lately said to be below its own floor.
+    pub(super) expired_gaps: Vec<RangeInclusive<Height>>,
     /// The first height that some peer may keep, unless there is no peer.
     pub(super) kept_elsewhere: Option<Height>,
     /// Likewise, of the peers that are in touch.
@@ -151,6 +153,15 @@ impl Catalog {
     pub(super) fn held_below(&self, missing: Height) -> Height {
         let below = self.segments.range(..self.position(missing)).next_back();
         below.map_or(self.floor, |segment| segment.summary.last)
+    }
+
+    /// The expired gap that holds this height, unless blocks have come into it or gone below it since.
+    pub(super) fn expired_gap(&self, height: Height) -> Option<&RangeInclusive<Height>> {
+        self.expired_gaps.iter().find(|gap| {
+            gap.contains(&height)
+                && self.lacks(*gap.start(), *gap.end())
+                && self.held_below(height).next() == *gap.start()
+        })
     }
 
     /// Adds a segment whose heights the catalog [lacks](Self::lacks).

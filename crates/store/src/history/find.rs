@@ -40,11 +40,11 @@ impl<D: Disk> Finder<'_, D> {
     /// Starts with the newest segment, which is where nearly every retry ends.
     fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
         let catalog = &self.visit.shared.catalog;
-        let (mut next, mut doubt) = (catalog.read().newest(), None);
+        let (mut next, mut doubt, mut expired) = (catalog.read().newest(), None, None);
         loop {
             next = self.visit.skip_down(client, seq, next);
             if next == Height(0) {
-                return doubt.map_or(Ok(None), Err);
+                return doubt.or(expired).map_or(Ok(None), Err);
             }
             next = match self.visit.piece_of(client, seq, next) {
                 Ok((summary, Some(place))) => {
@@ -52,11 +52,20 @@ impl<D: Disk> Finder<'_, D> {
                 }
                 Ok((summary, None)) => summary.first.previous(),
                 Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
-                    return Err(doubt.unwrap_or(given_up));
+                    let expired =
+                        expired.filter(|_| matches!(given_up, Unavailable::Expired { .. }));
+                    return Err(doubt.or(expired).unwrap_or(given_up));
                 }
                 Err(error) => {
-                    doubt = Some(error);
-                    catalog.read().held_below(next).min(next.previous())
+                    let catalog = catalog.read();
+                    match catalog.expired_gap(next) {
+                        Some(gap) => {
+                            expired
+                                .get_or_insert(Unavailable::Expired { oldest: gap.end().next() });
+                        }
+                        None => doubt = Some(error),
+                    }
+                    catalog.held_below(next).min(next.previous())
                 }
             };
         }

@@ -113,6 +113,16 @@ impl<D: Disk> History<D> {
         self.shared.catalog.write().kept_elsewhere = from;
     }
 
+    /// Takes note that every peer has given up all below this height, so that no gap there will be filled.
+    ///
+    /// Only the search for a number calls such a gap expired. A read of a period would tell its reader to
+    /// skip the blocks below the gap too, and those are kept.
+    pub fn set_given_up_by_peers(&self, below: Height) {
+        let mut gaps = if below > Height(1) { self.reader().gaps() } else { Vec::new() };
+        gaps.retain(|gap| *gap.end() < below && !self.may_regain_through(*gap.end()));
+        self.shared.catalog.write().expired_gaps = gaps;
+    }
+
     /// Takes note of the first height that some peer which is in touch keeps.
     pub fn set_kept_in_reach(&self, from: Height) {
         self.shared.catalog.write().kept_in_reach = from;

@@ -123,6 +123,7 @@ impl Backfill {
         if history.wants_clock() {
             peers.iter().for_each(|route| out(Note::AskClock.send(*route)));
         }
+        history.set_given_up_by_peers(self.given_up_by_peers(now));
         self.sources.routes = peers;
         let (overdue, gaps) = (self.sources.review(now), history.reader().gaps());
         let (postponed, retry_at) = &mut self.postponed;
@@ -274,6 +275,14 @@ impl Backfill {
         if is_top && self.offered_anchor.is_none_or(|(offered, _)| offered <= anchor) {
             self.offered_anchor = Some((anchor, route));
         }
+    }
+
+    /// Every peer has lately said that it has given up all below this height. One that merely lacks a
+    /// block does not count, since it may hold others of the same gap.
+    fn given_up_by_peers(&self, now: Duration) -> Height {
+        let said = || self.peers_oldest.values().filter(|(_, at)| now < *at + REFUSAL_LIFETIME);
+        let have_all_said = said().count() + 1 >= self.verifier.replicas();
+        said().map(|(oldest, _)| *oldest).min().filter(|_| have_all_said).unwrap_or_default()
     }
 
     /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
