@@ -206,10 +206,10 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [M1: A replica that had moved was never believed while its old process ran](bug-M1-twin-is-never-believed.md) | fixed |
 | [M2: A lost copy of the timeline was not written again](bug-M2-lost-copy-of-the-timeline.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
-| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
 | [B1: A retired logbook sent its payments without a fence](bug-B1-retired-logbook-has-no-fence.md) | open |
 | [B2: One peer's guess at the retention clock aged another replica's history](bug-B2-one-peers-clock-ages-history.md) | open |
 | [B3: A payment waited for a timeline that had ended](bug-B3-greater-timeline-waits.md) | open |
+| [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
 | [Q1: A second process of a replica ended every recovery round](bug-Q1-stray-process-ends-recovery-rounds.md) | fixed |

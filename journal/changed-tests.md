@@ -367,3 +367,6 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Not yet reviewed |
 | Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Not yet reviewed |
 | The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Not yet reviewed |
+| `a_thousand_restores_of_one_backup…` is an ordinary test, and draws from a seeded generator. `a_cursor_outlasts_just_those_restores…` no longer restores again when two tags meet. Other tests use the type `Cursor`, and read its index from JSON as a string | They follow [X4](bug-X4-cursor-after-restore.md#a-tag-that-was-too-short). With fresh draws the first would fail once in 17,000 runs | Not yet reviewed |
+| The proxies of `test_missing_history.py` have a certificate for `*.replica-N.kestrel`, and `test_stream.py` gives its link a name where it gave an id | They follow [S6](bug-S6-admitted-exposures.md#floods). No assertion moved | Not yet reviewed |
+| The simulator's oracle accepts `too old` for a number in a gap of the replica that answers, if every other replica has given up all of that gap. `gap_that_every_peer_let_expire_stays_open.py` is still expected to fail, and demands that answer where it demanded `history_missing` | They follow [Y6](bug-Y6-gap-that-every-peer-let-expire.md). The oracle knew only of floors, and its rule for all other reads is unchanged | Not yet reviewed |
