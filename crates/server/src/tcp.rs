@@ -23,9 +23,17 @@ pub(crate) const UNREAD_MAX: Duration = Duration::from_secs(60);
 #[cfg(target_os = "linux")]
 const WINDOW_BYTES: libc::c_int = 4 << 20;
 
-pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+/// A limit on the size of segments holds in both directions.
+pub(crate) async fn connect(
+    address: SocketAddr,
+    segment_bytes_max: Option<u32>,
+) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
+    if let Some(bytes) = segment_bytes_max {
+        // A system that refuses this still has a link.
+        let _ = SockRef::from(&socket).set_tcp_mss(bytes);
+    }
     prefer(&SockRef::from(&socket), &["bbr", "cubic", "reno"]);
     socket.connect(address).await
 }
@@ -159,7 +167,7 @@ mod tests {
             _ = sender.send(stream);
             async {}
         }));
-        let mut dialed = connect(address).await.unwrap();
+        let mut dialed = connect(address, None).await.unwrap();
         dialed.write_u8(7).await.unwrap();
         let accepted = streams.recv().await.unwrap();
         assert!(dialed.nodelay().unwrap() && accepted.nodelay().unwrap());
@@ -174,7 +182,7 @@ mod tests {
     #[tokio::test]
     async fn a_widened_link_has_room_for_a_backlog_and_still_wakes_for_one_byte() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut sender = connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut sender = connect(listener.local_addr().unwrap(), None).await.unwrap();
         let (mut receiver, _) = listener.accept().await.unwrap();
         widen(&receiver).unwrap();
         assert!(SockRef::from(&receiver).recv_buffer_size().unwrap() >= 1 << 20);

@@ -9,7 +9,7 @@ use socket2::SockRef;
 use tokio::{
     io::AsyncRead,
     net::{TcpStream, lookup_host},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::client::TlsStream;
 
@@ -30,6 +30,10 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Longer than a full queue of the costliest handshakes takes at the peer's port.
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const REPORT_BYTES_MAX: usize = 64 << 10;
+/// Segments of this size fit the packets of 1,280 bytes that IPv6 guarantees, and so nearly any tunnel.
+const SMALL_SEGMENT_BYTES: u32 = 1200;
+/// These fit the 576 bytes that IPv4 guarantees.
+const LEAST_SEGMENT_BYTES: u32 = 536;
 
 impl Peers {
     pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, lane: Lane) {
@@ -40,7 +44,10 @@ impl Peers {
             let broken = match self.dial(id, lane).await {
                 Ok(stream) => {
                     backoff = BACKOFF_MIN;
-                    self.use_link(id, lane, stream).await
+                    let broken = self.use_link(id, lane, stream).await;
+                    let tried = *peer.segment_bytes_max[lane as usize].lock();
+                    self.use_smaller_segments(id, lane, tried);
+                    broken
                 }
                 Err(broken) => broken,
             };
@@ -86,8 +93,11 @@ impl Peers {
         let known = self.peers[id.index()].found_at.lock().clone();
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
+        // A peer that takes no connection is down or cut off, which explains the last failure too.
+        let segment_bytes_max =
+            self.peers[id.index()].segment_bytes_max[lane as usize].lock().take();
         for address in addresses {
-            match self.dial_at(address, id, lane).await {
+            match self.dial_at(address, segment_bytes_max, id, lane).await {
                 Ok(stream) => return Ok(stream),
                 Err(broken) => failure = broken,
             }
@@ -100,17 +110,38 @@ impl Peers {
     async fn dial_at(
         &self,
         address: SocketAddr,
+        segment_bytes_max: Option<u32>,
         id: ReplicaId,
         lane: Lane,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let connected = timeout(HANDSHAKE_MAX, tcp::connect(address)).await;
+        let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
         let stream = connected.map_err(|_| Broken::Silent)??;
         let extra = &self.peers[id.index()].extra_patience[lane as usize];
         let patience = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
-        timeout(patience, self.shake_hands(stream, id, lane)).await.unwrap_or_else(|_| {
-            *extra.lock() = PATIENCE_MAX.min(2 * patience) - HANDSHAKE_MAX;
-            Err(Broken::Silent)
-        })
+        let began = Instant::now();
+        let greeted =
+            timeout(patience, self.shake_hands(stream, id, lane)).await.unwrap_or_else(|_| {
+                *extra.lock() = PATIENCE_MAX.min(2 * patience) - HANDSHAKE_MAX;
+                Err(Broken::Silent)
+            });
+        if greeted.is_ok() {
+            *self.peers[id.index()].segment_bytes_max[lane as usize].lock() = segment_bytes_max;
+        } else if began.elapsed() >= HANDSHAKE_MAX / 2 {
+            // It has stalled, whichever end gave up first.
+            self.use_smaller_segments(id, lane, segment_bytes_max);
+        }
+        greeted
+    }
+
+    /// A link has broken, or its handshake has stalled. The path may be dropping large packets without a
+    /// word (a path-MTU black hole), so the next dial limits their size. A wrong guess costs little at
+    /// first. The least size costs more, and is used only while another lane shows that the peer is there.
+    fn use_smaller_segments(&self, id: ReplicaId, lane: Lane, tried: Option<u32>) {
+        let peer = &self.peers[id.index()];
+        let is_there = peer.outboxes.iter().any(|outbox| outbox.queued_bytes().is_some());
+        let bytes =
+            if tried.is_some() && is_there { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
+        *peer.segment_bytes_max[lane as usize].lock() = Some(bytes);
     }
 
     pub(super) async fn shake_hands(
@@ -146,6 +177,9 @@ impl Peers {
         outbox.open(writer, (lane == Lane::Bulk).then(|| self.trickle.clone()));
         self.set_outbound(id, lane, Some(key));
         self.note_trouble(id, lane, None);
+        if let Some(bytes) = *self.peers[id.index()].segment_bytes_max[lane as usize].lock() {
+            tracing::info!(peer = id.0, ?lane, bytes, "link reopened with small TCP segments");
+        }
         if lane == Lane::Urgent {
             self.inbox.tell(Event::Reconnected(id), None);
         }

@@ -85,6 +85,8 @@ struct Peer {
     lookup_wanted: Notify,
     /// For each lane, how much longer than usual the next handshake may take.
     extra_patience: [Mutex<Duration>; Lane::ALL.len()],
+    /// For each lane, the limit on the TCP segments of its link, or of the next one if it is down.
+    segment_bytes_max: [Mutex<Option<u32>>; Lane::ALL.len()],
     outboxes: [Outbox; Lane::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
