@@ -14,6 +14,7 @@
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use kestrel_types::{ReplicaId, Term, Ticket};
+use rangemap::RangeSet;
 
 use crate::{
     config::Tuning,
@@ -66,7 +67,7 @@ pub(crate) struct Forwarder {
     /// Everything outstanding below this number has been sent to the target.
     sent: u64,
     /// What has been sent to the target since that was last out of touch.
-    tried: Range<u64>,
+    tried: RangeSet<u64>,
     /// Since when something has been waiting for `acknowledged` to move.
     waiting_since: Duration,
     resent_at: Duration,
@@ -95,7 +96,7 @@ impl Forwarder {
             target: None,
             acknowledged: 0,
             sent: 0,
-            tried: 0..0,
+            tried: RangeSet::new(),
             waiting_since: Duration::ZERO,
             resent_at: Duration::ZERO,
             stalls: None,
@@ -154,14 +155,14 @@ impl Forwarder {
         if self.target.replace(target) == Some(target) {
             return 0;
         }
-        (self.acknowledged, self.tried, self.waiting_since) = (0, 0..0, now);
+        (self.acknowledged, self.tried, self.waiting_since) = (0, RangeSet::new(), now);
         self.go_back(now)
     }
 
     /// What is lost on the way to a target that is silent shows nothing of large messages.
     pub(super) fn note_silence(&mut self, cx: &Context<'_>) {
         if self.target.is_some_and(|it| cx.peers.live_heartbeat(it.replica, cx.now).is_none()) {
-            self.tried = 0..0;
+            self.tried.clear();
         }
     }
 
@@ -247,8 +248,7 @@ impl Forwarder {
         }
         self.paced_until = now + rate.map_or(Duration::ZERO, |it| time_for(bytes.len() as u64, it));
         let after = mem::replace(&mut self.sent, first + batches.len() as u64);
-        let from = if self.tried.is_empty() { first } else { self.tried.start };
-        self.tried = from..self.sent.max(self.tried.end);
+        self.tried.insert(after..self.sent);
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
         Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))

@@ -414,6 +414,25 @@ fn batches_that_are_abandoned_still_unseat_a_leader_that_they_do_not_reach() {
     assert!(is_answered, "Y10: nothing settles in 15 s");
 }
 
+/// The batch was first sent before the leader was out of touch for a moment, and a later one is sent before it is repeated.
+#[test]
+fn an_abandoned_batch_is_kept_if_it_was_sent_again_after_its_leaders_silence() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_bytes_max = 1400;
+    let (call, listener) = cluster.submit_until_dropped(0, 500);
+    cluster.run(50 * MS, |_| {});
+    cluster.sites[LEADER].unreachable.push(0);
+    cluster.run(600 * MS, |_| {});
+    cluster.sites[LEADER].unreachable.clear();
+    cluster.run(200 * MS, |_| {});
+    cluster.submit(0, 2, 1);
+    cluster.run(1500 * MS, |_| {});
+    drop(listener);
+    cluster.run(25_000 * MS, |_| {});
+    let reply = &cluster.calls[call].reply;
+    assert!(matches!(reply, Some((Reply::Answered(..), _))), "Y10: it got {reply:?}");
+}
+
 /// Its members may have no other gateway. If it is at fault itself, that costs one election, or none
 /// while another gateway shows that large messages reach the leader.
 #[test]
