@@ -29,6 +29,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// be only slow, so the wait doubles with each leader that has lately given up for this reason.
 const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 8;
+/// Blocks that trickle through are progress, so a backlog gets this many times as long to reach a majority.
+const BACKLOG_WAITS: u32 = 2;
 /// A single gateway may as well be at fault itself, so its word takes this many times as long.
 const ONE_GATEWAY_WAITS: u32 = 4;
 /// A message that is larger than this does not fit one packet.
@@ -42,12 +44,21 @@ pub(crate) enum Verdict {
     StepDown,
 }
 
+/// The blocks that were not final at some moment.
+struct Backlog {
+    final_height: Height,
+    end: BlockId,
+    since: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Handover {
     /// The final height, and since when blocks have waited on top of it.
     stalled_since: Option<(Height, Duration)>,
     /// The block that a majority had, and since when nothing more has reached one.
     undelivered_since: Option<(BlockId, Duration)>,
+    /// Those that have not wholly reached a majority, oldest first.
+    backlogs: VecDeque<Backlog>,
     /// Since when several gateways' batches have not arrived.
     unreached_since: Option<Duration>,
     /// Since when one gateway's have not, and no large message has come from any other.
@@ -178,7 +189,21 @@ impl Handover {
         // If a majority has a block that waits for its certificate, the network is not to blame.
         let is_short =
             |it: &BlockId| *it < end && (it.term < end.term || it.height <= chain.final_height());
-        let delivered = ends.into_iter().nth_back(cx.quorum() - 1).filter(is_short);
+        let delivered = ends.into_iter().nth_back(cx.quorum() - 1);
+        if self.backlogs.back().is_none_or(|it| it.end != end) {
+            self.backlogs.push_back(Backlog {
+                final_height: chain.final_height(),
+                end,
+                since: now,
+            });
+        }
+        // A follower that lacks what was final already would be as far behind under any leader.
+        let is_over = |it: &mut Backlog| {
+            delivered.is_none_or(|block| block >= it.end || block.height < it.final_height)
+        };
+        while self.backlogs.pop_front_if(is_over).is_some() {}
+        let backlog_age = self.backlogs.front().map_or(Duration::ZERO, |it| now - it.since);
+        let delivered = delivered.filter(is_short);
         self.undelivered_since.take_if(|(block, _)| Some(*block) != delivered);
         self.undelivered_since = self.undelivered_since.or(delivered.map(|it| (it, now)));
 
@@ -194,6 +219,7 @@ impl Handover {
         let wait = BLOCKED_AFTER * (1 << given_up.map(u32::from).sum::<u32>().min(DOUBLINGS_MAX));
         let undelivered_since = self.undelivered_since.map(|(_, since)| since);
         undelivered_since.into_iter().chain(self.unreached_since).any(|since| now - since >= wait)
+            || (delivered.is_some() && backlog_age >= wait * BACKLOG_WAITS)
             || self.uncut_since.is_some_and(|(_, since)| now - since >= wait)
             || self.doubted_since.is_some_and(|since| now - since >= wait * ONE_GATEWAY_WAITS)
     }

@@ -731,7 +731,6 @@ fn a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_fi
 
 /// One block in three seconds counts as progress, although either of the others could order them all at once.
 #[test]
-#[should_panic(expected = "H1: the leader stays")]
 fn a_leader_whose_blocks_only_trickle_through_makes_way() {
     let mut cluster = two_with_logs_of([60, 1], 40_000);
     cluster.run_with(SECOND, |it| (is_of_the_two(&it) && appended(&it).is_none()).then_some(it));
