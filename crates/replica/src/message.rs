@@ -276,7 +276,7 @@ pub struct Forward {
     pub first: Ticket,
     /// What the leader needs to know of each. `None` is a barrier, which has no bytes.
     pub batches: Vec<Option<Forwarded>>,
-    /// The encoded batches, end to end.
+    /// The encoded batches, end to end. Any bytes after them are padding.
     pub bytes: Bytes,
 }
 
@@ -294,10 +294,17 @@ pub struct Forwarded {
 }
 
 impl Forward {
+    /// A message that is larger than this does not fit one packet.
+    pub(crate) const PACKET_BYTES: usize = 1500;
+
+    /// The size of its batches, without padding.
+    pub(crate) fn size(&self) -> u64 {
+        self.batches.iter().flatten().map(|batch| u64::from(batch.size)).sum()
+    }
+
     /// The number that follows its last, or `None` if its parts do not fit together.
     pub(crate) fn end(&self) -> Option<u64> {
-        let size: u64 = self.batches.iter().flatten().map(|batch| u64::from(batch.size)).sum();
-        let fits = size == self.bytes.len() as u64 && self.after <= self.first.number;
+        let fits = self.size() <= self.bytes.len() as u64 && self.after <= self.first.number;
         self.first
             .number
             .checked_add(self.batches.len() as u64)

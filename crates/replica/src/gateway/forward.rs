@@ -76,6 +76,8 @@ pub(crate) struct Forwarder {
     stalls: Option<(Term, u64, u8)>,
     /// The number of the first probe since the last time that it went back.
     probe: Option<u64>,
+    /// Whether barriers are padded, to [test the leader](Self::test_leader).
+    is_testing: bool,
     /// The bytes a second that it may send to a peer, if that is limited, and when it may send again.
     rate: Option<u64>,
     paced_until: Duration,
@@ -101,6 +103,7 @@ impl Forwarder {
             resent_at: Duration::ZERO,
             stalls: None,
             probe: None,
+            is_testing: false,
             rate: tuning.link_bytes_per_second.map(|rate| (rate / LINK_DIVISOR).max(1)),
             paced_until: Duration::ZERO,
         }
@@ -164,6 +167,17 @@ impl Forwarder {
         if self.target.is_some_and(|it| cx.peers.live_heartbeat(it.replica, cx.now).is_none()) {
             self.tried.clear();
         }
+    }
+
+    /// One gateway that the leader does not hear may be at fault itself. So the others, idle or not, send
+    /// a barrier that is padded beyond one packet. If they stall too, the leader makes way.
+    pub(super) fn test_leader(&mut self, cx: &Context<'_>) {
+        let target = self.target.filter(|it| !it.relays && it.replica != self.me.replica);
+        let is_doubted = target.is_some_and(|Target { term, .. }| {
+            cx.peers.live(cx.now).any(|(_, it)| it.follows == Some(term) && it.unheard_by == 1)
+        });
+        self.is_barrier_wanted |= is_doubted && !self.is_testing;
+        self.is_testing = is_doubted;
     }
 
     /// Takes the word of the leader of `term`. Returns how much is to be sent again.
@@ -245,6 +259,9 @@ impl Forwarder {
                 let Submission { member, weight, transfers, .. } = *batch;
                 Forwarded { member, weight, transfers, size: batch.size() as u32 }
             }));
+        }
+        if self.is_testing && batches.contains(&None) {
+            bytes.resize(bytes.len().max(Forward::PACKET_BYTES), 0);
         }
         self.paced_until = now + rate.map_or(Duration::ZERO, |it| time_for(bytes.len() as u64, it));
         let after = mem::replace(&mut self.sent, first + batches.len() as u64);

@@ -106,6 +106,7 @@ impl Gateway {
     pub(crate) fn review(&mut self, cx: &mut Context<'_>) {
         self.reads.expire(cx);
         self.forwarder.note_silence(cx);
+        self.forwarder.test_leader(cx);
     }
 
     /// Whether any batch has had no reply yet.

@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     health::Health,
     log::Chain,
-    message::{Pulse, Standing},
+    message::{Forward, Pulse, Standing},
     placement::Map,
 };
 
@@ -33,8 +33,6 @@ const DOUBLINGS_MAX: u32 = 8;
 const BACKLOG_WAITS: u32 = 2;
 /// A single gateway may as well be at fault itself, so its word takes this many times as long.
 const ONE_GATEWAY_WAITS: u32 = 4;
-/// A message that is larger than this does not fit one packet.
-const PACKET_BYTES: usize = 1500;
 
 /// What the leader should do.
 pub(crate) enum Verdict {
@@ -82,8 +80,8 @@ impl Handover {
     }
 
     /// This many bytes of batches have come from another replica in one message.
-    pub(super) fn on_batches(&mut self, bytes: usize) {
-        self.doubted_since.take_if(|_| bytes > PACKET_BYTES);
+    pub(super) fn on_batches(&mut self, bytes: u64) {
+        self.doubted_since.take_if(|_| bytes > Forward::PACKET_BYTES as u64);
     }
 
     /// Runs at every heartbeat, with the end of the log if a block should follow it.

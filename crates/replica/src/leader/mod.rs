@@ -74,7 +74,7 @@ impl Leader {
 
     pub(crate) fn receive(&mut self, message: Forward, cx: &Context<'_>) {
         if message.first.replica != cx.id() {
-            self.handover.on_batches(message.bytes.len());
+            self.handover.on_batches(message.size());
         }
         if Some(message.first.replica) == self.farthest {
             self.heard = Heard::Now;

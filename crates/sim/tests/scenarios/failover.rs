@@ -395,13 +395,22 @@ fn two_gateways_are_enough_to_unseat_a_leader_that_they_do_not_reach_but_only_on
 }
 
 #[test]
-#[should_panic(expected = "H1: the only busy gateway waits")]
 fn one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s() {
     let mut cluster = launch(&Tuning::default());
     cluster.sites[LEADER].hears_only_signals = true;
     let call = cluster.submit(0, 1, 1);
     cluster.run(15_000 * MS, |_| {});
     assert!(cluster.calls[call].latency().is_some(), "H1: the only busy gateway waits");
+}
+
+/// Small messages pass, so the idle gateways learn nothing from a plain barrier.
+#[test]
+fn idle_gateways_test_a_leader_that_one_gateways_large_batches_do_not_reach() {
+    let mut cluster = launch(&Tuning::default());
+    cluster.sites[LEADER].hears_bytes_max = 1400;
+    let call = cluster.submit(0, 1, 500);
+    cluster.run(11_000 * MS, |_| {});
+    assert!(cluster.calls[call].latency().is_some());
 }
 
 /// The client hangs up after 3 s and tries the next gateway, and each choked link is opened anew every 2 s.
