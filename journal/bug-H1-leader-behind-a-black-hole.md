@@ -49,13 +49,36 @@ in which another can catch up or [copy its log](bug-H4-no-leader-with-one-link-d
 If such a leader also failed to reach some replica, it gave up after 2 s without finality, which did not count as being blocked, and it was elected again for ever (3 of 1,500 seeds). Any leader that has
 stood aside in the last 15 s now waits those 2 s too (`a_leader_that_stepped_down_because_nothing_became_final_lets_another_stand_first`).
 
+## With three replicas down
+
+Then every block must reach all four that are left. If large packets did not pass to or from one of those, nothing settled, whoever led. The link stalled, was opened anew after 2 s, and stalled again.
+
+A link that breaks, or whose handshake stalls, is now dialed again with TCP segments of at most 1,200 bytes (`TCP_MAXSEG`, which holds in both directions). If that link fails too while another lane to the
+same peer is up, the limit is 536 bytes. A peer that takes no connection is down or cut off, so that lifts the limit. QUIC's packets were never over 1,200 bytes, and TCP carries whatever they lose.
+
+The case `four_settle_behind_a_black_hole.py` tries four such faults on real processes. Before, none of its batches settled in 15 s. Now they take 2 s, or 4 s where only 600 bytes pass.
+
+A link keeps its limit until it breaks, also if the cause was a hung peer or a partition of a few seconds. At 1,200 bytes it sends a fifth more packets and 1% more bytes. At 536 it sends
+nearly three times the packets and 6% more bytes. Those figures are calculated, and throughput was not measured. The log says `link reopened with small TCP segments`.
+
+## Blocks that trickle through
+
+A leader stayed if single blocks reached a majority now and then, since each counted as progress, although its backlog grew. About one `size-limit` seed in a thousand failed so.
+It now also steps down once any block has been on its way to a majority for twice the wait, which is 10 s at first. Followers that are fetching blocks which were already final do not count against it.
+
+The tests are `a_leader_whose_blocks_only_trickle_through_makes_way` and `a_leader_whose_new_blocks_become_final_ever_later_makes_way`. On links that are slow at every site, a backlog of over 10 s now
+costs an election, and each such election doubles the wait.
+
+## One busy gateway
+
+Its members waited 22 s, since the leader could not tell which of the two was at fault. Now, when a gateway says that the leader does not hear it, the others send a barrier that is padded to 1,500 bytes.
+If that stalls too, the rule for two gateways applies, and the wait is about 9 s. The tests are `one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s` and
+`idle_gateways_test_a_leader_that_one_gateways_large_batches_do_not_reach`.
+
+The wire changes in that a `Forward` may end in padding. A leader of an earlier build drops such a message, which can cost an election during an upgrade, but only while a gateway is already stalled.
+
 ## Still open
 
-With three replicas down, every block must reach all four that are left. If large packets do not pass to or from one of those, nothing settles, whoever leads. A fix would have to find the path's
-packet size and keep to it, which was not attempted. `four_settle_although_large_packets_do_not_reach_one_of_them` is expected to fail.
-
-A leader also stays if single blocks trickle through to a majority, since each counts as progress, although its backlog grows. About one `size-limit` seed in a thousand fails so. A limit on the age of
-the backlog would end that, but would also unseat leaders on links that are slow at every site, and was not attempted. `a_leader_whose_blocks_only_trickle_through_makes_way` is expected to fail.
-
-The 22 s that a single gateway waits are over the promise of 15. A shorter wait would let a gateway that is at fault itself unseat a sound leader sooner, which an older test forbids.
-`one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s` is expected to fail.
+With three replicas down, nothing settles if a path to or from one of the others passes heartbeats but not even packets of 576 bytes, the least that IPv4 hosts must accept.
+`four_settle_although_large_packets_do_not_reach_one_of_them` is still expected to fail: the simulator has no segments, and that test drops every message but signals, however small.
+If such a path lies between one gateway and the leader only, that gateway says that it does not serve, and its members must use another.

@@ -46,3 +46,7 @@ the time grew with the backlog, at 7 to 26 ms for each batch, and the longest of
 
 So the client is served all along, as fast as the gateways' bound allows. To meet the deadline, a member would have to get more memory than it leaves free, which protects the other members. We kept that rule, and
 the deadline too. A real gateway has 32 MiB.
+
+We then tried giving that rule up, on the scenario of 6069132 with 300 dice. As it is, 33 runs failed. With two thirds of a gateway's memory for one member, 3 failed. None failed only when a member could take all of it, and so
+shut out every other. Both changes were undone. About half of the failures miss the deadline by a few batches. In the two that were traced, the same client's newer batches kept its share full, and its old ones,
+each tried about every 1.3 s, were refused by chance.

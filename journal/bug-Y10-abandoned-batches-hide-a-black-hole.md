@@ -24,6 +24,7 @@ A gateway keeps an abandoned batch that it has already sent to its present targe
 
 An abandoned batch that was lost on its way to a leader in touch is sent to it again.
 
-## What remains
+## After a silence
 
-By reading, a batch that was first sent before its target fell silent is still dropped once it is abandoned, even if it has been sent again since. Later batches then show the fault.
+A batch that was first sent before its target fell silent was still dropped once it was abandoned, even if it had been sent again since. The gateway kept one range of the numbers that it had tried, and the
+range's start never moved down. It now keeps the exact set. The test is `an_abandoned_batch_is_kept_if_it_was_sent_again_after_its_leaders_silence`.

@@ -38,7 +38,7 @@ fn four_that_all_reach_one_of_them_elect_a_leader_whichever_has_the_best_log() {
     assert!(cluster.calls[call].latency().is_some(), "H4: the transfer has no answer");
 }
 
-/// Every block must reach all four, and nothing cuts one into packets that are small enough.
+/// Every block must reach all four. Real links fall back to small segments, but here no size is small enough.
 #[test]
 #[should_panic(expected = "H1: the transfer has no answer")]
 fn four_settle_although_large_packets_do_not_reach_one_of_them() {
