@@ -3,7 +3,7 @@
 What happens: the site's link drops large packets, and nobody is told. Heartbeats pass. A link that carries a batch or a
 block stalls, is opened anew after 2 s, and stalls again. Every block must reach all four, so no election helps.
 
-Each replica has a network namespace, joined by a bridge. Each trial has a new cluster, since a link keeps its packet size.
+Each replica has a network namespace. Each trial has a new cluster, since a link keeps its packet size.
 """
 
 import atexit
