@@ -14,6 +14,7 @@
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use kestrel_types::{ReplicaId, Term, Ticket};
+use rangemap::RangeSet;
 
 use crate::{
     config::Tuning,
@@ -66,7 +67,7 @@ pub(crate) struct Forwarder {
     /// Everything outstanding below this number has been sent to the target.
     sent: u64,
     /// What has been sent to the target since that was last out of touch.
-    tried: Range<u64>,
+    tried: RangeSet<u64>,
     /// Since when something has been waiting for `acknowledged` to move.
     waiting_since: Duration,
     resent_at: Duration,
@@ -75,6 +76,8 @@ pub(crate) struct Forwarder {
     stalls: Option<(Term, u64, u8)>,
     /// The number of the first probe since the last time that it went back.
     probe: Option<u64>,
+    /// Whether barriers are padded, to [test the leader](Self::test_leader).
+    is_testing: bool,
     /// The bytes a second that it may send to a peer, if that is limited, and when it may send again.
     rate: Option<u64>,
     paced_until: Duration,
@@ -95,11 +98,12 @@ impl Forwarder {
             target: None,
             acknowledged: 0,
             sent: 0,
-            tried: 0..0,
+            tried: RangeSet::new(),
             waiting_since: Duration::ZERO,
             resent_at: Duration::ZERO,
             stalls: None,
             probe: None,
+            is_testing: false,
             rate: tuning.link_bytes_per_second.map(|rate| (rate / LINK_DIVISOR).max(1)),
             paced_until: Duration::ZERO,
         }
@@ -154,15 +158,26 @@ impl Forwarder {
         if self.target.replace(target) == Some(target) {
             return 0;
         }
-        (self.acknowledged, self.tried, self.waiting_since) = (0, 0..0, now);
+        (self.acknowledged, self.tried, self.waiting_since) = (0, RangeSet::new(), now);
         self.go_back(now)
     }
 
     /// What is lost on the way to a target that is silent shows nothing of large messages.
     pub(super) fn note_silence(&mut self, cx: &Context<'_>) {
         if self.target.is_some_and(|it| cx.peers.live_heartbeat(it.replica, cx.now).is_none()) {
-            self.tried = 0..0;
+            self.tried.clear();
         }
+    }
+
+    /// One gateway that the leader does not hear may be at fault itself. So the others, idle or not, send
+    /// a barrier that is padded beyond one packet. If they stall too, the leader makes way.
+    pub(super) fn test_leader(&mut self, cx: &Context<'_>) {
+        let target = self.target.filter(|it| !it.relays && it.replica != self.me.replica);
+        let is_doubted = target.is_some_and(|Target { term, .. }| {
+            cx.peers.live(cx.now).any(|(_, it)| it.follows == Some(term) && it.unheard_by == 1)
+        });
+        self.is_barrier_wanted |= is_doubted && !self.is_testing;
+        self.is_testing = is_doubted;
     }
 
     /// Takes the word of the leader of `term`. Returns how much is to be sent again.
@@ -245,10 +260,12 @@ impl Forwarder {
                 Forwarded { member, weight, transfers, size: batch.size() as u32 }
             }));
         }
+        if self.is_testing && batches.contains(&None) {
+            bytes.resize(bytes.len().max(Forward::PACKET_BYTES), 0);
+        }
         self.paced_until = now + rate.map_or(Duration::ZERO, |it| time_for(bytes.len() as u64, it));
         let after = mem::replace(&mut self.sent, first + batches.len() as u64);
-        let from = if self.tried.is_empty() { first } else { self.tried.start };
-        self.tried = from..self.sent.max(self.tried.end);
+        self.tried.insert(after..self.sent);
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
         Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))
