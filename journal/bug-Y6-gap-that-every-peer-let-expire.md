@@ -46,6 +46,8 @@ A whole backup could still not span the gap: see [L13](bug-L13-one-lost-block.md
 ## Test
 
 `a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so` and `a_retry_is_not_too_old_while_another_gap_or_an_unreadable_file_may_hold_it` in `crates/node/tests/workers/archive.rs`.
+`a_retry_is_not_too_old_while_one_peers_floor_lies_inside_the_gap` and `a_retry_from_an_expired_gap_is_not_too_old_once_all_peers_are_silent` catch three planted bugs that those two missed:
+taking the highest floor, comparing a floor with the gap's start, and believing a peer for ever.
 
 `gap_that_every_peer_let_expire_stays_open.py` in `check/cases` and `a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block` are expected to fail.
 

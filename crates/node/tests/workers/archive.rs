@@ -695,6 +695,30 @@ fn a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so() {
     archives[0].assert_whole();
 }
 
+/// Replica 1 names its floor when it is asked for the lower gap. Nothing proves its block 23.
+#[test]
+fn a_retry_is_not_too_old_while_one_peers_floor_lies_inside_the_gap() {
+    let mut archives = [
+        Archive::holding((1..=5).chain(11..=20).chain(78..=99)),
+        Archive::above(22, options(), (23..=23).chain(78..=99)),
+        Archive::above(77, options(), 78..=99),
+    ];
+    assert_eq!(find(&archives[1], 23), Ok(Some(23)));
+    let reader = archives[0].reader.clone();
+    run(&mut archives, |_| {
+        let found = reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(23));
+        assert!(matches!(found, Err(Unavailable::Missing(_))), "{found:?}");
+    });
+}
+
+#[test]
+fn a_retry_from_an_expired_gap_is_not_too_old_once_all_peers_are_silent() {
+    let mut archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
+    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
+    run(&mut archives, Vec::clear);
+    assert!(matches!(find(&archives[0], 50), Err(Unavailable::Missing(_))));
+}
+
 /// Block 90 is lost everywhere but not past retention, and an unreadable file may yet be read.
 #[test]
 fn a_retry_is_not_too_old_while_another_gap_or_an_unreadable_file_may_hold_it() {
