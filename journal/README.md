@@ -262,7 +262,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Z5: A refusal from a disk that was since replaced still counted](bug-Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
 | [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | open |
-| [A5: `kestrel recover` waited for a replica that it had already told](bug-A5-recover-waits-for-a-told-replica.md) | open |
+| [A5: `kestrel recover` waited for a replica that it had already told](bug-A5-recover-waits-for-a-told-replica.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

@@ -12,8 +12,8 @@ replicas have been told. Nothing is lost. But the profile does not get the timel
 
 ## Fix
 
-Not yet fixed. It could remember which replicas have entered in earlier rounds.
+The command remembers each replica's last answer. It ends once all have been told, and a majority serves.
 
 ## Test
 
-`recover_waits_for_a_replica_that_it_has_told.py` in `check/cases` is expected to fail.
+`recover_waits_for_a_replica_that_it_has_told.py` in `check/cases`.

@@ -291,11 +291,17 @@ impl Replicas {
     async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<Entry> {
         let incarnations = disks.iter().map(|disk| disk.incarnation).collect();
         let order = RecoveryOrder { timeline: timeline.clone(), incarnations };
+        // By each one's last answer. One that has been told may stop, and a majority still serve.
+        let mut is_told = vec![false; disks.len()];
         loop {
             let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, &order))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
             let serving = entered().filter(|disk| disk.is_serving).count();
-            if entered().count() == disks.len() && serving >= quorum(disks.len()) {
+            for disk in answers.iter().flatten() {
+                is_told[disk.replica.index()] = disk.timeline == timeline;
+            }
+            let told = is_told.iter().filter(|it| **it).count();
+            if told == disks.len() && serving >= quorum(disks.len()) {
                 return Ok(Entry::Made);
             }
             // A replica that has started again may be on another disk than the one that was shown. One
@@ -308,7 +314,7 @@ impl Replicas {
                         || it.timeline.first_term > timeline.first_term
                 })
             });
-            if is_void && entered().count() == 0 {
+            if is_void && told == 0 {
                 let disks = self.inspect_at_rest(deadline).await?;
                 let is_untold = disks.iter().all(|disk| disk.timeline != timeline);
                 if is_untold && self.plan(&disks)? == Plan::Nothing {
@@ -317,9 +323,8 @@ impl Replicas {
             }
             if is_void || Instant::now() >= deadline {
                 bail!(
-                    "the cluster does not serve yet, and {} of {} replicas have been told. See \
+                    "the cluster does not serve yet, and {told} of {} replicas have been told. See \
                      `kestrel status`, and run this command again",
-                    entered().count(),
                     disks.len()
                 );
             }
