@@ -9,10 +9,16 @@ A copy of the logbook then paid the name under another number, and the repeat wa
 
 Since the repair of [J2](review-of-the-fence.md#repairs), a logbook that learns of its retirement names no timeline, and still submits. Before that repair the same case paid once.
 
-## Still open
+## Fix
 
-A retired number can record nothing, so a logbook without a timeline could look its payments up, and never submit them. Or `GetClient` could tell a retired number the timeline.
+`GetClient` tells a retired number its timeline, if the request says `even_if_retired`. Both logbooks ask so, and name that timeline like any other.
+
+A retired logbook could instead look its payments up, and never send them. But the client would then have to compare operations exactly as the ledger does, and a mistake there would be a false conflict.
 
 ## Test
 
-`retired_logbook_sends_without_a_fence.py` in `check/cases`, which is expected to fail.
+`retired_logbook_sends_without_a_fence.py` in `check/cases`, and `no_payment_of_a_retired_logbook_is_applied_without_its_binding` in `crates/cli/tests/operating`.
+
+## Cost
+
+`GetClient` has one more field each way. A replica of an earlier build ignores the request's, and a retired logbook that talks to it still has no fence.

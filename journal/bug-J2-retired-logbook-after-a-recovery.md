@@ -10,7 +10,7 @@ A retired number is told no timeline. The recovery had kept the logbook's last b
 
 ## Fix
 
-A logbook whose number has been retired checks its file again, and then names no timeline.
+A logbook whose number has been retired checks its file again, and then names no timeline. That caused [B1](bug-B1-retired-logbook-has-no-fence.md), so it is now told the timeline.
 
 ## Test
 

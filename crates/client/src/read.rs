@@ -182,16 +182,25 @@ impl Client {
     /// That number may be taken all the same, by a request that is in flight or was lost in a
     /// restore. Use this to check your own record of numbers, never in place of one.
     pub async fn next_seq(&self, number: u64) -> Result<Seq, Error> {
-        match self.used(number).await?.next_seq {
+        match self.used(number, false).await?.next_seq {
             0 => Err(Error::Invalid("this client has used the highest sequence number".into())),
             next => Ok(Seq(next)),
         }
     }
 
     /// The numbers that the member's client `number` has used, read linearizably.
-    pub(crate) async fn used(&self, number: u64) -> Result<pb::GetClientResponse, Error> {
+    pub(crate) async fn used(
+        &self,
+        number: u64,
+        even_if_retired: bool,
+    ) -> Result<pb::GetClientResponse, Error> {
         let read = self.begin_read(Freshness::Linearizable);
-        let request = pb::GetClientRequest { client: number, member: None, token: read.token };
+        let request = pb::GetClientRequest {
+            client: number,
+            member: None,
+            token: read.token,
+            even_if_retired,
+        };
         let response =
             self.call(request, |to, it| async { ledger(to).get_client(it).await }).await?;
         self.finish_read(read, response.height);

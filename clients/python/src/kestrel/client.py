@@ -189,11 +189,11 @@ class Client:
         restore. Use this to check your own record of numbers, never in place of one.
         """
         # Zero stands for the one number that does not fit into the field.
-        return self._used(client).next_seq or 2**64
+        return self._used(client, even_if_retired=False).next_seq or 2**64
 
-    def _used(self, client: int) -> ledger_pb2.GetClientResponse:
+    def _used(self, client: int, even_if_retired: bool = True) -> ledger_pb2.GetClientResponse:
         """The numbers that `client` has used, read linearizably."""
-        request = ledger_pb2.GetClientRequest(client=client)
+        request = ledger_pb2.GetClientRequest(client=client, even_if_retired=even_if_retired)
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)
         return reply

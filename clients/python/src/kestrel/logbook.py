@@ -35,8 +35,9 @@ sum, a copy may have gone on after a recovery, and the stars do not count.
 A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
 that log. Only a file with a star over that payment opens then, and it keeps the star.
 
-A retired client number is told no timeline, and a replica of an earlier build tells none. The
-logbook then looks up the latest of its bindings, the anchor.
+A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
+like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
+of its bindings, the anchor.
 """
 
 import contextlib
@@ -94,6 +95,8 @@ class Known(NamedTuple):
     timeline: int | None = None
     # How many groups keep their stars though they may not be bound, since the ledger has a payment.
     paid: int = 0
+    # Whether the client number was retired when the file was checked.
+    is_retired: bool = False
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -228,13 +231,14 @@ class Logbook:
 
     def _open(self, before: Known) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        last_bound, last_used, timeline, marks = self._last_bound()
+        reply = self._used()
+        timeline, (last_bound, last_used, marks) = _timeline_of(reply), self._last_bound(reply)
         here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
         due = 0 if marks is None or here in marks or self._home in (None, here) else here
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
         sums = [] if marks is None else [sum(marks), sum(marks) + due]
         paid = self._check_payments(last_bound, last_used, sums)
-        known = Known(before.openings + 1, timeline=timeline, paid=paid)
+        known = Known(before.openings + 1, timeline=timeline, paid=paid, is_retired=reply.retired)
         known = self._check_bindings(known, last_bound, sums)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
@@ -318,23 +322,28 @@ class Logbook:
                 raise self._behind()
         return known
 
-    def _last_bound(self) -> tuple[int, int, int | None, list[int] | None]:
-        """The last group that may be bound with no gap, the last name used, timeline and marks.
+    def _used(self) -> GetClientResponse:
+        try:
+            return self._client._used(self._number)
+        except Retired:
+            # From a replica of an earlier build.
+            return GetClientResponse(retired=True)
+
+    def _last_bound(self, reply: GetClientResponse) -> tuple[int, int, list[int] | None]:
+        """The last group that may be bound with no gap, the last name used, and the marks.
 
         Raises if the file lacks a used number.
         """
-        try:
-            reply = self._client._used(self._number)
-        except Retired:
+        if reply.retired:
             if not self._seqs:
-                raise LogbookError(UNKNOWN_NAME) from None
+                raise LogbookError(UNKNOWN_NAME)
             self._is_retired = True
             # This finds most old copies, but an unused number says nothing of those after it.
             for seq in len(self._seqs) + 1, BINDINGS + len(self._groups) + 1:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
-                        raise self._behind() from None
-            return len(self._groups), 0, None, None
+                        raise self._behind()
+            return len(self._groups), 0, None
         last, marks = BINDINGS, list[int]()
         for it in reply.used:
             if MARKS <= it.first == it.last < BINDINGS:
@@ -345,7 +354,7 @@ class Logbook:
             if BINDINGS <= it.first <= last + 1:
                 last = it.last
         last_used = max((it.last for it in reply.used if it.first < MARKS), default=0)
-        return last - BINDINGS, last_used, _timeline_of(reply), marks
+        return last - BINDINGS, last_used, marks
 
     def _binding(self, nth: int) -> str:
         """Closes a group, counted from 1, and gives the reference of its binding."""
@@ -369,13 +378,10 @@ class Logbook:
 
     def _is_kept(self, known: Known) -> bool:
         """False if a recovery may have lost any binding."""
-        with contextlib.suppress(Retired):
-            # This needs no history, which only replicas that are down may have.
-            if (timeline := _timeline_of(self._client._used(self._number))) is not None:
-                return timeline == known.timeline
-        if known.timeline is not None:
-            # Its client number has been retired, so nothing tells whether that fence still stands.
-            return False
+        timeline = _timeline_of(reply := self._used())
+        # This needs no history, which only replicas that are down may have.
+        if timeline is not None or known.timeline is not None:
+            return (timeline, reply.retired) == (known.timeline, known.is_retired)
         if not (anchor := known.anchor):
             return True
         try:

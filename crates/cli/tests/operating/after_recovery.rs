@@ -4,7 +4,7 @@ use std::{future::poll_fn, os::unix::fs::symlink, pin::pin, task::Poll};
 
 use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
-use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Seq};
+use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Request, Seq};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -389,6 +389,40 @@ async fn no_payment_is_applied_without_its_binding_after_a_recovery() -> Result<
     let paid = paying.await??;
     let bound = bank.status(7, binding, Freshness::Linearizable).await?.expect("it is bound");
     assert!(bound.decision.place < paid.place, "{bound:?} and {paid:?}");
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
+    Ok(())
+}
+
+/// A limit on the rate holds the repeat up until the recovery, which loses that limit too.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_payment_of_a_retired_logbook_is_applied_without_its_binding() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let (bank, member) = (client(&cluster)?, MemberId(1));
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
+    let invoice = logbook.number("invoice", one_cent())?;
+    _ = invoice.send().await?;
+    _ = administer(&cluster, 1, Admin::RetireClients { member, first: 7, last: 7 }).await?;
+    // From here on it knows of the retirement.
+    _ = invoice.send().await?;
+    let change = LimitsChange { transfers_per_second: Some(1), ..LimitsChange::default() };
+    _ = administer(&cluster, 2, Admin::SetLimits { member, change }).await?;
+    let nothing = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(0)));
+    let debt = (1..=1000).map(|seq| Request { seq: Seq(seq), operation: nothing.clone() });
+    let debt = Vec::from_iter(debt);
+    for id in [0, 1].map(ReplicaId) {
+        received(&cluster, id).await?;
+        _ = cluster.direct(id, &cluster.key(member)?)?.submit(8, &debt).await;
+    }
+    let mut repeat = tokio::spawn(invoice.send());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(2), &mut repeat).await.is_err(),
+        "it was not held up"
+    );
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let paid = repeat.await??;
+    let bound = bank.status(7, Seq((1 << 52) + 1), Freshness::Linearizable).await?;
+    assert!(bound.as_ref().is_some_and(|it| it.decision.place < paid.place), "{bound:?}, {paid:?}");
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
     Ok(())
 }

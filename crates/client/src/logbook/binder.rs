@@ -22,8 +22,9 @@
 //! A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
 //! that log. Only a file with a star over that payment opens then, and it keeps the star.
 //!
-//! A retired client number is told no timeline, and a replica of an earlier build tells none. The
-//! logbook then looks up the latest of its bindings, the anchor.
+//! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
+//! like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
+//! of its bindings, the anchor.
 
 use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
@@ -237,6 +238,8 @@ struct Known {
     anchor: Option<(Seq, Recorded)>,
     /// The timeline in which the ledger had them.
     timeline: Option<u64>,
+    /// Whether the client number was retired then.
+    is_retired: bool,
 }
 
 impl Known {
@@ -338,18 +341,25 @@ impl Task {
 
     /// False if a recovery may have lost any binding.
     async fn is_kept(&self, known: &Known) -> Result<bool, Error> {
-        match self.client.used(self.number).await.map(|used| used.timeline) {
-            // This needs no history, which only replicas that are down may have.
-            Ok(timeline @ Some(_)) => return Ok(timeline == known.timeline),
-            // Its client number has been retired, so nothing tells whether that fence still stands.
-            Ok(None) | Err(Error::Retired) if known.timeline.is_some() => return Ok(false),
-            Ok(None) | Err(Error::Retired) => {}
-            Err(error) => return Err(error),
+        let used = self.used().await?;
+        // This needs no history, which only replicas that are down may have.
+        if used.timeline.is_some() || known.timeline.is_some() {
+            return Ok((used.timeline, used.retired()) == (known.timeline, known.is_retired));
         }
         let Some((seq, anchor)) = &known.anchor else { return Ok(true) };
         match self.client.status(self.number, *seq, Freshness::Linearizable).await {
             Err(Error::Retired | Error::TooOld) => Ok(false),
             found => Ok(found?.as_ref() == Some(anchor)),
+        }
+    }
+
+    async fn used(&self) -> Result<pb::GetClientResponse, Error> {
+        match self.client.used(self.number, true).await {
+            // From a replica of an earlier build.
+            Err(Error::Retired) => {
+                Ok(pb::GetClientResponse { retired: Some(true), ..Default::default() })
+            }
+            used => used,
         }
     }
 
@@ -362,9 +372,9 @@ impl Task {
     /// Says whether the client number is retired.
     async fn open(&mut self) -> Result<bool, LogbookError> {
         loop {
-            let used = self.client.used(self.number).await;
-            let timeline = used.as_ref().ok().and_then(|it| it.timeline);
-            let names = used.iter().flat_map(|it| &it.used).filter(|it| it.first < MARKS);
+            let used = self.used().await?;
+            let (timeline, is_retired) = (used.timeline, used.retired());
+            let names = used.used.iter().filter(|it| it.first < MARKS);
             let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
             let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
@@ -374,7 +384,8 @@ impl Task {
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
             let paid = self.check_payments(last, last_used, sums)?;
-            let mut known = Known { timeline, ..self.check_bindings(last, sums).await? };
+            let mut known =
+                Known { timeline, is_retired, ..self.check_bindings(last, sums).await? };
             // A binding stands for the file's id too.
             if known.bound == 0 {
                 self.claim(&mut known).await?;
@@ -393,7 +404,7 @@ impl Task {
             }
             self.learn(known);
             self.openings += 1;
-            return Ok(sums.is_none());
+            return Ok(is_retired);
         }
     }
 
@@ -475,14 +486,14 @@ impl Task {
     /// retired. Fails if the file lacks a number that is used.
     async fn last_bound(
         &self,
-        used: Result<pb::GetClientResponse, Error>,
+        used: pb::GetClientResponse,
     ) -> Result<(u64, Option<Vec<u64>>), LogbookError> {
         let groups = self.groups.lock().len();
         let (last_name, last_binding) = (self.groups.lock().last_seq(groups).0, BINDINGS + groups);
-        match used {
-            Err(Error::Retired) if groups == 0 => Err(LogbookError::UnknownName),
+        match used.retired() {
+            true if groups == 0 => Err(LogbookError::UnknownName),
             // This finds most old copies, but an unused number says nothing of those after it.
-            Err(Error::Retired) => {
+            true => {
                 for seq in [last_name + 1, last_binding + 1].map(Seq) {
                     match self.client.status(self.number, seq, Freshness::Linearizable).await {
                         Ok(None) | Err(Error::Retired | Error::TooOld) => {}
@@ -492,11 +503,11 @@ impl Task {
                 }
                 Ok((groups, None))
             }
-            used => {
+            false => {
                 let is_mark = |it: &pb::SeqRange| {
                     it.first == it.last && (MARKS..BINDINGS).contains(&it.first)
                 };
-                let (marks, used): (Vec<_>, Vec<_>) = used?.used.into_iter().partition(is_mark);
+                let (marks, used): (Vec<_>, Vec<_>) = used.used.into_iter().partition(is_mark);
                 let marks = marks.iter().map(|it| it.first).collect();
                 let own_last = |first| if first < BINDINGS { last_name } else { last_binding };
                 if used.iter().any(|range| range.last > own_last(range.first)) {

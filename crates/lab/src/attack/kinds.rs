@@ -266,7 +266,7 @@ fn ping() -> Call {
 
 /// The answer is tiny, but finding it takes a pass over all that the speculative blocks have changed.
 fn get_client() -> Call {
-    let request = pb::GetClientRequest { client: 0, member: None, token: Some(0) };
+    let request = pb::GetClientRequest { token: Some(0), ..Default::default() };
     Call::ledger("GetClient", always(framed(&request)))
 }
 

@@ -93,7 +93,12 @@ async fn read(line: &Direct, subject: Subject) -> bool {
             ledger.get_member(line.sign(pb::GetMemberRequest { member, token })).await.is_ok()
         }
         Subject::Client => {
-            let request = pb::GetClientRequest { client: GAPPED_CLIENT, member, token };
+            let request = pb::GetClientRequest {
+                client: GAPPED_CLIENT,
+                member,
+                token,
+                even_if_retired: false,
+            };
             ledger.get_client(line.sign(request)).await.is_ok()
         }
     }

@@ -108,7 +108,11 @@ impl Service {
         let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
+            let found = pb::GetClientResponse { height: view.height().0, ..Default::default() };
             if view.state.is_retired(client) {
+                if request.even_if_retired {
+                    return Ok(pb::GetClientResponse { retired: Some(true), ..found });
+                }
                 let detail = "the operator has retired this client. Its requests may have settled: \
                               look each up, or send it again under the same number";
                 return Err(Problem::new(ProblemCode::Retired, detail));
@@ -117,7 +121,7 @@ impl Service {
                 .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
                 .collect();
             let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
-            Ok(pb::GetClientResponse { next_seq, used, height: view.height().0, timeline: None })
+            Ok(pb::GetClientResponse { next_seq, used, ..found })
         };
         let timeline = self.timeline();
         let found = self.view(key, request.token, look).await?;
