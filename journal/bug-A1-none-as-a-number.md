@@ -9,12 +9,13 @@ said "settled", and one payment was made.
 
 `wire_request` in `clients/python/src/kestrel/model.py` passes the number to a protobuf constructor, which reads `None` as a field that is not set, and so as zero.
 The client number is checked, but the sequence number is not. An amount or a payee of `None` becomes zero in the same way, and uses up its number on a refusal.
-By reading, `status` and `next_seq` answer about number 0 too.
+`status`, `next_seq` and the other reads asked about number 0 too.
 
 ## Fix
 
-Not yet fixed. `operator.index` on each of these would raise before anything is sent.
+Every required number of every call must now be an integer: client and sequence numbers, accounts, amounts, the ids and lifetimes of holds, and places. `None`, a bool, a float or a string
+raises `TypeError` before anything is sent. The minimal client parses its numbers from text, and the Rust client's are typed, so neither had the bug.
 
 ## Test
 
-`python_sends_none_as_number_zero.py` in `check/cases` is expected to fail.
+`python_sends_none_as_number_zero.py` in `check/cases`, and `clients/python/tests/test_numbers.py`.

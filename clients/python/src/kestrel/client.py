@@ -1,7 +1,6 @@
 """The handle that applications hold."""
 
 import math
-import operator
 import re
 import threading
 import weakref
@@ -24,6 +23,7 @@ from .model import (
     Place,
     Recorded,
     Statement,
+    whole,
 )
 from .outbox import End
 from .profile import Profile
@@ -125,7 +125,7 @@ class Client:
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
         # A bad number must raise here, and not in whichever thread sends the batch.
-        client = ledger_pb2.Batch(client=operator.index(client)).client
+        client = ledger_pb2.Batch(client=whole(client)).client
         wire = [model.wire_request(*request) for request in requests]
         ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
@@ -133,7 +133,7 @@ class Client:
     def _submit_in(self, timeline: int, client: int, seq: int, operation: Operation) -> Decision:
         """As `submit`, but it is `Invalid` once a recovery has ended `timeline`."""
         wire = [model.wire_request(seq, operation)]
-        [end] = self._driver.submit(operator.index(client), wire, self._deadline_s, timeline)
+        [end] = self._driver.submit(whole(client), wire, self._deadline_s, timeline)
         if isinstance(result := self._result(seq, end), errors.KestrelError):
             raise result
         return result
@@ -149,7 +149,9 @@ class Client:
 
     def balance(self, account: int, freshness: Freshness = "session") -> Account:
         """An account with its balance. Another member's is `NotFound`."""
-        request = ledger_pb2.GetAccountRequest(account=account, token=self._token_for(freshness))
+        request = ledger_pb2.GetAccountRequest(
+            account=whole(account), token=self._token_for(freshness)
+        )
         reply = self._read_at(
             freshness, "Ledger/GetAccount", request, ledger_pb2.GetAccountResponse
         )
@@ -157,7 +159,7 @@ class Client:
 
     def hold(self, id: int, freshness: Freshness = "session") -> OpenHold:
         """One of the member's open holds. One that has ended is `NotFound`."""
-        request = ledger_pb2.GetHoldRequest(id=id, token=self._token_for(freshness))
+        request = ledger_pb2.GetHoldRequest(id=whole(id), token=self._token_for(freshness))
         reply = self._read_at(freshness, "Ledger/GetHold", request, ledger_pb2.GetHoldResponse)
         self._observe(reply.height)
         return model.open_hold(reply)
@@ -171,7 +173,7 @@ class Client:
     def status(self, client: int, seq: int, freshness: Freshness = "session") -> Recorded | None:
         """What became of a number. `None` means unused so far: an attempt may be on its way."""
         token = self._token_for(freshness)
-        request = ledger_pb2.GetRequestRequest(client=client, seq=seq, token=token)
+        request = ledger_pb2.GetRequestRequest(client=whole(client), seq=whole(seq), token=token)
         reply = self._read_at(
             freshness, "Ledger/GetRequest", request, ledger_pb2.GetRequestResponse
         )
@@ -193,14 +195,16 @@ class Client:
 
     def _used(self, client: int, even_if_retired: bool = True) -> ledger_pb2.GetClientResponse:
         """The numbers that `client` has used, read linearizably."""
-        request = ledger_pb2.GetClientRequest(client=client, even_if_retired=even_if_retired)
+        request = ledger_pb2.GetClientRequest(client=whole(client), even_if_retired=even_if_retired)
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
         self._observe(reply.height)
         return reply
 
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""
-        request = ledger_pb2.GetReceiptRequest(height=place.height, index=place.position)
+        request = ledger_pb2.GetReceiptRequest(
+            height=whole(place.height), index=whole(place.position)
+        )
         receipt = Receipt(
             self._read("Ledger/GetReceipt", request, proof_pb2.Receipt), self._profile
         )
@@ -212,7 +216,7 @@ class Client:
     def balance_proof(self, account: int, freshness: Freshness = "session") -> BalanceProof:
         """A proof of a balance, checked against the profile's keys."""
         token, told = self._token_for(freshness), self._told
-        request = ledger_pb2.GetBalanceProofRequest(account=account, token=token)
+        request = ledger_pb2.GetBalanceProofRequest(account=whole(account), token=token)
         wire = self._read_at(freshness, "Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
         proof = BalanceProof(wire, self._profile)
         if proof.account.id != account or proof.account.height < request.token:
@@ -233,7 +237,7 @@ class Client:
     ) -> Iterator[Statement]:
         """The pages of an account's statement. `to_height` is included, `to_time_us` is not."""
         request = ledger_pb2.GetStatementRequest(
-            account=account,
+            account=whole(account),
             from_height=from_height,
             to_height=to_height,
             from_time_us=from_time_us,
@@ -264,7 +268,7 @@ class Client:
 
     def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
         """For the operator: every request in these final blocks, by default up to the newest."""
-        request = ledger_pb2.ReadLogRequest(from_height=from_height, to_height=to_height)
+        request = ledger_pb2.ReadLogRequest(from_height=whole(from_height), to_height=to_height)
         while True:
             page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
             request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
@@ -358,7 +362,9 @@ class Feed:
 
         That second is added to the client's deadline.
         """
-        cursor = ledger_pb2.Cursor(height=self.cursor.height, index=self.cursor.position)
+        cursor = ledger_pb2.Cursor(
+            height=whole(self.cursor.height), index=whole(self.cursor.position)
+        )
         request = ledger_pb2.FeedRequest(cursor=cursor)
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         entries = [model.feed_entry(entry) for entry in page.entries]

@@ -53,7 +53,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Conflict, Invalid, LogbookError, Retired, TooOld
-from .model import Decision, Operation, Recorded, Transfer
+from .model import Decision, Operation, Recorded, Transfer, whole
 from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
@@ -135,7 +135,7 @@ class Logbook:
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
         # A signal handler may close the logbook while its own thread holds the lock.
-        self._client, self._number, self._lock = client, number, threading.RLock()
+        self._client, self._number, self._lock = client, whole(number), threading.RLock()
         self._path, self._pid, self._is_retired = path, os.getpid(), False
         self._seqs = dict[bytes, int]()
         # The last line of each group.

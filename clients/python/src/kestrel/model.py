@@ -1,5 +1,6 @@
 """What a member asks and is told, and its translation to the wire. Sums are in minor units."""
 
+import operator
 from dataclasses import dataclass, fields
 from typing import NamedTuple
 
@@ -220,10 +221,17 @@ class BalancePage:
     height: int
 
 
+def whole(number: int) -> int:
+    """Raises unless it is an integer. Protobuf would read `None` as zero."""
+    if isinstance(number, bool):
+        raise TypeError(f"{number} is not a number")
+    return operator.index(number)
+
+
 def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
-    wire = operation_pb2.Transfer(to=transfer.payee, amount=transfer.amount)
+    wire = operation_pb2.Transfer(to=whole(transfer.payee), amount=whole(transfer.amount))
     wire.reference = transfer.reference
-    setattr(wire, "from", transfer.payer)
+    setattr(wire, "from", whole(transfer.payer))
     return wire
 
 
@@ -232,20 +240,20 @@ def _transfer(wire: operation_pb2.Transfer) -> Transfer:
 
 
 def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
-    request = operation_pb2.Request(seq=seq)
+    request = operation_pb2.Request(seq=whole(seq))
     match operation:
         case Transfer():
             request.transfer.CopyFrom(_wire_transfer(operation))
         case Linked(transfers):
             request.linked.CopyFrom(operation_pb2.Linked(transfers=map(_wire_transfer, transfers)))
         case Hold(id, transfer, lifetime_ms):
-            request.hold.id, request.hold.lifetime_ms = id, lifetime_ms
+            request.hold.id, request.hold.lifetime_ms = whole(id), whole(lifetime_ms)
             request.hold.transfer.CopyFrom(_wire_transfer(transfer))
         case Confirm(id, transfer):
-            request.confirm.id = id
+            request.confirm.id = whole(id)
             request.confirm.transfer.CopyFrom(_wire_transfer(transfer))
         case Release(id):
-            request.release.id = id
+            request.release.id = whole(id)
         case _:
             request.admin.CopyFrom(operation)
     return request
