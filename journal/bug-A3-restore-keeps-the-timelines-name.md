@@ -20,4 +20,4 @@ in all but one case in 268 million.
 
 ## Cost
 
-In a restored cluster, the name that members see is no longer the term that `kestrel recover` prints. An old name that is greater than the new one gets a retryable error, until the client reads the name again.
+In a restored cluster, the name that members see is no longer the term that `kestrel recover` prints.

@@ -10,10 +10,15 @@ This was run with the Python client. In the timed simulation, such a batch also 
 Since the repair of [J1](review-of-the-fence.md#repairs), a gateway gives a retryable answer to a greater name. The client retries by itself, so the logbook never asks for the timeline again.
 With no deadline it would wait for ever. By reading, a binding that waits so holds up every payment of a Rust logbook.
 
-## Still open
+## Fix
 
-A gateway could call every other name invalid. Both logbooks then ask for the timeline, but they would have to send again if it has not changed, since the gateway may be the one that lags.
+A gateway no longer asks which name is the greater. If it serves, it is in touch with a majority, so its own timeline is the present one and it calls any other name invalid. The logbook then checks its file and sends again.
+If it does not serve, it may be the one that lags, and it sends the client to another replica.
 
 ## Test
 
-`payment_waits_for_a_timeline_that_has_ended.py` in `check/cases`, which is expected to fail.
+`payment_waits_for_a_timeline_that_has_ended.py` in `check/cases`, and `only_a_gateway_that_serves_says_that_a_timeline_has_ended` in `crates/admission`.
+
+## Cost
+
+If a majority of old replicas still serves beside a recovered cluster, a batch of the new timeline that reaches them is told `invalid`, where it was sent elsewhere. That error says nothing of earlier attempts.

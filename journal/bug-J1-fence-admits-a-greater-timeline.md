@@ -10,7 +10,7 @@ A batch names the timeline that it is meant for, and a gateway refused only a *s
 
 ## Fix
 
-A gateway admits a batch only in the timeline that it names. A greater name gets a retryable answer, since the gateway may be the one that lags.
+A gateway admits a batch only in the timeline that it names. At first a greater name always got a retryable answer, which caused [B3](bug-B3-greater-timeline-waits.md).
 
 ## Test
 
