@@ -116,6 +116,19 @@ An opening now notices a used number that no binding covers. Only a file with a 
 The test is `a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too`, in `crates/cli/tests/operating` and in `test_forgetting.py`. It sets that state up directly.
 The cost is that the honest file is refused too, if a power cut has just taken that star.
 
+## A deposed leader's log that passed for a copy's own
+
+That check missed a log which held one copy's binding and the other's payment, or a binding and its payment without the mark before them. The copy then paid a name again.
+
+So the fence now names a height too, `Batch.after_height`. Both logbooks give that of their last check of the file, or of the last binding or mark since. A gateway that does not have that height as final sends the client to another.
+One that has it may still take an old leader for the present one, so it also passes nothing on to a leader whose term is below that of its newest final block. Every leader from that term on holds the block.
+A linearizable read before each batch would do the same, but would cost a trip through the log.
+
+`a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks` in `crates/cli/tests/operating` shows the gateway's half on three real replicas. The rule on terms has only a unit test, `nothing_goes_to_a_leader_that_may_lack_what_a_batch_relies_on`.
+The logbooks' half is shown by `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, against a stand-in ledger, and by `a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since` in Rust.
+
+The cost is one more field in `Batch`, which a replica of an earlier build ignores. A logbook that moves to a gateway which lags waits 100 ms and moves on. Payments of different groups no longer share a batch.
+
 ## A conflict that was none
 
 In Rust, a copy that had lost was told `Conflict`, even for a name that it had paid itself and that a recovery had kept. From any other call that error says that the payment was not made.
@@ -124,14 +137,9 @@ Python already raised `LogbookError`. The tests are `a_copy_of_a_logbook_that_lo
 
 ## What remains
 
-The first two have no fix in a client, because nothing that is left knows of the first use.
+These have no fix in a client, because nothing that is left knows of the first use.
 
 - A recovery forgets a lease's last claims, *and* the lease's machine is rolled back or cloned, with its seal, to just that point. Ledger and machine are then exactly as they were
   before the lost request, so its number is given out again. Only a new client number for every command would avoid that, and a member has 4,096.
   The expected failure is `a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice` in `crates/cli/tests/operating`.
 - A process is cloned with its memory while it holds a `Sender`, or a lease that it has claimed. Both send equal requests under equal numbers, and the ledger must take the second for a retry.
-- A deposed leader's log can still pass for a copy's own, in two ways. It holds one copy's binding and the other's payment, which takes both paying during the same change of leader.
-  Or it holds a binding and its payment without the mark before them, which takes a second recovery, and both copies idle until past retention. The copy then pays a name again.
-  The expected failure is `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, and the Rust logbook has the same rules.
-  Demanding a star over every payment would cure the first, but would refuse an honest file whose last star a power cut took. A fix for both is for the fence to name a height too,
-  which the gateway must have reached before it admits the batch. That has not been tried.

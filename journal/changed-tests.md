@@ -367,3 +367,5 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Not yet reviewed |
 | Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Not yet reviewed |
 | The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Not yet reviewed |
+| `test_a_deposed_leaders_log_that_passes…` lets the deposed leader order only those requests whose fence names a height that it has, and the stand-in ledger tells heights. It fails if both of the invoice's numbers are used, and has a third case | Yes. It set up the harmful log directly, so a fix that prevents that log could not pass | The old assertion, that number 2 is unused, would forbid the one payment that is now right. All three cases fail if the logbook names no height. Not yet reviewed |
+| The storm passes on the new argument of `_submit_in`, and the tests' batches and requests have the new fields, as zero | They follow [W3](bug-W3-two-holders.md) and [B1](bug-B1-retired-logbook-has-no-fence.md) | No assertion moved. Not yet reviewed |

@@ -64,17 +64,33 @@ class LedgerWithTimelines(Ledger):
 
     timeline = 0
 
+    def __init__(self) -> None:
+        super().__init__()
+        # The height that each number's request named. A request's own is its place in `requests`.
+        self.named = dict[int, int]()
+
+    def ordered_by_a_deposed_leader(
+        self, log: dict[int, Transfer | None], final: int, seqs: list[int]
+    ) -> dict[int, Transfer | None]:
+        """Its `log`, of which so many requests are `final`, once these have reached it too."""
+        return log | {seq: self.requests[seq] for seq in seqs if self.named[seq] < final}
+
     def recover(self, kept: dict[int, Transfer | None]) -> None:
         self.requests, self.timeline = dict(kept), self.timeline + 1
 
-    def _submit_in(self, timeline: int, client: int, seq: int, operation: Transfer) -> Decision:
+    def _submit_in(
+        self, timeline: int, client: int, seq: int, operation: Transfer, after_height: int = 0
+    ) -> Decision:
         self.before.pop(seq, lambda: None)()
         if timeline < self.timeline:
             raise Invalid
+        assert after_height < len(self.requests), "no replica would ever take it"
+        self.named[seq] = after_height
         return self.submit(client, seq, operation)
 
     def _used(self, client: int) -> GetClientResponse:
-        return GetClientResponse(used=super()._used(client).used, timeline=self.timeline)
+        used, height = super()._used(client).used, max(len(self.requests) - 1, 0)
+        return GetClientResponse(used=used, height=height, timeline=self.timeline)
 
 
 def two_holders(home: Path, kind: type[Ledger] = Ledger) -> tuple[Any, Logbook, Logbook]:
@@ -412,29 +428,35 @@ def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
     assert list(ledger.requests.values()).count(PAY) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3: a fence names no height")
-@pytest.mark.parametrize("lacking", ["binding", "mark"])
+@pytest.mark.parametrize("lacking", ["binding", "mark", "mark of an earlier opening"])
 def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
     tmp_path: Path, lacking: str
 ) -> None:
     ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
     with active, standby:
         kept = dict(ledger.requests)
-        if lacking == "mark":
+        if lacking != "binding":
             # The leader missed the mark. A second recovery keeps its log, and retention passes.
             standby.submit("lost", PAY)
             ledger.recover(kept)
-            active.submit("invoice", PAY)
-            del ledger.requests[_mark_of(b"cluster", 1)]
-            ledger.recover(dict.fromkeys(ledger.requests))
+            if lacking != "mark":
+                active.close()
+                Logbook(ledger, 7, tmp_path / "active").close()
+                active = Logbook(ledger, 7, tmp_path / "active")
+            with active:
+                active.submit("invoice", PAY)
+            log = ledger.ordered_by_a_deposed_leader(kept, len(kept), [BINDINGS + 1, 1])
+            ledger.recover(dict.fromkeys(log))
         else:
             # The leader ordered the standby's binding, and the others the active copy's.
             standby._number_of("other")
             active.submit("invoice", PAY)
-            ledger.recover(kept | {BINDINGS + 1: Transfer(0, 0, 0, standby._binding(1)), 1: PAY})
+            log = kept | {BINDINGS + 1: Transfer(0, 0, 0, standby._binding(1))}
+            ledger.recover(ledger.ordered_by_a_deposed_leader(log, len(kept), [1]))
         with contextlib.suppress(LogbookError, TooOld):
             standby.submit("invoice", PAY)
-    assert 2 not in ledger.requests, "the invoice is paid twice"
+    # The invoice is the active copy's first name, and the standby's second.
+    assert not {1, 2} <= set(ledger.requests), "the invoice is paid twice"
 
 
 def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(

@@ -32,6 +32,7 @@ pub(crate) fn submissions() -> Vec<Vec<u8>> {
         client: batch.client.number,
         requests: batch.requests.iter().map(Into::into).collect(),
         timeline: None,
+        after_height: 0,
     };
     let all: Vec<_> = batches().iter().map(batch).collect();
     let seed = |batches: &[pb::Batch]| {

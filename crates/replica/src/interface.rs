@@ -64,6 +64,8 @@ pub struct Submission {
     pub(crate) transfers: u32,
     /// The oldest rules that can read it.
     pub(crate) rules_min: RulesVersion,
+    /// The final block that any log must hold before it takes the batch, or zero.
+    pub(crate) after: Height,
     pub(crate) bytes: Bytes,
     pub(crate) interest: Interest,
 }
@@ -73,13 +75,20 @@ impl Submission {
     pub fn new(call: CallId, batch: &Batch) -> Self {
         let (member, transfers) = (batch.client.member, transfers_in(batch));
         let (rules_min, bytes) = (batch.rules_min(), codec::encode(batch).into());
-        Self { call, member, weight: 1, transfers, rules_min, bytes, interest: Interest::default() }
+        let (after, interest) = (Height(0), Interest::default());
+        Self { call, member, weight: 1, transfers, rules_min, after, bytes, interest }
     }
 
     /// Gives its member this share of the capacity under overload.
     #[must_use]
     pub fn weighted(self, weight: u32) -> Self {
         Self { weight, ..self }
+    }
+
+    /// Has it ordered only in a log that holds the final block at this height.
+    #[must_use]
+    pub fn after(self, after: Height) -> Self {
+        Self { after, ..self }
     }
 
     /// Lets its caller abandon it.
@@ -243,7 +252,7 @@ pub enum Retry {
     /// The replica is about to stop.
     #[error("this replica is shutting down: try another")]
     Draining,
-    /// A read waited too long for its height or its barrier.
+    /// A read waited too long for its height or its barrier, or a batch names a height that is not final here.
     #[error("this replica could not get recent enough in time: try another")]
     Stalled,
     /// The batch holds an operation of later rules. It is retryable because this replica may not

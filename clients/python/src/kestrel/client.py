@@ -130,10 +130,15 @@ class Client:
         ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
 
-    def _submit_in(self, timeline: int, client: int, seq: int, operation: Operation) -> Decision:
-        """As `submit`, but it is `Invalid` once a recovery has ended `timeline`."""
+    def _submit_in(
+        self, timeline: int, client: int, seq: int, operation: Operation, after_height: int = 0
+    ) -> Decision:
+        """As `submit`, but it is `Invalid` once a recovery has ended `timeline`.
+
+        It is ordered only in a log that holds the block at `after_height`.
+        """
         wire = [model.wire_request(seq, operation)]
-        [end] = self._driver.submit(whole(client), wire, self._deadline_s, timeline)
+        [end] = self._driver.submit(whole(client), wire, self._deadline_s, timeline, after_height)
         if isinstance(result := self._result(seq, end), errors.KestrelError):
             raise result
         return result

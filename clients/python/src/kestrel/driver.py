@@ -114,19 +114,26 @@ class Driver:
         requests: Sequence[Request],
         deadline_s: float,
         timeline: int | None = None,
+        after_height: int = 0,
     ) -> list[End]:
         """Sends a batch until each of its requests has an end."""
         return shielded(
-            lambda deadline: self._submit(client, requests, timeline, deadline), deadline_s
+            lambda deadline: self._submit(client, requests, timeline, after_height, deadline),
+            deadline_s,
         )
 
     def _submit(
-        self, client: int, requests: Sequence[Request], timeline: int | None, deadline: Deadline
+        self,
+        client: int,
+        requests: Sequence[Request],
+        timeline: int | None,
+        after_height: int,
+        deadline: Deadline,
     ) -> list[End]:
         with self._lock:
             if not self._outbox.batches:
                 self._got_busy.notify()
-            batch = self._outbox.add(client, requests, timeline)
+            batch = self._outbox.add(client, requests, timeline, after_height)
             self._advance()
         try:
             while (left_s := deadline.left_s()) and not batch.is_done.is_set():

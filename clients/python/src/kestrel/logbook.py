@@ -32,8 +32,10 @@ mark. The ledger keeps used numbers for ever. The heading's stamp holds the mark
 the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 sum, a copy may have gone on after a recovery, and the stars do not count.
 
-A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
-that log. Only a file with a star over that payment opens then, and it keeps the star.
+A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
+that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
+payment without its binding. Only a file with a star over that payment opens then, and it keeps the
+star.
 
 A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
 like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
@@ -97,6 +99,8 @@ class Known(NamedTuple):
     paid: int = 0
     # Whether the client number was retired when the file was checked.
     is_retired: bool = False
+    # The height at which it was checked.
+    height: int = 0
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -215,16 +219,18 @@ class Logbook:
             "file and a new client number"
         )
 
-    def _send(self, timeline: int | None, seq: int, operation: Operation) -> Decision:
-        if timeline is None:
+    def _send(self, known: Known | None, seq: int, operation: Operation) -> Decision:
+        """Sends a request that relies on all that is `known`."""
+        if not known or known.timeline is None:
             return self._client.submit(self._number, seq, operation)
-        return self._client._submit_in(timeline, self._number, seq, operation)
+        height = max(known.height, known.anchor.decision.place.height if known.anchor else 0)
+        return self._client._submit_in(known.timeline, self._number, seq, operation, height)
 
     def _remark(self, known: Known, seq: int, reference: str) -> Known:
         remark = Transfer(0, 0, 0, reference)
         try:
             # A claim relies on nothing before it.
-            decision = self._send(None if seq in (0, BINDINGS) else known.timeline, seq, remark)
+            decision = self._send(None if seq in (0, BINDINGS) else known, seq, remark)
         except Conflict:
             raise self._behind() from None
         return known.with_request(Recorded(self._number, seq, remark, decision))
@@ -238,7 +244,13 @@ class Logbook:
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
         sums = [] if marks is None else [sum(marks), sum(marks) + due]
         paid = self._check_payments(last_bound, last_used, sums)
-        known = Known(before.openings + 1, timeline=timeline, paid=paid, is_retired=reply.retired)
+        known = Known(
+            before.openings + 1,
+            timeline=timeline,
+            paid=paid,
+            is_retired=reply.retired,
+            height=reply.height,
+        )
         known = self._check_bindings(known, last_bound, sums)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
@@ -515,7 +527,7 @@ class Logbook:
         while True:
             answer: Decision | Invalid
             try:
-                answer = self._send(known.timeline, seq, operation)
+                answer = self._send(known, seq, operation)
             except Invalid as error:
                 # A payment is also invalid if its timeline has ended.
                 answer = error

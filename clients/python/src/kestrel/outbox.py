@@ -30,6 +30,8 @@ class Batch:
     requests: dict[int, Request]
     # The only timeline in which they may be applied.
     timeline: int | None = None
+    # The block that a log must hold before it takes them.
+    after_height: int = 0
     ends: dict[int, End] = field(default_factory=dict)
     is_done: threading.Event = field(default_factory=threading.Event)
     id: int = 0
@@ -52,8 +54,14 @@ class Outbox:
         # Batches whose callers gave up. Their replicas still count them against the credit.
         self._given_up: dict[int, Batch] = {}
 
-    def add(self, client: int, requests: Sequence[Request], timeline: int | None = None) -> Batch:
-        batch = Batch(client, dict(enumerate(requests)), timeline)
+    def add(
+        self,
+        client: int,
+        requests: Sequence[Request],
+        timeline: int | None = None,
+        after_height: int = 0,
+    ) -> Batch:
+        batch = Batch(client, dict(enumerate(requests)), timeline, after_height)
         self._insert(batch)
         # It would end the stream, and with it the calls of other threads.
         if batch.size_bytes > MESSAGE_BYTES_MAX:
@@ -66,7 +74,9 @@ class Outbox:
         batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
-            + ledger_pb2.Batch(requests=requests, timeline=batch.timeline).ByteSize()
+            + ledger_pb2.Batch(
+                requests=requests, timeline=batch.timeline, after_height=batch.after_height
+            ).ByteSize()
         )
         self.batches[batch.id] = batch
 
@@ -111,6 +121,7 @@ class Outbox:
                 client=batch.client,
                 requests=batch.requests.values(),
                 timeline=batch.timeline,
+                after_height=batch.after_height,
             )
         return message if message.batches else None
 

@@ -24,8 +24,13 @@ async fn send_long_links(member: &Caller) {
     let transfer = pb::Transfer { from: 10, to: 20, amount: 0, reference: "r".repeat(64) };
     let link = pb::request::Operation::Linked(pb::Linked { transfers: vec![transfer; 16] });
     let requests = (1..=1024).map(|seq| pb::Request { seq, operation: Some(link.clone()) });
-    let batches =
-        vec![pb::Batch { id: 1, client: 1, requests: requests.collect(), timeline: None }];
+    let batches = vec![pb::Batch {
+        id: 1,
+        client: 1,
+        requests: requests.collect(),
+        timeline: None,
+        after_height: 0,
+    }];
     let (sender, mut responses) = member.submit().await.unwrap();
     sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}

@@ -177,7 +177,13 @@ pub(crate) fn transfer(from: u64, to: u64, amount: u64) -> Value {
 pub(crate) fn batch(seq: u64, from: u64, to: u64, amount: u64) -> pb::Batch {
     let transfer = pb::Transfer { from, to, amount, reference: String::new() };
     let operation = Some(pb::request::Operation::Transfer(transfer));
-    pb::Batch { id: seq, client: 2, requests: vec![pb::Request { seq, operation }], timeline: None }
+    pb::Batch {
+        id: seq,
+        client: 2,
+        requests: vec![pb::Request { seq, operation }],
+        timeline: None,
+        after_height: 0,
+    }
 }
 
 pub(crate) fn number(value: &Value) -> i64 {

@@ -56,8 +56,13 @@ async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
         let send = async {
             for id in 0..count {
                 let requests = (0..1000).flat_map(|n| batch(1000 * id + n, 10, 20, 1).requests);
-                let batches =
-                    vec![pb::Batch { id, client, requests: requests.collect(), timeline: None }];
+                let batches = vec![pb::Batch {
+                    id,
+                    client,
+                    requests: requests.collect(),
+                    timeline: None,
+                    after_height: 0,
+                }];
                 sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
             }
         };

@@ -84,6 +84,7 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
         client,
         requests: (BATCH * id..BATCH * (id + 1)).map(request).collect(),
         timeline: None,
+        after_height: 0,
     }
 }
 

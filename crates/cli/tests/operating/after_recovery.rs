@@ -2,6 +2,7 @@
 
 use std::{future::poll_fn, os::unix::fs::symlink, pin::pin, task::Poll};
 
+use kestrel_api::pb;
 use kestrel_client::{Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Request, Seq};
@@ -424,6 +425,43 @@ async fn no_payment_of_a_retired_logbook_is_applied_without_its_binding() -> Res
     let bound = bank.status(7, Seq((1 << 52) + 1), Freshness::Linearizable).await?;
     assert!(bound.as_ref().is_some_and(|it| it.decision.place < paid.place), "{bound:?}, {paid:?}");
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
+    Ok(())
+}
+
+/// The leader is cut off, and does not know it yet. As a logbook's payment does, one of two batches
+/// names the height of a request that the others have just acknowledged.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks() -> Result<()> {
+    let cluster = launch(3).await?;
+    let survivor = cluster.leader().await?;
+    let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
+    let far = client(&cluster)?.pinned(lost[0]);
+    let near = cluster.direct(survivor, &cluster.key(MemberId(1))?)?;
+    let (sender, mut responses) = near.stream().await?;
+    let batch = |seq, after: Height| {
+        let requests = vec![(&Request { seq: Seq(seq), operation: one_cent() }).into()];
+        pb::Batch { id: seq, client: 7, requests, timeline: Some(0), after_height: after.0 }
+    };
+    let kept = far.submit(2, Seq(1), one_cent()).await?.place.height;
+    received(&cluster, survivor).await?;
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, kept)], ping: 0 }).await?;
+    while responses.message().await?.expect("it goes on").replies.is_empty() {}
+
+    cluster.network().partition(&[survivor]);
+    let binding = far.submit(2, Seq(2), one_cent()).await?.place.height;
+    let batches = vec![batch(2, binding), batch(3, kept)];
+    sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
+    sleep(Duration::from_millis(500)).await;
+    cluster.kill(survivor);
+    recover_without(&cluster, &lost).await?;
+
+    let bank = client(&cluster)?;
+    let mut found = Vec::new();
+    for (number, seq) in [(7, 1), (2, 2), (7, 2), (7, 3)] {
+        found.push(bank.status(number, Seq(seq), Freshness::Linearizable).await?.is_some());
+    }
+    println!("it was in time to order the batch that relied on less: {}", found[3]);
+    assert_eq!(found[..3], [true, false, false]);
     Ok(())
 }
 

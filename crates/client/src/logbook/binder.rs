@@ -19,8 +19,9 @@
 //! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 //! sum, a copy may have gone on after a recovery, and the stars do not count.
 //!
-//! A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
-//! that log. Only a file with a star over that payment opens then, and it keeps the star.
+//! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
+//! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
+//! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
 //!
 //! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
 //! like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
@@ -240,9 +241,18 @@ struct Known {
     timeline: Option<u64>,
     /// Whether the client number was retired then.
     is_retired: bool,
+    /// The height at which the file was checked.
+    height: u64,
 }
 
 impl Known {
+    /// For a request that relies on all of this.
+    fn fence(&self, client: u64) -> Origin {
+        let Some(timeline) = self.timeline else { return client.into() };
+        let anchor = self.anchor.as_ref().map_or(0, |(_, it)| it.decision.place.height.0);
+        Origin { client, timeline: Some(timeline), after_height: self.height.max(anchor) }
+    }
+
     fn add(&mut self, seq: Seq, recorded: Recorded) {
         if self.anchor.as_ref().is_none_or(|(_, it)| it.decision.place < recorded.decision.place) {
             self.anchor = Some((seq, recorded));
@@ -289,7 +299,7 @@ impl Task {
     }
 
     fn send(&self, payment: Payment) {
-        let origin = Origin { client: self.number, timeline: self.known.timeline };
+        let origin = self.known.fence(self.number);
         let answer = self.client.submit_from(origin, payment.seq, payment.operation.clone());
         let (queue, openings) = (payment.binder.0.clone(), self.openings);
         tokio::spawn(async move {
@@ -373,7 +383,7 @@ impl Task {
     async fn open(&mut self) -> Result<bool, LogbookError> {
         loop {
             let used = self.used().await?;
-            let (timeline, is_retired) = (used.timeline, used.retired());
+            let (timeline, is_retired, height) = (used.timeline, used.retired(), used.height);
             let names = used.used.iter().filter(|it| it.first < MARKS);
             let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
@@ -385,7 +395,7 @@ impl Task {
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
             let paid = self.check_payments(last, last_used, sums)?;
             let mut known =
-                Known { timeline, is_retired, ..self.check_bindings(last, sums).await? };
+                Known { timeline, is_retired, height, ..self.check_bindings(last, sums).await? };
             // A binding stands for the file's id too.
             if known.bound == 0 {
                 self.claim(&mut known).await?;
@@ -522,8 +532,8 @@ impl Task {
 
     async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
         // A claim relies on nothing before it.
-        let timeline = known.timeline.filter(|_| seq != CLAIM && seq.0 != BINDINGS);
-        let origin = Origin { client: self.number, timeline };
+        let is_claim = seq == CLAIM || seq.0 == BINDINGS;
+        let origin = if is_claim { self.number.into() } else { known.fence(self.number) };
         let decision = self.client.submit_from(origin, seq, operation.clone()).await?;
         known.add(seq, Recorded { operation, decision });
         Ok(())
@@ -532,7 +542,20 @@ impl Task {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_types::{Height, Outcome, Place};
+
     use super::*;
+
+    #[test]
+    fn a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since() {
+        let mut known = Known { timeline: Some(3), height: 10, ..Known::default() };
+        for (height, named) in [(4, 10), (12, 12), (11, 12)] {
+            let place = Place { height: Height(height), index: 0 };
+            let decision = Decision { outcome: Outcome::Settled, place };
+            known.add(Seq(height), Recorded { operation: remark("it".into()), decision });
+            assert!(known.fence(7) == Origin { client: 7, timeline: Some(3), after_height: named });
+        }
+    }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.
     #[test]

@@ -46,11 +46,13 @@ pub struct Origin {
     pub(crate) client: u64,
     /// The only timeline in which they may be applied.
     pub(crate) timeline: Option<u64>,
+    /// The block that a log must hold before it takes them.
+    pub(crate) after_height: u64,
 }
 
 impl From<u64> for Origin {
     fn from(client: u64) -> Self {
-        Self { client, timeline: None }
+        Self { client, timeline: None, after_height: 0 }
     }
 }
 

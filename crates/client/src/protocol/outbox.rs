@@ -172,8 +172,8 @@ impl Outbox {
             batch.obstacle = Obstacle::Unanswered(replica);
         }
         let requests = batch.draft.requests.iter().map(pb::Request::from).collect();
-        let Origin { client, timeline } = batch.draft.origin;
-        Some(pb::Batch { id, client, requests, timeline })
+        let Origin { client, timeline, after_height } = batch.draft.origin;
+        Some(pb::Batch { id, client, requests, timeline, after_height })
     }
 
     /// The stream to `replica` has ended. Its batches will be sent again in their first order.

@@ -402,7 +402,13 @@ fn submit(batches: Vec<pb::Batch>) -> Bytes {
 
 fn batch(client: u64, requests: impl Iterator<Item = (u64, Operation)>) -> pb::Batch {
     let request = |(seq, operation)| pb::Request::from(&Request { seq: Seq(seq), operation });
-    pb::Batch { id: 0, client, requests: requests.map(request).collect(), timeline: None }
+    pb::Batch {
+        id: 0,
+        client,
+        requests: requests.map(request).collect(),
+        timeline: None,
+        after_height: 0,
+    }
 }
 
 fn empty_batches() -> Call {

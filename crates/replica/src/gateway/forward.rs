@@ -61,6 +61,8 @@ pub(crate) struct Forwarder {
     /// of its range.
     replaced: Vec<Range<u64>>,
     target: Option<Target>,
+    /// The leader of an earlier term may lack a final block that some batch relies on.
+    term_min: Term,
     /// The target needs nothing below this number. It is at most `sent`.
     acknowledged: u64,
     /// Everything outstanding below this number has been sent to the target.
@@ -93,6 +95,7 @@ impl Forwarder {
             barrier: u64::MAX,
             replaced: Vec::new(),
             target: None,
+            term_min: Term(0),
             acknowledged: 0,
             sent: 0,
             tried: 0..0,
@@ -107,6 +110,16 @@ impl Forwarder {
 
     pub(super) fn push(&mut self, batch: Submission) {
         self.unsealed.push(batch);
+    }
+
+    /// Sends nothing more to a leader from before `term`, which has a final block. Such a leader could
+    /// make nothing final, but a recovery might keep what it orders.
+    pub(super) fn shun_terms_below(&mut self, term: Term) {
+        self.term_min = term;
+    }
+
+    fn usable_target(&self) -> Option<Target> {
+        self.target.filter(|it| it.term >= self.term_min)
     }
 
     /// Makes sure that a barrier goes out, and returns the next number. All from that number on is
@@ -219,7 +232,7 @@ impl Forwarder {
 
     /// The next message to send. Its batches have consecutive numbers.
     pub(crate) fn next_message(&mut self, cx: &mut Context<'_>) -> Option<(Target, Forward)> {
-        let (target, now) = (self.target?, cx.now);
+        let (target, now) = (self.usable_target()?, cx.now);
         let is_remote = target.replica != self.me.replica;
         let rate = self.rate.into_iter().chain(cx.uplink.rate(now)).min().filter(|_| is_remote);
         if (is_remote && !cx.has_room(target.replica)) || (rate.is_some() && now < self.paced_until)
@@ -332,8 +345,9 @@ impl Forwarder {
         self.outstanding.remove(&number).flatten()
     }
 
-    /// Lets go of every batch.
+    /// Lets go of every batch, and of the term that they needed.
     pub(super) fn take_batches(&mut self) -> Vec<Submission> {
+        self.term_min = Term(0);
         let numbered = self.outstanding.extract_if(.., |_, batch| batch.is_some());
         numbered.filter_map(|(_, batch)| batch).chain(self.unsealed.drain(..)).collect()
     }
@@ -346,7 +360,7 @@ impl Forwarder {
     }
 
     fn has_unsent(&self) -> bool {
-        self.target.is_some() && self.outstanding.range(self.sent..).next().is_some()
+        self.usable_target().is_some() && self.outstanding.range(self.sent..).next().is_some()
     }
 
     fn has_unsealed(&self) -> bool {
@@ -420,6 +434,19 @@ mod tests {
             assert_eq!(finished, is_open.then_some(call), "number {number}");
             assert!(forwarder.finish(number).is_none());
         }
+    }
+
+    #[test]
+    fn nothing_goes_to_a_leader_that_may_lack_what_a_batch_relies_on() {
+        let (mut forwarder, _) = renumbered();
+        forwarder.shun_terms_below(Term(5));
+        for (term, is_sent) in [(4, false), (5, true), (3, false), (6, true)] {
+            forwarder.follow(Target { term: Term(term), replica: ReplicaId(1), relays: true }, NOW);
+            assert_eq!(forwarder.has_unsent(), is_sent, "term {term}");
+        }
+        forwarder.take_batches();
+        forwarder.follow(Target { term: Term(1), replica: ReplicaId(1), relays: false }, NOW);
+        assert!(forwarder.usable_target().is_some(), "a new timeline may have lower terms");
     }
 
     #[test]

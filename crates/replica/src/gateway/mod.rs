@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{Height, RulesVersion};
+use kestrel_types::{Header, Height};
 
 pub(crate) use self::forward::{STALLED_AFTER, Target};
 use self::{forward::Forwarder, read::Reads};
@@ -58,12 +58,17 @@ impl Gateway {
         }
     }
 
-    /// Takes a batch, or refuses it. `rules` are the newest that are final. Rules only get newer, so
-    /// whichever block takes the batch can read all that these can.
-    pub(crate) fn submit(&mut self, batch: Submission, rules: RulesVersion, cx: &mut Context<'_>) {
-        if batch.rules_min > rules {
+    /// Takes a batch, or refuses it. `last` is the newest final header. Rules only get newer, so
+    /// whichever block takes the batch can read all that its rules can.
+    pub(crate) fn submit(&mut self, batch: Submission, last: &Header, cx: &mut Context<'_>) {
+        if batch.rules_min > last.next_rules {
             cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
+        } else if batch.after > last.height {
+            cx.reply(Reply::Retry(batch.call, Retry::Stalled));
         } else {
+            if batch.after > Height(0) {
+                self.forwarder.shun_terms_below(last.term);
+            }
             self.forwarder.push(batch);
         }
     }
