@@ -262,6 +262,14 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Z5: A refusal from a disk that was since replaced still counted](bug-Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
 | [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | open |
+| [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | open |
+| [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | open |
+| [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | open |
+| [C4: Past retention, a retired logbook looked up every binding and erased its stars](bug-C4-retired-logbook-past-retention.md) | open |
+| [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | open |
+| [C6: A closed logbook sent a mark, and so shut its own file out](bug-C6-closed-logbook-sends-a-mark.md) | open |
+| [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | open |
+| [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | open |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
@@ -284,3 +292,4 @@ Each fix was attacked by someone who did not write it. A finding that got no num
 - [A review of three changes to the election](review-of-the-election.md)
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md)
 - [A review of the last repairs](review-of-the-last-repairs.md)
+- [A review of the logbook's marks](review-of-the-marks.md)

@@ -363,7 +363,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 |---|---|---|
 | The storm also records what the Python client sends through `_submit_in` | Yes. A logbook now sends by that method, so its requests were missing from the record, and the check called them never sent | Yes. No rule changed. Checked by reading |
 | `an_idle_connection_is_charged_for_the_most_frames…` also ends when five connections in a row are refused for the member's memory, and fails after 200 rounds | Yes. Once the idle connections left room for a read but none for another connection, which is what the test is to show, and it looped for ten minutes until it was killed | Yes. The first connection fitted, so only a charge for the idle ones can keep later ones out. The limit of 256 MiB is unchanged. Checked by reading, and then tightened as the reviewer asked |
-| Five assertions about a copy of a Rust logbook that has lost expect `Error::Logbook` with the text of `Behind`, where they expected `Conflict` | Yes. They demanded the [wrong answer](bug-W3-two-holders.md#a-conflict-that-was-none) | Each still demands one exact error. Not yet reviewed |
-| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Not yet reviewed |
-| Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Not yet reviewed |
-| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Not yet reviewed |
+| Five assertions about a copy of a Rust logbook that has lost expect `Error::Logbook` with the text of `Behind`, where they expected `Conflict` | Yes. They demanded the [wrong answer](bug-W3-two-holders.md#a-conflict-that-was-none) | Each still demands one exact error. Checked by reading: as strict |
+| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Checked: it fails if `seq` gives out a number again |
+| Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Checked by reading: as strict |
+| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Checked: as strict, and the order fails if no mark is sent |

@@ -259,6 +259,28 @@ async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_r
     Ok(())
 }
 
+/// The first restore loses even the old file's claim. The second stands for retention.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "C1: the invoice is paid twice")]
+async fn without_its_history_a_logbook_that_a_new_file_replaced_is_refused() {
+    let old = Cluster::launch(spec()).await.unwrap();
+    let [replaced, new] = ["a", "b"].map(|it| old.dir().join(it));
+    let pay = async |cluster: &Cluster, path: &Path, name: &str| {
+        let mut logbook = Logbook::open(&cluster.client(BANK).unwrap(), 7, path).await?;
+        Ok::<_, LogbookError>(logbook.number(name, payment(1))?.send().await?.outcome)
+    };
+    let backup = back_up_without_history(&old).await.unwrap();
+    assert_eq!(pay(&old, &replaced, "lost").await.unwrap(), Outcome::Settled);
+
+    let first = restore(&old, backup).await.unwrap();
+    assert_eq!(pay(&first, &new, "invoice").await.unwrap(), Outcome::Settled);
+    let second = restore(&first, back_up_without_history(&first).await.unwrap()).await.unwrap();
+
+    let again = pay(&second, &replaced, "invoice").await;
+    assert!(!matches!(again, Ok(Outcome::Settled)), "C1: the invoice is paid twice");
+    assert!(matches!(again, Err(LogbookError::Behind)), "{again:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result<()> {
     let (old, decisions) = used_cluster().await?;

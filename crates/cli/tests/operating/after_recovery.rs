@@ -272,6 +272,25 @@ async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
     Ok(())
 }
 
+/// The plain request stands for a deposed leader's log, as above.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "C2: a licence to pay it again")]
+async fn a_payment_that_is_kept_without_its_binding_is_not_called_retired() {
+    let cluster = launch(3).await.unwrap();
+    let bank = client(&cluster).unwrap();
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
+    _ = bank.submit(7, Seq(1), one_cent()).await.unwrap();
+    leave_the_survivor_behind(&cluster).await.unwrap();
+    assert_eq!(pay_invoice(&mut logbook, "invoice").await, Ok(Outcome::Settled));
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
+    assert_eq!(administer(&cluster, 1, retire).await.unwrap().outcome, Outcome::Settled);
+
+    assert!(bank.status(7, Seq(1), Freshness::Linearizable).await.unwrap().is_some());
+    let again = pay_invoice(&mut logbook, "invoice").await;
+    assert_ne!(again, Err(Error::Retired), "C2: a licence to pay it again");
+}
+
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "W3: two payments have one number")]

@@ -1,0 +1,226 @@
+"""What a review of the logbook's marks and stars found: journal/review-of-the-marks.md."""
+
+import contextlib
+import os
+import socket
+import threading
+from pathlib import Path
+from typing import Any
+
+import pytest
+from test_forgetting import PAY, LedgerWithTimelines, two_holders
+
+from kestrel import Decision, Logbook, LogbookError, Recorded, Retired, TooOld, Transfer, Unknown
+from kestrel.keepalive import probe_connections_to
+from kestrel.logbook import BINDINGS, BINDINGS_CHECKED, _mark_of
+from kestrel.v1.ledger_pb2 import GetClientResponse
+
+
+def known_bug(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+class RetiringLedger(LedgerWithTimelines):
+    is_retired, lookups = False, 0
+
+    def submit(self, client: int, seq: int, operation: Transfer) -> Decision:
+        if self.is_retired and seq not in self.requests:
+            raise Retired
+        return super().submit(client, seq, operation)
+
+    def status(self, client: int, seq: int, freshness: str) -> Recorded | None:
+        self.lookups += 1
+        if self.is_retired and seq not in self.requests:
+            raise Retired
+        return super().status(client, seq, freshness)
+
+    def _used(self, client: int) -> GetClientResponse:
+        if self.is_retired:
+            raise Retired
+        return super()._used(client)
+
+
+def opens(ledger: Any, path: Path) -> bool:
+    with contextlib.suppress(LogbookError), Logbook(ledger, 7, path):
+        return True
+    return False
+
+
+def idle_past_retention(path: Path, names: int = 1) -> Any:
+    ledger: Any = RetiringLedger()
+    with Logbook(ledger, 7, path) as logbook:
+        for name in range(names):
+            logbook.submit(str(name), PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    return ledger
+
+
+def time_out() -> None:
+    raise Unknown
+
+
+@known_bug("C1: a file that is made after a loss leaves no mark")
+def test_past_retention_a_file_that_a_new_one_replaced_pays_nothing_twice(tmp_path: Path) -> None:
+    ledger: Any = LedgerWithTimelines()
+    with Logbook(ledger, 7, tmp_path / "old") as old:
+        old.submit("lost", PAY)
+    ledger.recover({})
+    with Logbook(ledger, 7, tmp_path / "new") as new:
+        new.submit("invoice", PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    with contextlib.suppress(LogbookError, TooOld), Logbook(ledger, 7, tmp_path / "old") as old:
+        old.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
+@known_bug("C2: the answer to the binding is passed on")
+def test_a_payment_that_is_kept_without_its_binding_is_not_called_retired(tmp_path: Path) -> None:
+    ledger: Any = RetiringLedger()
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        kept = dict(ledger.requests)
+        logbook.submit("invoice", PAY)
+        ledger.recover(kept | {1: PAY})
+        ledger.is_retired = True
+        try:
+            assert logbook.submit("invoice", PAY).settled
+        except (LogbookError, Retired) as error:
+            assert not isinstance(error, Retired), "that is a licence to pay it again"
+
+
+@known_bug("C3: a fence names no height")
+def test_a_payment_that_is_kept_without_its_mark_is_not_made_by_the_copy(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        standby.submit("lost", PAY)
+        ledger.recover(kept)
+        active.submit("invoice", PAY)
+        # The leader was cut off, and ordered only the payment.
+        ledger.recover(kept | {1: PAY})
+        with contextlib.suppress(LogbookError):
+            standby.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
+@known_bug("C4: it looks up every binding")
+def test_past_retention_a_retired_logbook_opens_with_a_few_reads(tmp_path: Path) -> None:
+    """Each is linearizable, and they are made one after another."""
+    ledger = idle_past_retention(tmp_path / "logbook", names=50)
+    ledger.is_retired, ledger.lookups = True, 0
+    assert opens(ledger, tmp_path / "logbook")
+    assert ledger.lookups <= 2 * BINDINGS_CHECKED
+
+
+@known_bug("C4: the opening erases every star")
+def test_past_retention_a_logbook_opens_after_its_retirement_is_lost(tmp_path: Path) -> None:
+    ledger = idle_past_retention(tmp_path / "logbook")
+    ledger.is_retired = True
+    assert opens(ledger, tmp_path / "logbook")
+    ledger.recover(ledger.requests)
+    ledger.is_retired = False
+    assert opens(ledger, tmp_path / "logbook")
+
+
+@known_bug("C5: the stamp counts a mark that was never recorded")
+def test_past_retention_a_sole_holder_goes_on_if_its_mark_was_never_sent(tmp_path: Path) -> None:
+    ledger = idle_past_retention(tmp_path / "logbook")
+    ledger.recover(ledger.requests)
+    ledger.before[_mark_of(b"cluster", 1)] = time_out
+    with pytest.raises(Unknown):
+        Logbook(ledger, 7, tmp_path / "logbook")
+    ledger.recover(ledger.requests)
+    assert opens(ledger, tmp_path / "logbook")
+
+
+@known_bug("C6: it sends a mark that it cannot stamp")
+def test_a_call_on_a_closed_logbook_does_not_shut_its_file_out(tmp_path: Path) -> None:
+    ledger = idle_past_retention(tmp_path / "logbook")
+    logbook = Logbook(ledger, 7, tmp_path / "logbook")
+    logbook.close()
+    ledger.recover(ledger.requests)
+    with pytest.raises((LogbookError, TooOld)):
+        logbook.submit("0", PAY)
+    assert opens(ledger, tmp_path / "logbook")
+
+
+@known_bug("C7: a late thread writes a star under the new stamp")
+def test_the_late_answer_to_a_lost_binding_leaves_no_star_that_counts(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    kept, submit_in = dict(ledger.requests), ledger._submit_in
+    is_bound, may_go_on = threading.Event(), threading.Event()
+
+    def answer_late(timeline: int, client: int, seq: int, operation: Transfer) -> Any:
+        if threading.current_thread() is slow and is_bound.is_set():
+            raise Unknown
+        decision = submit_in(timeline, client, seq, operation)
+        if threading.current_thread() is slow and seq == BINDINGS + 1:
+            is_bound.set()
+            may_go_on.wait(60)
+        return decision
+
+    def pay() -> None:
+        with contextlib.suppress(Unknown, LogbookError):
+            active.submit("lost", PAY)
+
+    def let_it_finish_and_time_out() -> None:
+        may_go_on.set()
+        slow.join()
+        raise Unknown
+
+    ledger._submit_in, slow = answer_late, threading.Thread(target=pay)
+    with active, standby:
+        slow.start()
+        is_bound.wait(60)
+        ledger.recover(kept)
+        ledger.before[_mark_of(b"cluster", 1)] = let_it_finish_and_time_out
+        with pytest.raises(Unknown):
+            active.submit("lost", PAY)
+        standby.submit("invoice", PAY)
+    ledger.requests = dict.fromkeys(ledger.requests)
+    with contextlib.suppress(LogbookError, TooOld), Logbook(ledger, 7, tmp_path / "active") as it:
+        it.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
+@known_bug("C8: it wraps every socket in whatever `socket.socket` has become")
+def test_a_stalled_dial_leaves_other_sockets_alone_under_gevent(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    class AsInGevent(socket.socket):
+        def __init__(self, **arguments: Any) -> None:
+            super().__init__(**arguments)
+            if self.fileno() == own.fileno():
+                self.setblocking(False)
+
+    with socket.socket() as own:
+        monkeypatch.setattr(socket, "socket", AsInGevent)
+        probe_connections_to("127.0.0.1:9")
+        assert os.get_blocking(own.fileno())
+
+
+def test_a_star_from_before_a_mark_vouches_for_no_payment(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        standby.submit("lost", PAY)
+        ledger.recover(kept)
+        active.submit("invoice", PAY)
+        del ledger.requests[BINDINGS + 1]
+        ledger.recover(ledger.requests)
+    assert [opens(ledger, tmp_path / it) for it in ("standby", "active")] == [False, True]
+
+
+def test_lost_stars_are_synced_away_before_the_stamp_is_written(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    path, synced = tmp_path / "active", list[bytes]()
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("lost", PAY)
+    ledger.recover(kept)
+    heading = path.read_bytes().splitlines()[0]
+    monkeypatch.setattr(os, "fsync", lambda _: synced.append(path.read_bytes()))
+    assert opens(ledger, path)
+    assert not synced[-1].startswith(heading)
+    assert b"*" not in [it for it in synced if it.startswith(heading)][-1]
