@@ -369,3 +369,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Not yet reviewed |
 | `test_a_deposed_leaders_log_that_passes…` lets the deposed leader order only those requests whose fence names a height that it has, and the stand-in ledger tells heights. It fails if both of the invoice's numbers are used, and has a third case | Yes. It set up the harmful log directly, so a fix that prevents that log could not pass | The old assertion, that number 2 is unused, would forbid the one payment that is now right. All three cases fail if the logbook names no height. Not yet reviewed |
 | The storm passes on the new argument of `_submit_in`, and the tests' batches and requests have the new fields, as zero | They follow [W3](bug-W3-two-holders.md) and [B1](bug-B1-retired-logbook-has-no-fence.md) | No assertion moved. Not yet reviewed |
+| Five assertions about a copy of a Rust logbook that has lost expect `Error::Logbook` with the text of `Behind`, where they expected `Conflict` | Yes. They demanded the [wrong answer](bug-W3-two-holders.md#a-conflict-that-was-none) | Each still demands one exact error. Checked by reading: as strict |
+| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Checked: it fails if `seq` gives out a number again |
+| Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Checked by reading: as strict |
+| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Checked: as strict, and the order fails if no mark is sent |
