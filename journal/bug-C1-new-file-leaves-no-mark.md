@@ -9,9 +9,9 @@ Past retention the old file opened, and paid that invoice again. This was run wi
 
 A file sends no mark in the timeline in which it was made. So the ledger's marks still have the old file's sum, and its stars count.
 
-## Still open
+## Fix
 
-A file could send a mark in its home too, which costs one more range. Only the first timeline of a cluster that was never restored needs none.
+Not yet fixed. A file could send a mark in its home too, which costs one more range. Only the first timeline of a cluster that was never restored needs none.
 
 ## Test
 

@@ -9,9 +9,9 @@ This was run with the Rust client on three real replicas, and with the Python cl
 
 The logbook binds the name again first, and passes on the answer to the binding as if it were the payment's.
 
-## Still open
+## Fix
 
-When a binding is answered with `Retired`, the logbook could look up the payment's own number, and pass that answer on only if it is the same.
+Not yet fixed. When a binding is answered with `Retired`, the logbook could look up the payment's own number, and pass that answer on only if it is the same.
 
 ## Test
 

@@ -9,9 +9,9 @@ The standby opened, and paid the invoice again. Unlike the [known forms](bug-W3-
 
 Without the mark, the standby's old star counts and the active copy's does not.
 
-## Still open
+## Fix
 
-A fence that names a height too would keep a payment out of a log that lacks its mark or binding.
+Not yet fixed. A fence that names a height too would keep a payment out of a log that lacks its mark or binding.
 
 ## Test
 

@@ -9,9 +9,9 @@ linearizable read for each group. After a recovery had lost the retirement, it r
 
 With a retired client number, an opening goes on to the next lower binding after `TooOld`. It ends with no group bound, and so takes back every star.
 
-## Still open
+## Fix
 
-It could stop at the first `TooOld`, and leave the stars alone.
+Not yet fixed. It could stop at the first `TooOld`, and leave the stars alone.
 
 ## Test
 

@@ -8,9 +8,9 @@ After a recovery, an opening timed out on its mark, as it does at the limit on r
 
 The stamp already counts the first mark, and can only be ahead of the ledger by the mark of the present timeline.
 
-## Still open
+## Fix
 
-The stamp could keep its earlier sum too, until the mark is recorded and before any new star is written.
+Not yet fixed. The stamp could keep its earlier sum too, until the mark is recorded and before any new star is written.
 
 ## Test
 

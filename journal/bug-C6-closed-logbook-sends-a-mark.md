@@ -9,9 +9,9 @@ By reading, a `Named` that outlives its Rust logbook does the same.
 
 The stamp is not written to a closed file, but the mark is still sent.
 
-## Still open
+## Fix
 
-A logbook that cannot write its stamp could fail before it sends the mark.
+Not yet fixed. A logbook that cannot write its stamp could fail before it sends the mark.
 
 ## Test
 

@@ -9,9 +9,9 @@ Past retention the first file paid it again. This was run on the stand-in ledger
 
 `_open` writes the stamp before `_known` is replaced. Until then, `_learn` takes what another thread knew of the old timeline, and writes its star.
 
-## Still open
+## Fix
 
-`_learn` could write no star for a timeline older than the stamp.
+Not yet fixed. `_learn` could write no star for a timeline older than the stamp.
 
 ## Test
 

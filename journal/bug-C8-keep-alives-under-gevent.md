@@ -8,9 +8,9 @@ After gevent's `monkey.patch_all()`, the [search for gRPC's socket](bug-E6-dial-
 
 It wraps every descriptor in `socket.socket`, which gevent replaces with a class that makes its socket non-blocking.
 
-## Still open
+## Fix
 
-With `_socket.socket` in its place, the same run changed no socket.
+Not yet fixed. With `_socket.socket` in its place, the same run changed no socket.
 
 ## Test
 
