@@ -207,9 +207,9 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [M2: A lost copy of the timeline was not written again](bug-M2-lost-copy-of-the-timeline.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
-| [B1: A retired logbook sent its payments without a fence](bug-B1-retired-logbook-has-no-fence.md) | open |
+| [B1: A retired logbook sent its payments without a fence](bug-B1-retired-logbook-has-no-fence.md) | fixed |
 | [B2: One peer's guess at the retention clock aged another replica's history](bug-B2-one-peers-clock-ages-history.md) | open |
-| [B3: A payment waited for a timeline that had ended](bug-B3-greater-timeline-waits.md) | open |
+| [B3: A payment waited for a timeline that had ended](bug-B3-greater-timeline-waits.md) | fixed |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |
 | [Q1: A second process of a replica ended every recovery round](bug-Q1-stray-process-ends-recovery-rounds.md) | fixed |
@@ -261,15 +261,15 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](bug-Z4-backup-skips-too-far.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](bug-Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
-| [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | open |
-| [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | open |
-| [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | open |
-| [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | open |
-| [C4: Past retention, a retired logbook looked up every binding and erased its stars](bug-C4-retired-logbook-past-retention.md) | open |
+| [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | fixed |
+| [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
+| [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
+| [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |
+| [C4: Past retention, a retired logbook looked up every binding and erased its stars](bug-C4-retired-logbook-past-retention.md) | fixed |
 | [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | open |
-| [C6: A closed logbook sent a mark, and so shut its own file out](bug-C6-closed-logbook-sends-a-mark.md) | open |
-| [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | open |
-| [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | open |
+| [C6: A closed logbook sent a mark, and so shut its own file out](bug-C6-closed-logbook-sends-a-mark.md) | fixed |
+| [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | fixed |
+| [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

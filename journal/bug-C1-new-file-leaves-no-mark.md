@@ -11,8 +11,8 @@ A file sends no mark in the timeline in which it was made. So the ledger's marks
 
 ## Fix
 
-Not yet fixed. A file could send a mark in its home too, which costs one more range. Only the first timeline of a cluster that was never restored needs none.
+A file now sends a mark in its home too. Only the first timeline of a cluster that was never restored needs none, since no loss comes before it. The cost is that every logbook in a recovered or restored cluster takes three ranges, where a new one took two.
 
 ## Test
 
-Expected to fail: `test_past_retention_a_file_that_a_new_one_replaced_pays_nothing_twice`, and `without_its_history_a_logbook_that_a_new_file_replaced_is_refused` in `crates/cli/tests/backup.rs`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_past_retention_a_file_that_a_new_one_replaced_pays_nothing_twice`, and `without_its_history_a_logbook_that_a_new_file_replaced_is_refused` in `crates/cli/tests/backup.rs`. The Python tests are in `clients/python/tests/test_marks.py`.

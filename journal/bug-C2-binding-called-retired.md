@@ -11,8 +11,8 @@ The logbook binds the name again first, and passes on the answer to the binding 
 
 ## Fix
 
-Not yet fixed. When a binding is answered with `Retired`, the logbook could look up the payment's own number, and pass that answer on only if it is the same.
+When a binding is answered with `Retired`, both logbooks look up the payment's own number. They say `Retired` only if that read does. If the number is used they give a logbook's error, which says that the payment may have been made. The cost is one more read for each such name.
 
 ## Test
 
-Expected to fail: `test_a_payment_that_is_kept_without_its_binding_is_not_called_retired`, and a test of that name in `crates/cli/tests/operating`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_a_payment_that_is_kept_without_its_binding_is_not_called_retired`, and a test of that name in `crates/cli/tests/operating`. The Python tests are in `clients/python/tests/test_marks.py`.

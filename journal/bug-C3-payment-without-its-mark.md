@@ -11,8 +11,8 @@ Without the mark, the standby's old star counts and the active copy's does not.
 
 ## Fix
 
-Not yet fixed. A fence that names a height too would keep a payment out of a log that lacks its mark or binding.
+[The fence names a height too](bug-W3-two-holders.md#a-deposed-leaders-log-that-passed-for-a-copys-own), which keeps a payment out of a log that lacks its mark or binding.
 
 ## Test
 
-Expected to fail: `test_a_payment_that_is_kept_without_its_mark_is_not_made_by_the_copy`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_a_payment_that_is_kept_without_its_mark_is_not_made_by_the_copy`. The Python tests are in `clients/python/tests/test_marks.py`.

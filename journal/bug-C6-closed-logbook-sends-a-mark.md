@@ -11,8 +11,8 @@ The stamp is not written to a closed file, but the mark is still sent.
 
 ## Fix
 
-Not yet fixed. A logbook that cannot write its stamp could fail before it sends the mark.
+A logbook that cannot write its stamp now fails before it sends the mark, and must be opened again. For Rust, the test is `a_closed_file_fails_before_a_mark_is_sent_that_its_stamp_would_lack`.
 
 ## Test
 
-Expected to fail: `test_a_call_on_a_closed_logbook_does_not_shut_its_file_out`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_a_call_on_a_closed_logbook_does_not_shut_its_file_out`. The Python tests are in `clients/python/tests/test_marks.py`.

@@ -11,8 +11,8 @@ Past retention the first file paid it again. This was run on the stand-in ledger
 
 ## Fix
 
-Not yet fixed. `_learn` could write no star for a timeline older than the stamp.
+What a thread knows now includes the stamp's sum under which it was checked. `_learn` writes no star if the stamp has another by then.
 
 ## Test
 
-Expected to fail: `test_the_late_answer_to_a_lost_binding_leaves_no_star_that_counts`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_the_late_answer_to_a_lost_binding_leaves_no_star_that_counts`. The Python tests are in `clients/python/tests/test_marks.py`.

@@ -10,8 +10,8 @@ It wraps every descriptor in `socket.socket`, which gevent replaces with a class
 
 ## Fix
 
-Not yet fixed. With `_socket.socket` in its place, the same run changed no socket.
+It uses `_socket.socket`, which gevent leaves alone.
 
 ## Test
 
-Expected to fail: `test_a_stalled_dial_leaves_other_sockets_alone_under_gevent`. The Python tests are in `clients/python/tests/test_marks.py`.
+`test_a_stalled_dial_leaves_other_sockets_alone_under_gevent`. The Python tests are in `clients/python/tests/test_marks.py`.

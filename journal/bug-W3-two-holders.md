@@ -88,7 +88,7 @@ The cost is that an application which used those numbers must change. It finds a
 A recovery lost one copy's last binding, and the other copy made its own under that number. The first stayed unused until that was past retention. It could then not compare, believed its star, and paid a name
 that the other had paid. A restore did the same, and if the client number was retired the copy was told `Retired`, which is a licence to pay anew.
 
-The ledger forgets requests, but never which numbers are used. So in any timeline but the one in which the file was made, an opening first uses one more number, that timeline's *mark*. It is a hash of the
+The ledger forgets requests, but never which numbers are used. So after any recovery or restore ([even in a new file](bug-C1-new-file-leaves-no-mark.md)), an opening first uses one more number, that timeline's *mark*. It is a hash of the
 cluster's id and the timeline's name. The file's heading holds the sum of the marks that it has seen. If the ledger's marks have another sum, a copy may have gone on, and the stars do not count.
 The heading is synced before the mark is sent, and after the stars of lost groups are gone.
 

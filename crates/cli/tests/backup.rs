@@ -261,7 +261,6 @@ async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_r
 
 /// The first restore loses even the old file's claim. The second stands for retention.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "C1: the invoice is paid twice")]
 async fn without_its_history_a_logbook_that_a_new_file_replaced_is_refused() {
     let old = Cluster::launch(spec()).await.unwrap();
     let [replaced, new] = ["a", "b"].map(|it| old.dir().join(it));

@@ -8,6 +8,7 @@ gRPC's own keep-alives begin after the handshake, and it offers Python no way to
 they are looked for among those of the process, which only Linux allows.
 """
 
+import _socket
 import contextlib
 import ipaddress
 import os
@@ -32,8 +33,8 @@ def probe_connections_to(address: str) -> None:
 
 def _probe_if_to(peers: set[tuple[str, int]], descriptor: int) -> None:
     # Borrowed, since closing a duplicate would release the locks of whatever file it is by now.
-    # With this type, Python leaves its blocking mode alone.
-    borrowed = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
+    # With this type, Python leaves its blocking mode alone. gevent's `socket.socket` would not.
+    borrowed = _socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
     try:
         is_ip = borrowed.family in (socket.AF_INET, socket.AF_INET6)
         if is_ip and _plain(borrowed.getpeername()) in peers:

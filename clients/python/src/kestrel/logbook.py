@@ -26,11 +26,11 @@ in a later one. Before it sends either, and before it believes an answer, the lo
 timeline. If that has changed, it checks the file as an opening does, and takes back the stars of
 what is lost.
 
-A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
-but its home, in which the file was made, an opening first uses one more number, that timeline's
-mark. The ledger keeps used numbers for ever. The heading's stamp holds the mark of the home,
-the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
-sum, a copy may have gone on after a recovery, and the stars do not count.
+A star may be of a binding that a recovery lost, and that a copy then made anew. So after any
+recovery or restore, an opening first uses one more number, that timeline's mark. The ledger keeps
+used numbers for ever. The heading's stamp holds the mark of the home, in which the file was made,
+the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another sum,
+a copy may have gone on after a recovery, and the stars do not count.
 
 A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
 that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
@@ -75,6 +75,11 @@ UNKNOWN_NAME = (
     "is an old copy or was emptied, the payment may have been made: look for it in the feed before "
     "you pay it under another number"
 )
+RETIRED_UNBOUND = (
+    "the operator has retired the logbook's client number, and a recovery has lost this name's "
+    "binding. The payment may have been made: look for it in the feed before you pay it under "
+    "another number"
+)
 
 
 class Line(NamedTuple):
@@ -101,6 +106,8 @@ class Known(NamedTuple):
     is_retired: bool = False
     # The height at which it was checked.
     height: int = 0
+    # The sum of the marks in the stamp then.
+    marks: int = 0
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -240,10 +247,12 @@ class Logbook:
         reply = self._used()
         timeline, (last_bound, last_used, marks) = _timeline_of(reply), self._last_bound(reply)
         here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
-        due = 0 if marks is None or here in marks or self._home in (None, here) else here
+        is_exempt = not timeline and self._home in (None, here)
+        due = 0 if marks is None or here in marks or is_exempt else here
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
         sums = [] if marks is None else [sum(marks), sum(marks) + due]
         paid = self._check_payments(last_bound, last_used, sums)
+        stamped = sums[-1] if sums else self._marks
         known = Known(
             before.openings + 1,
             timeline=timeline,
@@ -251,7 +260,7 @@ class Logbook:
             is_retired=reply.retired,
             height=reply.height,
         )
-        known = self._check_bindings(known, last_bound, sums)
+        known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
         with self._lock:
@@ -259,7 +268,7 @@ class Logbook:
             if not sums or self._known is not before:
                 return known
             home = here if self._home is None else self._home
-            self._restamp(home, sums[-1], max(known.bound, paid))
+            self._restamp(home, stamped, max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known
         except Retired:
@@ -271,7 +280,9 @@ class Logbook:
 
     def _restamp(self, home: int, marks: int, bound: int) -> None:
         """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
-        if (home, marks) != (self._home, self._marks) and not self._file.closed:
+        if (home, marks) != (self._home, self._marks):
+            # A mark that the stamp lacks would shut the file out.
+            self._require_open()
             for line in self._groups[bound:]:
                 os.pwrite(self._file.fileno(), NO_STAR, line.star_offset)
             os.fsync(self._file.fileno())
@@ -319,11 +330,15 @@ class Logbook:
             except TooOld:
                 # The ledger can no longer compare, so the file must know that it won.
                 with self._lock:
-                    if known.bound or (self._marks in sums and self._groups[nth - 1].has_star):
+                    has_star = self._groups[nth - 1].has_star
+                    if known.bound or (self._marks in sums and has_star):
                         return known._replace(bound=known.bound or nth)
-                if not sums:
-                    continue
-                raise self._behind() from None
+                if sums:
+                    raise self._behind() from None
+                # A retired client's unused numbers are too old too, but this one was used.
+                if has_star:
+                    break
+                continue
             if not found:
                 # The client number was retired first, or a recovery has just lost it.
                 known = unbound
@@ -426,9 +441,11 @@ class Logbook:
             if self._known is not before or after is before:
                 return
             self._known = after
-            if after.openings > before.openings:
+            # While the client number is retired, nothing shows which stars are of lost bindings.
+            if after.openings > before.openings and not after.is_retired:
                 self._unstar_above(max(after.bound, after.paid))
-            if after.bound:
+            # Another thread may have written a new stamp, which would vouch for a lost binding.
+            if after.bound and after.marks == self._marks:
                 last = self._groups[after.bound - 1]
                 self._groups[after.bound - 1] = last._replace(has_star=True)
                 # Unsynced: a star that is lost is written again at the next opening.
@@ -446,7 +463,12 @@ class Logbook:
             # Look first. The binding of a copy that has lost would take a number of the winner's.
             after = before if self._is_kept(before) else None
             if after and not covers(after):
-                after = self._bind_next(after)
+                try:
+                    after = self._bind_next(after)
+                except Retired:
+                    # That was said of the binding. This raises it again if it is true of `seq`.
+                    self._client.status(self._number, seq, "linearizable")
+                    raise LogbookError(RETIRED_UNBOUND) from None
             if not after:
                 self._reopen(before)
                 continue

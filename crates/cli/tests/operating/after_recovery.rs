@@ -275,7 +275,6 @@ async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
 
 /// The plain request stands for a deposed leader's log, as above.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "C2: a licence to pay it again")]
 async fn a_payment_that_is_kept_without_its_binding_is_not_called_retired() {
     let cluster = launch(3).await.unwrap();
     let bank = client(&cluster).unwrap();

@@ -13,9 +13,9 @@
 //! for the timeline. If that has changed, it checks the file as an opening does, and takes back the
 //! stars of what is lost.
 //!
-//! A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
-//! but its *home*, in which the file was made, an opening first uses one more number, that timeline's
-//! *mark*. The ledger keeps used numbers for ever. The heading's *stamp* holds the mark of the home,
+//! A star may be of a binding that a recovery lost, and that a copy then made anew. So after any recovery
+//! or restore, an opening first uses one more number, that timeline's *mark*. The ledger keeps used
+//! numbers for ever. The heading's *stamp* holds the mark of the *home*, in which the file was made,
 //! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 //! sum, a copy may have gone on after a recovery, and the stars do not count.
 //!
@@ -48,6 +48,10 @@ const BINDINGS_CHECKED: u64 = 8;
 
 /// Marks lie from here up to the bindings.
 const MARKS: u64 = 1 << 51;
+
+const RETIRED_UNBOUND: &str = "the operator has retired the logbook's client number, and a recovery \
+    has lost this name's binding. The payment may have been made: look for it in the feed before you \
+    pay it under another number";
 
 pub(super) const STAR: char = '*';
 
@@ -166,9 +170,9 @@ impl Groups {
 
     /// The new stamp vouches for all stars, so those above `groups` must be gone before it.
     fn restamp(&mut self, home: u64, marks: u64, groups: u64) -> io::Result<()> {
-        if (Some(home), marks) != (self.stamp.home, self.stamp.marks)
-            && let Some(file) = &self.file
-        {
+        if (Some(home), marks) != (self.stamp.home, self.stamp.marks) {
+            // A mark that the stamp lacks would shut the file out.
+            let file = self.file.as_ref().ok_or_else(|| io::Error::other("it has been closed"))?;
             for line in &self.ends[groups as usize..] {
                 file.write_all_at(b" ", line.star_offset)?;
             }
@@ -283,6 +287,7 @@ impl Task {
                     *result = self.advance(payment.seq).await.map(|kept| is_confirmed = kept);
                 }
                 match (result.clone(), payment.answer.clone()) {
+                    (Err(Error::Retired), _) => self.look_up_unbound(payment),
                     (Err(error), _) => _ = payment.done.send(Err(error)),
                     (_, Some((answer, openings))) if openings == self.openings => {
                         _ = payment.done.send(answer);
@@ -310,6 +315,15 @@ impl Task {
                 }
                 Err(error) => _ = payment.done.send(Err(error)),
             }
+        });
+    }
+
+    /// Its binding was told `Retired`. That is passed on only if it is true of the payment's own number.
+    fn look_up_unbound(&self, payment: Payment) {
+        let (client, number) = (self.client.clone(), self.number);
+        tokio::spawn(async move {
+            let found = client.status(number, payment.seq, Freshness::Linearizable).await;
+            _ = payment.done.send(found.and(Err(Error::Logbook(RETIRED_UNBOUND.into()))));
         });
     }
 
@@ -390,7 +404,8 @@ impl Task {
             let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
             let home = self.groups.lock().stamp.home.unwrap_or(here);
             let is_unmarked = marks.as_ref().is_some_and(|it| !it.contains(&here));
-            let due = if is_unmarked && here != home { here } else { 0 };
+            let is_exempt = timeline.unwrap_or(0) == 0 && here == home;
+            let due = if is_unmarked && !is_exempt { here } else { 0 };
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
             let paid = self.check_payments(last, last_used, sums)?;
@@ -400,8 +415,9 @@ impl Task {
             if known.bound == 0 {
                 self.claim(&mut known).await?;
             }
-            self.groups.lock().unstar_above(known.bound.max(paid));
+            // While the client number is retired, nothing shows which stars are of lost bindings.
             if let Some([_, marks]) = sums {
+                self.groups.lock().unstar_above(known.bound.max(paid));
                 self.groups.lock().restamp(home, marks, known.bound.max(paid))?;
             }
             if due != 0 {
@@ -466,8 +482,8 @@ impl Task {
             let seq = Seq(BINDINGS + nth);
             let found = self.client.status(self.number, seq, Freshness::Linearizable).await;
             let mut groups = self.groups.lock();
-            let has_won = groups.ends[nth as usize - 1].has_star
-                && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
+            let has_star = groups.ends[nth as usize - 1].has_star;
+            let has_won = has_star && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
             match found {
                 Ok(Some(found)) if found.operation == groups.binding(nth) => {
                     known.bound = known.bound.max(nth);
@@ -484,6 +500,8 @@ impl Task {
                     known.bound = known.bound.max(nth);
                     break;
                 }
+                // A retired client's unused numbers are too old too, but this one was used.
+                Err(Error::TooOld) if sums.is_none() && has_star => break,
                 Err(Error::TooOld) if sums.is_none() => {}
                 Err(Error::TooOld) => return Err(LogbookError::Behind),
                 Err(error) => return Err(error.into()),
@@ -555,6 +573,14 @@ mod tests {
             known.add(Seq(height), Recorded { operation: remark("it".into()), decision });
             assert!(known.fence(7) == Origin { client: 7, timeline: Some(3), after_height: named });
         }
+    }
+
+    #[test]
+    fn a_closed_file_fails_before_a_mark_is_sent_that_its_stamp_would_lack() {
+        let mut groups = Groups::default();
+        groups.stamp.home = Some(2);
+        assert!(groups.restamp(2, 0, 0).is_ok());
+        assert!(groups.restamp(2, MARKS, 0).is_err() && groups.stamp.marks == 0);
     }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.
