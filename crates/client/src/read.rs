@@ -194,6 +194,7 @@ impl Client {
         number: u64,
         even_if_retired: bool,
     ) -> Result<pb::GetClientResponse, Error> {
+        let even_if_retired = Some(even_if_retired);
         let read = self.begin_read(Freshness::Linearizable);
         let request = pb::GetClientRequest {
             client: number,

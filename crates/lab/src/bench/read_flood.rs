@@ -97,7 +97,7 @@ async fn read(line: &Direct, subject: Subject) -> bool {
                 client: GAPPED_CLIENT,
                 member,
                 token,
-                even_if_retired: false,
+                even_if_retired: None,
             };
             ledger.get_client(line.sign(request)).await.is_ok()
         }

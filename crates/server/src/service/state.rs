@@ -110,7 +110,7 @@ impl Service {
             let client = ClientId { member, number: request.client };
             let found = pb::GetClientResponse { height: view.height().0, ..Default::default() };
             if view.state.is_retired(client) {
-                if request.even_if_retired {
+                if request.even_if_retired() {
                     return Ok(pb::GetClientResponse { retired: Some(true), ..found });
                 }
                 let detail = "the operator has retired this client. Its requests may have settled: \
