@@ -26,17 +26,20 @@ in a later one. Before it sends either, and before it believes an answer, the lo
 timeline. If that has changed, it checks the file as an opening does, and takes back the stars of
 what is lost.
 
-A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
-but its home, in which the file was made, an opening first uses one more number, that timeline's
-mark. The ledger keeps used numbers for ever. The heading's stamp holds the mark of the home,
-the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
-sum, a copy may have gone on after a recovery, and the stars do not count.
+A star may be of a binding that a recovery lost, and that a copy then made anew. So after any
+recovery or restore, an opening first uses one more number, that timeline's mark. The ledger keeps
+used numbers for ever. The heading's stamp holds the mark of the home, in which the file was made,
+the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another sum,
+a copy may have gone on after a recovery, and the stars do not count.
 
-A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
-that log. Only a file with a star over that payment opens then, and it keeps the star.
+A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
+that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
+payment without its binding. Only a file with a star over that payment opens then, and it keeps the
+star.
 
-A retired client number is told no timeline, and a replica of an earlier build tells none. The
-logbook then looks up the latest of its bindings, the anchor.
+A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
+like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
+of its bindings, the anchor.
 """
 
 import contextlib
@@ -52,7 +55,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Conflict, Invalid, LogbookError, Retired, TooOld
-from .model import Decision, Operation, Recorded, Transfer
+from .model import Decision, Operation, Recorded, Transfer, whole
 from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
@@ -71,6 +74,11 @@ UNKNOWN_NAME = (
     "the operator has retired the logbook's client number, so it takes no new name. If this file "
     "is an old copy or was emptied, the payment may have been made: look for it in the feed before "
     "you pay it under another number"
+)
+RETIRED_UNBOUND = (
+    "the operator has retired the logbook's client number, and a recovery has lost this name's "
+    "binding. The payment may have been made: look for it in the feed before you pay it under "
+    "another number"
 )
 
 
@@ -94,6 +102,12 @@ class Known(NamedTuple):
     timeline: int | None = None
     # How many groups keep their stars though they may not be bound, since the ledger has a payment.
     paid: int = 0
+    # Whether the client number was retired when the file was checked.
+    is_retired: bool = False
+    # The height at which it was checked.
+    height: int = 0
+    # The sum of the marks in the stamp then.
+    marks: int = 0
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -132,7 +146,7 @@ class Logbook:
 
     def __init__(self, client: Client, number: int, path: str | os.PathLike[str]) -> None:
         # A signal handler may close the logbook while its own thread holds the lock.
-        self._client, self._number, self._lock = client, number, threading.RLock()
+        self._client, self._number, self._lock = client, whole(number), threading.RLock()
         self._path, self._pid, self._is_retired = path, os.getpid(), False
         self._seqs = dict[bytes, int]()
         # The last line of each group.
@@ -212,30 +226,41 @@ class Logbook:
             "file and a new client number"
         )
 
-    def _send(self, timeline: int | None, seq: int, operation: Operation) -> Decision:
-        if timeline is None:
+    def _send(self, known: Known | None, seq: int, operation: Operation) -> Decision:
+        """Sends a request that relies on all that is `known`."""
+        if not known or known.timeline is None:
             return self._client.submit(self._number, seq, operation)
-        return self._client._submit_in(timeline, self._number, seq, operation)
+        height = max(known.height, known.anchor.decision.place.height if known.anchor else 0)
+        return self._client._submit_in(known.timeline, self._number, seq, operation, height)
 
     def _remark(self, known: Known, seq: int, reference: str) -> Known:
         remark = Transfer(0, 0, 0, reference)
         try:
             # A claim relies on nothing before it.
-            decision = self._send(None if seq in (0, BINDINGS) else known.timeline, seq, remark)
+            decision = self._send(None if seq in (0, BINDINGS) else known, seq, remark)
         except Conflict:
             raise self._behind() from None
         return known.with_request(Recorded(self._number, seq, remark, decision))
 
     def _open(self, before: Known) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
-        last_bound, last_used, timeline, marks = self._last_bound()
+        reply = self._used()
+        timeline, (last_bound, last_used, marks) = _timeline_of(reply), self._last_bound(reply)
         here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
-        due = 0 if marks is None or here in marks or self._home in (None, here) else here
+        is_exempt = not timeline and self._home in (None, here)
+        due = 0 if marks is None or here in marks or is_exempt else here
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
         sums = [] if marks is None else [sum(marks), sum(marks) + due]
         paid = self._check_payments(last_bound, last_used, sums)
-        known = Known(before.openings + 1, timeline=timeline, paid=paid)
-        known = self._check_bindings(known, last_bound, sums)
+        stamped = sums[-1] if sums else self._marks
+        known = Known(
+            before.openings + 1,
+            timeline=timeline,
+            paid=paid,
+            is_retired=reply.retired,
+            height=reply.height,
+        )
+        known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
         with self._lock:
@@ -243,7 +268,7 @@ class Logbook:
             if not sums or self._known is not before:
                 return known
             home = here if self._home is None else self._home
-            self._restamp(home, sums[-1], max(known.bound, paid))
+            self._restamp(home, stamped, max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known
         except Retired:
@@ -255,7 +280,9 @@ class Logbook:
 
     def _restamp(self, home: int, marks: int, bound: int) -> None:
         """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
-        if (home, marks) != (self._home, self._marks) and not self._file.closed:
+        if (home, marks) != (self._home, self._marks):
+            # A mark that the stamp lacks would shut the file out.
+            self._require_open()
             for line in self._groups[bound:]:
                 os.pwrite(self._file.fileno(), NO_STAR, line.star_offset)
             os.fsync(self._file.fileno())
@@ -303,11 +330,15 @@ class Logbook:
             except TooOld:
                 # The ledger can no longer compare, so the file must know that it won.
                 with self._lock:
-                    if known.bound or (self._marks in sums and self._groups[nth - 1].has_star):
+                    has_star = self._groups[nth - 1].has_star
+                    if known.bound or (self._marks in sums and has_star):
                         return known._replace(bound=known.bound or nth)
-                if not sums:
-                    continue
-                raise self._behind() from None
+                if sums:
+                    raise self._behind() from None
+                # A retired client's unused numbers are too old too, but this one was used.
+                if has_star:
+                    break
+                continue
             if not found:
                 # The client number was retired first, or a recovery has just lost it.
                 known = unbound
@@ -318,23 +349,28 @@ class Logbook:
                 raise self._behind()
         return known
 
-    def _last_bound(self) -> tuple[int, int, int | None, list[int] | None]:
-        """The last group that may be bound with no gap, the last name used, timeline and marks.
+    def _used(self) -> GetClientResponse:
+        try:
+            return self._client._used(self._number)
+        except Retired:
+            # From a replica of an earlier build.
+            return GetClientResponse(retired=True)
+
+    def _last_bound(self, reply: GetClientResponse) -> tuple[int, int, list[int] | None]:
+        """The last group that may be bound with no gap, the last name used, and the marks.
 
         Raises if the file lacks a used number.
         """
-        try:
-            reply = self._client._used(self._number)
-        except Retired:
+        if reply.retired:
             if not self._seqs:
-                raise LogbookError(UNKNOWN_NAME) from None
+                raise LogbookError(UNKNOWN_NAME)
             self._is_retired = True
             # This finds most old copies, but an unused number says nothing of those after it.
             for seq in len(self._seqs) + 1, BINDINGS + len(self._groups) + 1:
                 with contextlib.suppress(Retired, TooOld):
                     if self._client.status(self._number, seq, "linearizable"):
-                        raise self._behind() from None
-            return len(self._groups), 0, None, None
+                        raise self._behind()
+            return len(self._groups), 0, None
         last, marks = BINDINGS, list[int]()
         for it in reply.used:
             if MARKS <= it.first == it.last < BINDINGS:
@@ -345,7 +381,7 @@ class Logbook:
             if BINDINGS <= it.first <= last + 1:
                 last = it.last
         last_used = max((it.last for it in reply.used if it.first < MARKS), default=0)
-        return last - BINDINGS, last_used, _timeline_of(reply), marks
+        return last - BINDINGS, last_used, marks
 
     def _binding(self, nth: int) -> str:
         """Closes a group, counted from 1, and gives the reference of its binding."""
@@ -369,13 +405,10 @@ class Logbook:
 
     def _is_kept(self, known: Known) -> bool:
         """False if a recovery may have lost any binding."""
-        with contextlib.suppress(Retired):
-            # This needs no history, which only replicas that are down may have.
-            if (timeline := _timeline_of(self._client._used(self._number))) is not None:
-                return timeline == known.timeline
-        if known.timeline is not None:
-            # Its client number has been retired, so nothing tells whether that fence still stands.
-            return False
+        timeline = _timeline_of(reply := self._used())
+        # This needs no history, which only replicas that are down may have.
+        if timeline is not None or known.timeline is not None:
+            return (timeline, reply.retired) == (known.timeline, known.is_retired)
         if not (anchor := known.anchor):
             return True
         try:
@@ -408,9 +441,11 @@ class Logbook:
             if self._known is not before or after is before:
                 return
             self._known = after
-            if after.openings > before.openings:
+            # While the client number is retired, nothing shows which stars are of lost bindings.
+            if after.openings > before.openings and not after.is_retired:
                 self._unstar_above(max(after.bound, after.paid))
-            if after.bound:
+            # Another thread may have written a new stamp, which would vouch for a lost binding.
+            if after.bound and after.marks == self._marks:
                 last = self._groups[after.bound - 1]
                 self._groups[after.bound - 1] = last._replace(has_star=True)
                 # Unsynced: a star that is lost is written again at the next opening.
@@ -428,7 +463,12 @@ class Logbook:
             # Look first. The binding of a copy that has lost would take a number of the winner's.
             after = before if self._is_kept(before) else None
             if after and not covers(after):
-                after = self._bind_next(after)
+                try:
+                    after = self._bind_next(after)
+                except Retired:
+                    # That was said of the binding. This raises it again if it is true of `seq`.
+                    self._client.status(self._number, seq, "linearizable")
+                    raise LogbookError(RETIRED_UNBOUND) from None
             if not after:
                 self._reopen(before)
                 continue
@@ -509,7 +549,7 @@ class Logbook:
         while True:
             answer: Decision | Invalid
             try:
-                answer = self._send(known.timeline, seq, operation)
+                answer = self._send(known, seq, operation)
             except Invalid as error:
                 # A payment is also invalid if its timeline has ended.
                 answer = error

@@ -2,9 +2,10 @@
 
 use std::{future::poll_fn, os::unix::fs::symlink, pin::pin, task::Poll};
 
+use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, Error, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::Genesis;
-use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Seq};
+use kestrel_types::{Admin, Height, LimitsChange, Place, Receipt, Request, Seq};
 
 use super::{
     lost_majority::{lose_disks, recover},
@@ -272,6 +273,24 @@ async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
     Ok(())
 }
 
+/// The plain request stands for a deposed leader's log, as above.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_is_kept_without_its_binding_is_not_called_retired() {
+    let cluster = launch(3).await.unwrap();
+    let bank = client(&cluster).unwrap();
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
+    _ = bank.submit(7, Seq(1), one_cent()).await.unwrap();
+    leave_the_survivor_behind(&cluster).await.unwrap();
+    assert_eq!(pay_invoice(&mut logbook, "invoice").await, Ok(Outcome::Settled));
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
+    let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
+    assert_eq!(administer(&cluster, 1, retire).await.unwrap().outcome, Outcome::Settled);
+
+    assert!(bank.status(7, Seq(1), Freshness::Linearizable).await.unwrap().is_some());
+    let again = pay_invoice(&mut logbook, "invoice").await;
+    assert_ne!(again, Err(Error::Retired), "C2: a licence to pay it again");
+}
+
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "W3: two payments have one number")]
@@ -390,6 +409,77 @@ async fn no_payment_is_applied_without_its_binding_after_a_recovery() -> Result<
     let bound = bank.status(7, binding, Freshness::Linearizable).await?.expect("it is bound");
     assert!(bound.decision.place < paid.place, "{bound:?} and {paid:?}");
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
+    Ok(())
+}
+
+/// A limit on the rate holds the repeat up until the recovery, which loses that limit too.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_payment_of_a_retired_logbook_is_applied_without_its_binding() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let (bank, member) = (client(&cluster)?, MemberId(1));
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
+    let invoice = logbook.number("invoice", one_cent())?;
+    _ = invoice.send().await?;
+    _ = administer(&cluster, 1, Admin::RetireClients { member, first: 7, last: 7 }).await?;
+    // From here on it knows of the retirement.
+    _ = invoice.send().await?;
+    let change = LimitsChange { transfers_per_second: Some(1), ..LimitsChange::default() };
+    _ = administer(&cluster, 2, Admin::SetLimits { member, change }).await?;
+    let nothing = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(0)));
+    let debt = (1..=1000).map(|seq| Request { seq: Seq(seq), operation: nothing.clone() });
+    let debt = Vec::from_iter(debt);
+    for id in [0, 1].map(ReplicaId) {
+        received(&cluster, id).await?;
+        _ = cluster.direct(id, &cluster.key(member)?)?.submit(8, &debt).await;
+    }
+    let mut repeat = tokio::spawn(invoice.send());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(2), &mut repeat).await.is_err(),
+        "it was not held up"
+    );
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let paid = repeat.await??;
+    let bound = bank.status(7, Seq((1 << 52) + 1), Freshness::Linearizable).await?;
+    assert!(bound.as_ref().is_some_and(|it| it.decision.place < paid.place), "{bound:?}, {paid:?}");
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
+    Ok(())
+}
+
+/// The leader is cut off, and does not know it yet. As a logbook's payment does, one of two batches
+/// names the height of a request that the others have just acknowledged.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks() -> Result<()> {
+    let cluster = launch(3).await?;
+    let survivor = cluster.leader().await?;
+    let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
+    let far = client(&cluster)?.pinned(lost[0]);
+    let near = cluster.direct(survivor, &cluster.key(MemberId(1))?)?;
+    let (sender, mut responses) = near.stream().await?;
+    let batch = |seq, after: Height| {
+        let requests = vec![(&Request { seq: Seq(seq), operation: one_cent() }).into()];
+        pb::Batch { id: seq, client: 7, requests, timeline: Some(0), after_height: after.0 }
+    };
+    let kept = far.submit(2, Seq(1), one_cent()).await?.place.height;
+    received(&cluster, survivor).await?;
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, kept)], ping: 0 }).await?;
+    while responses.message().await?.expect("it goes on").replies.is_empty() {}
+
+    cluster.network().partition(&[survivor]);
+    let binding = far.submit(2, Seq(2), one_cent()).await?.place.height;
+    let batches = vec![batch(2, binding), batch(3, kept)];
+    sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
+    sleep(Duration::from_millis(500)).await;
+    cluster.kill(survivor);
+    recover_without(&cluster, &lost).await?;
+
+    let bank = client(&cluster)?;
+    let mut found = Vec::new();
+    for (number, seq) in [(7, 1), (2, 2), (7, 2), (7, 3)] {
+        found.push(bank.status(number, Seq(seq), Freshness::Linearizable).await?.is_some());
+    }
+    println!("it was in time to order the batch that relied on less: {}", found[3]);
+    assert_eq!(found[..3], [true, false, false]);
     Ok(())
 }
 

@@ -13,17 +13,19 @@
 //! for the timeline. If that has changed, it checks the file as an opening does, and takes back the
 //! stars of what is lost.
 //!
-//! A star may be of a binding that a recovery lost, and that a copy then made anew. So in any timeline
-//! but its *home*, in which the file was made, an opening first uses one more number, that timeline's
-//! *mark*. The ledger keeps used numbers for ever. The heading's *stamp* holds the mark of the home,
+//! A star may be of a binding that a recovery lost, and that a copy then made anew. So after any recovery
+//! or restore, an opening first uses one more number, that timeline's *mark*. The ledger keeps used
+//! numbers for ever. The heading's *stamp* holds the mark of the *home*, in which the file was made,
 //! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
 //! sum, a copy may have gone on after a recovery, and the stars do not count.
 //!
-//! A leader that was cut off may have ordered a payment without its binding, and a recovery may keep
-//! that log. Only a file with a star over that payment opens then, and it keeps the star.
+//! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
+//! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
+//! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
 //!
-//! A retired client number is told no timeline, and a replica of an earlier build tells none. The
-//! logbook then looks up the latest of its bindings, the anchor.
+//! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
+//! like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
+//! of its bindings, the anchor.
 
 use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
@@ -46,6 +48,10 @@ const BINDINGS_CHECKED: u64 = 8;
 
 /// Marks lie from here up to the bindings.
 const MARKS: u64 = 1 << 51;
+
+const RETIRED_UNBOUND: &str = "the operator has retired the logbook's client number, and a recovery \
+    has lost this name's binding. The payment may have been made: look for it in the feed before you \
+    pay it under another number";
 
 pub(super) const STAR: char = '*';
 
@@ -164,9 +170,9 @@ impl Groups {
 
     /// The new stamp vouches for all stars, so those above `groups` must be gone before it.
     fn restamp(&mut self, home: u64, marks: u64, groups: u64) -> io::Result<()> {
-        if (Some(home), marks) != (self.stamp.home, self.stamp.marks)
-            && let Some(file) = &self.file
-        {
+        if (Some(home), marks) != (self.stamp.home, self.stamp.marks) {
+            // A mark that the stamp lacks would shut the file out.
+            let file = self.file.as_ref().ok_or_else(|| io::Error::other("it has been closed"))?;
             for line in &self.ends[groups as usize..] {
                 file.write_all_at(b" ", line.star_offset)?;
             }
@@ -237,9 +243,20 @@ struct Known {
     anchor: Option<(Seq, Recorded)>,
     /// The timeline in which the ledger had them.
     timeline: Option<u64>,
+    /// Whether the client number was retired then.
+    is_retired: bool,
+    /// The height at which the file was checked.
+    height: u64,
 }
 
 impl Known {
+    /// For a request that relies on all of this.
+    fn fence(&self, client: u64) -> Origin {
+        let Some(timeline) = self.timeline else { return client.into() };
+        let anchor = self.anchor.as_ref().map_or(0, |(_, it)| it.decision.place.height.0);
+        Origin { client, timeline: Some(timeline), after_height: self.height.max(anchor) }
+    }
+
     fn add(&mut self, seq: Seq, recorded: Recorded) {
         if self.anchor.as_ref().is_none_or(|(_, it)| it.decision.place < recorded.decision.place) {
             self.anchor = Some((seq, recorded));
@@ -270,6 +287,7 @@ impl Task {
                     *result = self.advance(payment.seq).await.map(|kept| is_confirmed = kept);
                 }
                 match (result.clone(), payment.answer.clone()) {
+                    (Err(Error::Retired), _) => self.look_up_unbound(payment),
                     (Err(error), _) => _ = payment.done.send(Err(error)),
                     (_, Some((answer, openings))) if openings == self.openings => {
                         _ = payment.done.send(answer);
@@ -286,7 +304,7 @@ impl Task {
     }
 
     fn send(&self, payment: Payment) {
-        let origin = Origin { client: self.number, timeline: self.known.timeline };
+        let origin = self.known.fence(self.number);
         let answer = self.client.submit_from(origin, payment.seq, payment.operation.clone());
         let (queue, openings) = (payment.binder.0.clone(), self.openings);
         tokio::spawn(async move {
@@ -297,6 +315,15 @@ impl Task {
                 }
                 Err(error) => _ = payment.done.send(Err(error)),
             }
+        });
+    }
+
+    /// Its binding was told `Retired`. That is passed on only if it is true of the payment's own number.
+    fn look_up_unbound(&self, payment: Payment) {
+        let (client, number) = (self.client.clone(), self.number);
+        tokio::spawn(async move {
+            let found = client.status(number, payment.seq, Freshness::Linearizable).await;
+            _ = payment.done.send(found.and(Err(Error::Logbook(RETIRED_UNBOUND.into()))));
         });
     }
 
@@ -338,18 +365,25 @@ impl Task {
 
     /// False if a recovery may have lost any binding.
     async fn is_kept(&self, known: &Known) -> Result<bool, Error> {
-        match self.client.used(self.number).await.map(|used| used.timeline) {
-            // This needs no history, which only replicas that are down may have.
-            Ok(timeline @ Some(_)) => return Ok(timeline == known.timeline),
-            // Its client number has been retired, so nothing tells whether that fence still stands.
-            Ok(None) | Err(Error::Retired) if known.timeline.is_some() => return Ok(false),
-            Ok(None) | Err(Error::Retired) => {}
-            Err(error) => return Err(error),
+        let used = self.used().await?;
+        // This needs no history, which only replicas that are down may have.
+        if used.timeline.is_some() || known.timeline.is_some() {
+            return Ok((used.timeline, used.retired()) == (known.timeline, known.is_retired));
         }
         let Some((seq, anchor)) = &known.anchor else { return Ok(true) };
         match self.client.status(self.number, *seq, Freshness::Linearizable).await {
             Err(Error::Retired | Error::TooOld) => Ok(false),
             found => Ok(found?.as_ref() == Some(anchor)),
+        }
+    }
+
+    async fn used(&self) -> Result<pb::GetClientResponse, Error> {
+        match self.client.used(self.number, true).await {
+            // From a replica of an earlier build.
+            Err(Error::Retired) => {
+                Ok(pb::GetClientResponse { retired: Some(true), ..Default::default() })
+            }
+            used => used,
         }
     }
 
@@ -362,25 +396,28 @@ impl Task {
     /// Says whether the client number is retired.
     async fn open(&mut self) -> Result<bool, LogbookError> {
         loop {
-            let used = self.client.used(self.number).await;
-            let timeline = used.as_ref().ok().and_then(|it| it.timeline);
-            let names = used.iter().flat_map(|it| &it.used).filter(|it| it.first < MARKS);
+            let used = self.used().await?;
+            let (timeline, is_retired, height) = (used.timeline, used.retired(), used.height);
+            let names = used.used.iter().filter(|it| it.first < MARKS);
             let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
             let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
             let home = self.groups.lock().stamp.home.unwrap_or(here);
             let is_unmarked = marks.as_ref().is_some_and(|it| !it.contains(&here));
-            let due = if is_unmarked && here != home { here } else { 0 };
+            let is_exempt = timeline.unwrap_or(0) == 0 && here == home;
+            let due = if is_unmarked && !is_exempt { here } else { 0 };
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
             let paid = self.check_payments(last, last_used, sums)?;
-            let mut known = Known { timeline, ..self.check_bindings(last, sums).await? };
+            let mut known =
+                Known { timeline, is_retired, height, ..self.check_bindings(last, sums).await? };
             // A binding stands for the file's id too.
             if known.bound == 0 {
                 self.claim(&mut known).await?;
             }
-            self.groups.lock().unstar_above(known.bound.max(paid));
+            // While the client number is retired, nothing shows which stars are of lost bindings.
             if let Some([_, marks]) = sums {
+                self.groups.lock().unstar_above(known.bound.max(paid));
                 self.groups.lock().restamp(home, marks, known.bound.max(paid))?;
             }
             if due != 0 {
@@ -393,7 +430,7 @@ impl Task {
             }
             self.learn(known);
             self.openings += 1;
-            return Ok(sums.is_none());
+            return Ok(is_retired);
         }
     }
 
@@ -445,8 +482,8 @@ impl Task {
             let seq = Seq(BINDINGS + nth);
             let found = self.client.status(self.number, seq, Freshness::Linearizable).await;
             let mut groups = self.groups.lock();
-            let has_won = groups.ends[nth as usize - 1].has_star
-                && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
+            let has_star = groups.ends[nth as usize - 1].has_star;
+            let has_won = has_star && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
             match found {
                 Ok(Some(found)) if found.operation == groups.binding(nth) => {
                     known.bound = known.bound.max(nth);
@@ -463,6 +500,8 @@ impl Task {
                     known.bound = known.bound.max(nth);
                     break;
                 }
+                // A retired client's unused numbers are too old too, but this one was used.
+                Err(Error::TooOld) if sums.is_none() && has_star => break,
                 Err(Error::TooOld) if sums.is_none() => {}
                 Err(Error::TooOld) => return Err(LogbookError::Behind),
                 Err(error) => return Err(error.into()),
@@ -475,14 +514,14 @@ impl Task {
     /// retired. Fails if the file lacks a number that is used.
     async fn last_bound(
         &self,
-        used: Result<pb::GetClientResponse, Error>,
+        used: pb::GetClientResponse,
     ) -> Result<(u64, Option<Vec<u64>>), LogbookError> {
         let groups = self.groups.lock().len();
         let (last_name, last_binding) = (self.groups.lock().last_seq(groups).0, BINDINGS + groups);
-        match used {
-            Err(Error::Retired) if groups == 0 => Err(LogbookError::UnknownName),
+        match used.retired() {
+            true if groups == 0 => Err(LogbookError::UnknownName),
             // This finds most old copies, but an unused number says nothing of those after it.
-            Err(Error::Retired) => {
+            true => {
                 for seq in [last_name + 1, last_binding + 1].map(Seq) {
                     match self.client.status(self.number, seq, Freshness::Linearizable).await {
                         Ok(None) | Err(Error::Retired | Error::TooOld) => {}
@@ -492,11 +531,11 @@ impl Task {
                 }
                 Ok((groups, None))
             }
-            used => {
+            false => {
                 let is_mark = |it: &pb::SeqRange| {
                     it.first == it.last && (MARKS..BINDINGS).contains(&it.first)
                 };
-                let (marks, used): (Vec<_>, Vec<_>) = used?.used.into_iter().partition(is_mark);
+                let (marks, used): (Vec<_>, Vec<_>) = used.used.into_iter().partition(is_mark);
                 let marks = marks.iter().map(|it| it.first).collect();
                 let own_last = |first| if first < BINDINGS { last_name } else { last_binding };
                 if used.iter().any(|range| range.last > own_last(range.first)) {
@@ -511,8 +550,8 @@ impl Task {
 
     async fn record(&self, known: &mut Known, seq: Seq, operation: Operation) -> Result<(), Error> {
         // A claim relies on nothing before it.
-        let timeline = known.timeline.filter(|_| seq != CLAIM && seq.0 != BINDINGS);
-        let origin = Origin { client: self.number, timeline };
+        let is_claim = seq == CLAIM || seq.0 == BINDINGS;
+        let origin = if is_claim { self.number.into() } else { known.fence(self.number) };
         let decision = self.client.submit_from(origin, seq, operation.clone()).await?;
         known.add(seq, Recorded { operation, decision });
         Ok(())
@@ -521,7 +560,28 @@ impl Task {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_types::{Height, Outcome, Place};
+
     use super::*;
+
+    #[test]
+    fn a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since() {
+        let mut known = Known { timeline: Some(3), height: 10, ..Known::default() };
+        for (height, named) in [(4, 10), (12, 12), (11, 12)] {
+            let place = Place { height: Height(height), index: 0 };
+            let decision = Decision { outcome: Outcome::Settled, place };
+            known.add(Seq(height), Recorded { operation: remark("it".into()), decision });
+            assert!(known.fence(7) == Origin { client: 7, timeline: Some(3), after_height: named });
+        }
+    }
+
+    #[test]
+    fn a_closed_file_fails_before_a_mark_is_sent_that_its_stamp_would_lack() {
+        let mut groups = Groups::default();
+        groups.stamp.home = Some(2);
+        assert!(groups.restamp(2, 0, 0).is_ok());
+        assert!(groups.restamp(2, MARKS, 0).is_err() && groups.stamp.marks == 0);
+    }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.
     #[test]

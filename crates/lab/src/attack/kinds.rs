@@ -266,7 +266,7 @@ fn ping() -> Call {
 
 /// The answer is tiny, but finding it takes a pass over all that the speculative blocks have changed.
 fn get_client() -> Call {
-    let request = pb::GetClientRequest { client: 0, member: None, token: Some(0) };
+    let request = pb::GetClientRequest { token: Some(0), ..Default::default() };
     Call::ledger("GetClient", always(framed(&request)))
 }
 
@@ -402,7 +402,13 @@ fn submit(batches: Vec<pb::Batch>) -> Bytes {
 
 fn batch(client: u64, requests: impl Iterator<Item = (u64, Operation)>) -> pb::Batch {
     let request = |(seq, operation)| pb::Request::from(&Request { seq: Seq(seq), operation });
-    pb::Batch { id: 0, client, requests: requests.map(request).collect(), timeline: None }
+    pb::Batch {
+        id: 0,
+        client,
+        requests: requests.map(request).collect(),
+        timeline: None,
+        after_height: 0,
+    }
 }
 
 fn empty_batches() -> Call {
