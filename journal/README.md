@@ -208,7 +208,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skips payments in silence](bug-X4-cursor-after-restore.md) | partly fixed |
 | [B1: A retired logbook sent its payments without a fence](bug-B1-retired-logbook-has-no-fence.md) | open |
-| [B2: One peer's guess at the retention clock aged another replica's history](bug-B2-one-peers-clock-ages-history.md) | open |
+| [B2: One peer's guess at the retention clock aged another replica's history](bug-B2-one-peers-clock-ages-history.md) | fixed |
 | [B3: A payment waited for a timeline that had ended](bug-B3-greater-timeline-waits.md) | open |
 | [E1: A start panicked while it set blocks aside](bug-E1-start-panics-setting-blocks-aside.md) | fixed |
 | [E2: A leader sent its backlog again without bound](bug-E2-backlog-sent-without-bound.md) | fixed |

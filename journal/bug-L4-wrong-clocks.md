@@ -17,7 +17,7 @@ Where the wall clocks contradicted the time that a replica had carried forward, 
 - If the ledger's time is ahead all the same, it does not stand still. Each leader carries it on from the first final block of its term, at nine tenths of the rate of its
   monotonic clock. So no block is further ahead of the true time than the one before it, and no hold expires early. An error is made up in ten times its size at most.
 - Retention has a clock of its own, which is kept in the file `history-clock`. It goes on only while the replica runs, at twice the rate of the monotonic clock at most, and never passes the wall clock.
-  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock, or else begins at its oldest block, but never above a gap.
+  That guards the history even if the ledger's time does jump. A replica without that file takes a peer's clock ([with one exception](bug-B2-one-peers-clock-ages-history.md)), or else begins at its oldest block, but never above a gap.
   At first the clock began anew at each start, from the last block's time, so a second start with wrong clocks still deleted.
   Then it began at the very first block, which a new cluster may stamp before it knows the time. It stayed in 1970, and nothing ever aged. It now passes over such blocks
   (`a_first_block_from_before_the_time_was_known_does_not_stop_retention`). If a cluster is created with clocks that are a month behind, retention by age is still a month late at first.

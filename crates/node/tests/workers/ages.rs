@@ -170,7 +170,6 @@ fn the_clock_does_not_begin_above_a_gap_that_follows_the_first_stamps() {
 /// The ledger's time jumped at block 21, and the wall clocks are still ahead. One peer keeps little, and has lost its
 /// clock. The replica that keeps most has been rebuilt, and hears from that peer and from one whose clock is right.
 #[test]
-#[should_panic(expected = "B2: one peer's guess has aged the history")]
 fn a_clock_that_one_peer_began_after_a_jump_ages_no_other_history() {
     let wall = Timestamp(2 * A_YEAR_AHEAD.0);
     let holding = |first: u64| {
@@ -227,7 +226,7 @@ fn a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time() {
         history.expire(Height(99)).unwrap();
     }
     assert_eq!(age(&mut history, 9..=13), 1);
-    assert!(history.clock().is_some_and(|it| it < stamped(21, 0).executed.header.time));
+    assert!(history.clock().is_some_and(|it| it.time < stamped(21, 0).executed.header.time));
 }
 
 /// A peer that keeps more may yet be sent the blocks from before the jump.
@@ -273,4 +272,71 @@ fn a_hole_above_the_first_stamps_does_not_stop_retention() {
     let mut history = holding(&SimDisk::new(), (1..=3).chain(5..=30).map(|it| stamped(it, 3)));
     assert_eq!(age(&mut history, [0, LATER]), 4);
     assert_eq!(age(&mut history, LATER..LATER + 60), 21);
+}
+
+/// It has given up the blocks before `first`, and has no clock yet.
+fn keeping_from(disk: &SimDisk, first: u64) -> History<SimDisk> {
+    let mut history = holding(disk, (first..=40).map(|it| stamped(it, 0)));
+    history.give_up_through(Height(first - 1)).unwrap();
+    history.sync().unwrap();
+    history
+}
+
+/// The guess is from after the jump. It is saved and restarted on, passed on by another peer, and heard alone or
+/// in either order with a sound clock. Retention runs after each answer.
+#[test]
+fn a_guess_ages_no_older_block_whatever_way_it_takes() {
+    let (disk, mut sound) = (SimDisk::new(), keeping_from(&SimDisk::new(), 1));
+    age(&mut sound, [0]);
+    age(&mut keeping_from(&disk, 21), 0..=31);
+    let (short, mut relay) = (holding(&disk, [].into_iter()), keeping_from(&SimDisk::new(), 25));
+    relay.adopt_clock(short.clock().unwrap());
+    relay.adopt_clock(sound.clock().unwrap());
+    for peers in [&[&short][..], &[&relay], &[&short, &sound], &[&sound, &short]] {
+        let mut rebuilt = keeping_from(&SimDisk::new(), 1);
+        for peer in peers {
+            rebuilt.adopt_clock(peer.clock().unwrap());
+            assert_eq!(age(&mut rebuilt, [0]), 1, "B2: one peer's guess has aged the history");
+        }
+        assert_eq!(rebuilt.wants_clock(), peers.len() == 1);
+        assert_eq!(age(&mut rebuilt, 1..=30), 21, "retention has stopped");
+    }
+}
+
+/// Every clock is such a guess after a restore of a recent backup. The peer has since deleted more, and restarted.
+#[test]
+fn a_guess_is_taken_once_the_blocks_below_it_are_given_up() {
+    let disk = SimDisk::new();
+    assert_eq!(age(&mut keeping_from(&disk, 21), 0..=31), 30);
+    let guess = holding(&disk, [].into_iter()).clock().unwrap();
+    let mut rebuilt = holding(&SimDisk::new(), (21..=40).map(|it| stamped(it, 0)));
+    rebuilt.adopt_clock(guess);
+    assert_eq!(age(&mut rebuilt, [0]), 1);
+    rebuilt.give_up_through(Height(20)).unwrap();
+    rebuilt.adopt_clock(guess);
+    assert_eq!(age(&mut rebuilt, [0; 4]), 30);
+}
+
+/// Both records of the floor are lost, so the blocks from before the jump are fetched again.
+#[test]
+fn a_saved_guess_ages_no_block_that_comes_back() {
+    let disk = SimDisk::new();
+    age(&mut keeping_from(&disk, 21), 0..=31);
+    let is_record = |it: &String| it == "history-manifest" || it.starts_with("history-floor-");
+    disk.list().unwrap().into_iter().filter(is_record).for_each(|it| disk.remove(&it).unwrap());
+    let mut history = holding(&disk, (1..30).rev().map(|it| stamped(it, 0)));
+    assert_eq!(age(&mut history, [0]), 1, "B2: its own guess has aged the history");
+}
+
+/// An older release wrote only the first frame. The clock goes on, and is taken to have begun at the floor.
+#[test]
+fn a_saved_clock_that_does_not_say_where_it_began_ages_no_older_block() {
+    let disk = SimDisk::new();
+    age(&mut keeping_from(&disk, 21), 0..=31);
+    let bytes = disk.read(CLOCK).unwrap().unwrap();
+    let (_, second) = kestrel_store::frame::split(&bytes, 0).unwrap();
+    disk.replace(CLOCK, &bytes[..bytes.len() - second.len()]).unwrap();
+    let mut rebuilt = keeping_from(&SimDisk::new(), 1);
+    rebuilt.adopt_clock(holding(&disk, [].into_iter()).clock().unwrap());
+    assert_eq!(age(&mut rebuilt, [0]), 1, "B2: one peer's guess has aged the history");
 }

@@ -4,7 +4,7 @@
 //! clock is kept on the disk, and goes on only by the monotonic time that a process has seen.
 //!
 //! ```text
-//! history-clock     frame("KSTL-CLK", version, Salt, Timestamp)
+//! history-clock     frame("KSTL-CLK", version, Salt, Timestamp), frame(began_above)
 //! history-wait      frame("KSTL-WAI", version, Salt, Wait)
 //! ```
 //!
@@ -13,11 +13,11 @@
 
 use std::{io, time::Duration};
 
-use kestrel_types::{Height, Timestamp};
+use kestrel_types::{Height, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{History, Salt, catalog::Catalog};
-use crate::{Disk, version::Format};
+use crate::{Disk, frame, version::Format};
 
 const NAME: &str = "history-clock";
 const FORMAT: Format = Format { kind: *b"KSTL-CLK", version: 1 };
@@ -32,9 +32,21 @@ const SAVE_EVERY_US: u64 = 60_000_000;
 /// A new cluster counts its time from zero until its replicas' clocks have agreed. No true time is in January 1970.
 const TRUE_TIME_MIN: Timestamp = Timestamp(31 * 86_400_000_000);
 
+/// What a retention clock says, and of which blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// The time up to which ages are counted.
+    pub time: Timestamp,
+    /// The clock began at the block above this height. That block may be from after a jump of the ledger's time,
+    /// so the clock says nothing of the age of those before it.
+    began_above: Height,
+}
+
 #[derive(Default)]
 pub(super) struct RetentionClock {
     pub(super) time: Option<Timestamp>,
+    /// As in [`ClockReading`]. While there is a time, it is not above the floor.
+    began_above: Height,
     /// The moment of the monotonic clock at which it was last advanced.
     as_of: Option<Duration>,
     save_at: Option<Timestamp>,
@@ -59,13 +71,15 @@ struct Wait {
 }
 
 impl RetentionClock {
-    /// A file that is damaged, unreadable or another directory's counts as missing.
-    pub(super) fn open(disk: &impl Disk, salt: Salt) -> io::Result<Self> {
+    /// A file that is damaged, unreadable or another directory's counts as missing. So does one that began above a
+    /// floor which has been lost, since the blocks below may then come back.
+    pub(super) fn open(disk: &impl Disk, salt: Salt, floor: Height) -> io::Result<Self> {
+        let began_above = saved_beginning(disk).unwrap_or(floor);
         let time = FORMAT.read_copy::<(Salt, Timestamp)>(disk, NAME)?;
-        let time = time.filter(|it| it.0 == salt).map(|it| it.1);
+        let time = time.filter(|it| it.0 == salt && began_above <= floor).map(|it| it.1);
         let wait = WAIT_FORMAT.read_copy::<(Salt, Wait)>(disk, WAIT_NAME)?;
         let wait = wait.filter(|it| it.0 == salt).map(|it| it.1).unwrap_or_default();
-        Ok(Self { time, is_set: time.is_some(), wait, ..Self::default() })
+        Ok(Self { time, began_above, is_set: time.is_some(), wait, ..Self::default() })
     }
 
     /// The end of the first gap, if that keeps the clock from beginning at a true time.
@@ -75,6 +89,13 @@ impl RetentionClock {
         let gap = self.time.is_none_or(is_behind).then(|| catalog.gaps().next())??;
         Some(*gap.end()).filter(|end| *end < catalog.newest())
     }
+}
+
+/// The file's second frame. An older release neither writes nor reads it.
+fn saved_beginning(disk: &impl Disk) -> Option<Height> {
+    let bytes = disk.read(NAME).ok()??;
+    let (_, rest) = frame::split(&bytes, 0)?;
+    codec::decode(frame::split(rest, 0)?.0).ok()
 }
 
 /// Writes one of the two files. If the disk is full, an older record only keeps more.
@@ -111,7 +132,7 @@ impl<D: Disk> History<D> {
             && let Some(oldest) = oldest_time(&catalog)
             && (clock.time.is_none() || oldest >= TRUE_TIME_MIN)
         {
-            clock.time = Some(oldest);
+            (clock.time, clock.began_above) = (Some(oldest), catalog.floor);
         }
         let Some(before) = clock.time else {
             catalog.age_until = Some(Timestamp(0));
@@ -128,7 +149,9 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         clock.save_at = Some(next_save(time));
-        save(&self.shared.disk, NAME, &FORMAT.encode(&(self.manifest.keeper.salt, time)))
+        let mut bytes = FORMAT.encode(&(self.manifest.keeper.salt, time));
+        frame::append(&mut bytes, 0, &clock.began_above);
+        save(&self.shared.disk, NAME, &bytes)
     }
 
     /// Counts this time towards the wait, which begins again whenever the top of the gap moves.
@@ -177,8 +200,9 @@ impl<D: Disk> History<D> {
     }
 
     /// What the retention clock says, for a peer that has none.
-    pub fn clock(&self) -> Option<Timestamp> {
-        self.clock.time.filter(|_| !self.clock.wait.has_ended)
+    pub fn clock(&self) -> Option<ClockReading> {
+        let time = self.clock.time.filter(|_| !self.clock.wait.has_ended)?;
+        Some(ClockReading { time, began_above: self.clock.began_above })
     }
 
     /// Whether this history has no record of the clock, and is worse off for that. A rebuilt replica would
@@ -189,9 +213,15 @@ impl<D: Disk> History<D> {
         self.clock.as_of.is_some() && !self.clock.is_set && (ages || catalog.missing_blocks() > 0)
     }
 
-    /// Takes a peer's retention clock, if that is further on.
-    pub fn adopt_clock(&mut self, time: Timestamp) {
-        self.clock.time = self.clock.time.max(Some(time));
+    /// Takes a peer's retention clock, if that is further on. One that began above a block which this history holds,
+    /// or may yet be sent, is ignored.
+    pub fn adopt_clock(&mut self, reading: ClockReading) {
+        if reading.began_above > self.shared.catalog.read().floor {
+            return;
+        }
+        if self.clock.time < Some(reading.time) {
+            (self.clock.time, self.clock.began_above) = (Some(reading.time), reading.began_above);
+        }
         (self.clock.is_set, self.clock.save_at) = (true, Some(Timestamp(0)));
     }
 }

@@ -57,6 +57,7 @@ mod writer;
 use std::time::Duration;
 
 pub use catalog::Extent;
+pub use clock::ClockReading;
 pub use feed::{Feed, FeedEntry, Sent};
 pub use fill::CopyProgress;
 pub use find::Finder;

@@ -27,9 +27,9 @@ use std::{
 use kestrel_replica::{Message, Route};
 use kestrel_store::{
     Disk, History, HistoryOptions,
-    history::{StoredBlock, Unavailable},
+    history::{ClockReading, StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, Timestamp, TokenBucket, Verifier, codec};
+use kestrel_types::{Height, ReplicaId, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -63,8 +63,8 @@ enum Note {
     Hole { last: Height, anchor: Height },
     /// Send the time of the retention clock, of which the sender has no record.
     AskClock,
-    /// That time.
-    Clock(Timestamp),
+    /// That time, and where the clock began.
+    Clock(ClockReading),
 }
 
 impl Note {
@@ -168,11 +168,11 @@ impl Backfill {
                 return Ok(());
             }
             Ok(Note::AskClock) => {
-                history.clock().into_iter().for_each(|time| out(Note::Clock(time).send(route)));
+                history.clock().into_iter().for_each(|it| out(Note::Clock(it).send(route)));
                 return Ok(());
             }
-            Ok(Note::Clock(time)) => {
-                history.adopt_clock(time);
+            Ok(Note::Clock(reading)) => {
+                history.adopt_clock(reading);
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {
