@@ -221,7 +221,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |
-| [R4: Frequent restarts stop a retention by age above a hole](bug-L4-wrong-clocks.md) | open |
+| [R4: Frequent restarts stopped a retention by age above a hole](bug-R4-restarts-stop-retention-above-a-hole.md) | fixed |
 | [R5: An unrelated kept file and a gap stopped every upgrade](bug-R5-kept-file-stops-an-upgrade.md) | fixed |
 | [R6: After a read error in a build's first start, the service was not restarted](bug-R6-read-error-is-not-restarted.md) | fixed |
 | [R7: One bad sector in a copy of the timeline stopped every start](bug-R7-bad-sector-in-a-copy-of-the-timeline.md) | fixed |
@@ -240,9 +240,9 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [V1: A replica forgot its newest final blocks for a passing read error](bug-V1-read-error-hides-the-newest-blocks.md) | fixed |
 | [V2: Payments that a recovery had given up passed an audit and a restore](bug-V2-given-up-blocks-below-a-hole.md) | fixed |
 | [V3: A passing read error let a wrong verdict go unnoticed for good](bug-V3-read-error-excuses-a-wrong-verdict.md) | fixed |
-| [V4: A bad copy of an old block stops a sound release](bug-W11-rollback-past-a-snapshot.md) | open |
-| [V5: Retention by age never begins if the oldest block is lost everywhere](bug-L4-wrong-clocks.md) | open |
-| [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-L4-wrong-clocks.md) | open |
+| [V4: A bad copy of an old block stops a sound release](bug-V4-bad-copy-stops-a-sound-release.md) | open |
+| [V5: Retention by age never began if the oldest block was lost everywhere](bug-V5-hole-stops-retention-by-age.md) | fixed |
+| [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-V6-age-frees-nothing-after-a-restore.md) | open |
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](bug-V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [V8: Increments could not fill a hole if one of them ended inside it](bug-V8-increment-that-ends-in-a-hole.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](bug-Y10-abandoned-batches-hide-a-black-hole.md) | fixed |

@@ -48,19 +48,6 @@ later of the two times (`a_hold_that_is_made_after_the_clocks_were_set_right_out
 error, unless its member releases it. So an error of over a day is not counted for its first ten minutes. If such a step was a correction, a hold of about a day that was made in those
 minutes can still expire early.
 
-## A hole at the oldest block (V5 and R4)
-
-If no replica had a retention clock and the oldest block was lost everywhere, retention by age never began. A provisional clock above the gap was tried and undone, since it aged the blocks that then filled the gap (R1).
-
-Now no clock runs above the gap. The replica only counts for how long the top of the gap has not moved, by its monotonic clock, in the file `history-wait`. The missing blocks were final before that wait began. So once it has lasted
-for `retention_days`, they are past retention whatever any wall clock says, and the gap is given up if the wall clock and the newest block's time agree. The clock then begins at the oldest block, as usual. Such a clock is never given to a peer, which may keep more and
-yet be sent the missing blocks. The same holds for a gap just above the blocks that are stamped 1970, and a clock that began at those no longer leaves January 1970 by counting.
-
-At first the wait alone decided. The simulator's seed 4250 then gave up a gap that was still young by the newest block's time, which is what the setting counts.
-
-The tests are `a_hole_…`, `a_wait_…` and `a_clock_that_began_after_a_wait_is_given_to_no_peer` in `ages::`. The cost is that such a cluster's history first grows by one and a half times `retention_days`,
-and that a replica which is rebuilt in it begins a clock of its own.
-
 ## Still open
 
 If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The disks, the clocks and the messages
@@ -68,6 +55,4 @@ are the same in both cases, and after a blackout the holds must expire, so no ru
 times that members are shown are ahead until the true time has caught up. No history is deleted for it.
 `a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time` shows the jump, and is expected to fail.
 
-After a restore, or an upgrade from a release without the retention clock, `retention_days` frees nothing on a full disk for a while (V6). To free it the start would have to believe the wall clock, which is
-this bug. A history that spans a year on a disk that has run for seconds is also what a few seconds of wrong clocks leave, and the wall clock then agrees with it too. That the disk is full says nothing
-of which it is. `retention_mib` works, and the runbook now names only that. The expected failure is `a_retention_by_age_frees_a_full_disk_soon_after_a_restore_or_an_upgrade`.
+The retention clock has had bugs of its own. [V5](bug-V5-hole-stops-retention-by-age.md) and [R4](bug-R4-restarts-stop-retention-above-a-hole.md) are fixed, and [V6](bug-V6-age-frees-nothing-after-a-restore.md) is open.

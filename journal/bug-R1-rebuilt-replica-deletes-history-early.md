@@ -6,7 +6,7 @@
 
 ## Cause
 
-An attempt to fix V5 ([L4](bug-L4-wrong-clocks.md)) let a provisional retention clock begin above a gap, and begin again whenever an older block came. But retention ran on a copied piece before the clock had begun again at it.
+An attempt to fix [V5](bug-V5-hole-stops-retention-by-age.md) let a provisional retention clock begin above a gap, and begin again whenever an older block came. But retention ran on a copied piece before the clock had begun again at it.
 
 ## Fix
 

@@ -52,10 +52,4 @@ The expected failure is `a_wrong_verdict_is_noticed_below_every_state_that_reten
 Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
 in the blocks that a rebuilt replica fetches, whose hashes it does check.
 
-One replica's bad copy of an old block, with a sound checksum, stops a sound build with 65 (V4). Alone it cannot tell that from a faulty release, and to go on would undo the fix. Nothing is lost, and the way out is
-to rebuild it. The expected failure is `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade`.
-
-No start can pass that test safely. A header commits to its block only through the hash of the parsed requests and the digest of the state, and a build computes both. So a release that misread one amount
-leaves exactly the disk of that test: sound checksums, a whole chain of headers, and one block that gives neither digest. A start that set the block aside would then do so on every replica, delete the evidence, and serve.
-Only a peer's different copy tells the two apart, and a start has no peers. A hash of the raw bytes in each header would do too, but changes every receipt and verifier. To have the running build hash its blocks
-as it rereads them was rejected, since a faulty build would then set sound blocks aside everywhere.
+The check can also stop a sound release at one replica's bad copy of a block ([V4](bug-V4-bad-copy-stops-a-sound-release.md)).

@@ -5,9 +5,9 @@ This review attacked the latest fixes for L4, L8, L11, L13, W11 and W13, at b59a
 - [V1: A replica forgot its newest final blocks for a passing read error](bug-V1-read-error-hides-the-newest-blocks.md)
 - [V2: Payments that a recovery had given up passed an audit and a restore](bug-V2-given-up-blocks-below-a-hole.md)
 - [V3: A passing read error let a wrong verdict go unnoticed for good](bug-V3-read-error-excuses-a-wrong-verdict.md)
-- [V4: A bad copy of an old block stops a sound release](bug-W11-rollback-past-a-snapshot.md)
-- [V5: Retention by age never begins if the oldest block is lost everywhere](bug-L4-wrong-clocks.md)
-- [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-L4-wrong-clocks.md)
+- [V4: A bad copy of an old block stops a sound release](bug-V4-bad-copy-stops-a-sound-release.md)
+- [V5: Retention by age never began if the oldest block was lost everywhere](bug-V5-hole-stops-retention-by-age.md)
+- [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-V6-age-frees-nothing-after-a-restore.md)
 - [V7: The upgrade guide spared the other replicas after a check that had only hashed](bug-V7-upgrade-guide-trusts-a-partial-check.md)
 - [V8: Increments could not fill a hole if one of them ended inside it](bug-V8-increment-that-ends-in-a-hole.md)
 

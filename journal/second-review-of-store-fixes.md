@@ -5,7 +5,7 @@ This review attacked the repairs that followed [the first](review-of-store-fixes
 - [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md)
 - [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md)
 - [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md)
-- [R4: Frequent restarts stop a retention by age above a hole](bug-L4-wrong-clocks.md)
+- [R4: Frequent restarts stopped a retention by age above a hole](bug-R4-restarts-stop-retention-above-a-hole.md)
 - [R5: An unrelated kept file and a gap stopped every upgrade](bug-R5-kept-file-stops-an-upgrade.md)
 - [R6: After a read error in a build's first start, the service was not restarted](bug-R6-read-error-is-not-restarted.md)
 - [R7: One bad sector in a copy of the timeline stopped every start](bug-R7-bad-sector-in-a-copy-of-the-timeline.md)
