@@ -367,3 +367,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Not yet reviewed |
 | Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Not yet reviewed |
 | The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Not yet reviewed |
+| Two tests of the wait for a missing oldest block expect the gap to go one second later, and one of them holds blocks 30 to 99 where it held only block 30 | Yes. An age must exceed the retention, as for any block, and the newest block's time must now [agree](bug-L4-wrong-clocks.md) | Yes. Each still demands the exact second. Checked by reading |

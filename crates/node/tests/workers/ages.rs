@@ -274,3 +274,38 @@ fn a_hole_above_the_first_stamps_does_not_stop_retention() {
     assert_eq!(age(&mut history, [0, LATER]), 4);
     assert_eq!(age(&mut history, LATER..LATER + 60), 21);
 }
+
+/// The oldest height that a peer keeps which has all blocks, a retention of a day and no clock, and asks for this one.
+fn oldest_at_a_peer_of(history: &History<SimDisk>) -> u64 {
+    let mut options = host().options.history;
+    options.retention.age_max = Some(Duration::from_secs(86_400));
+    let mut peer = History::open(SimDisk::new(), options).unwrap();
+    (1..=40).for_each(|height| peer.append(&stamped(height, 0)).unwrap());
+    assert_eq!((age(&mut peer, [0]), peer.wants_clock()), (1, true));
+    history.clock().into_iter().for_each(|time| peer.adopt_clock(time));
+    age(&mut peer, 1..=20)
+}
+
+/// Only `history-wait` says that the clock in `history-clock` began above a gap.
+#[test]
+#[should_panic(expected = "I2: a peer deletes blocks that are a minute old")]
+fn a_clock_that_began_after_a_wait_is_given_to_no_peer_after_damage() {
+    let disk = SimDisk::new();
+    let mut history = holding(&disk, (21..=40).map(|it| stamped(it, 0)));
+    assert_eq!((age(&mut history, 0..=60), oldest_at_a_peer_of(&history)), (30, 1));
+    disk.flip_bit("history-wait", 100);
+    let oldest = oldest_at_a_peer_of(&holding(&disk, [].into_iter()));
+    assert_eq!(oldest, 1, "I2: a peer deletes blocks that are a minute old");
+}
+
+/// It was rebuilt, and `retention_mib` gives up the gap before the wait does.
+#[test]
+#[should_panic(expected = "I3: a peer deletes blocks that are a minute old")]
+fn a_clock_that_began_above_what_a_limit_on_size_took_is_given_to_no_peer() {
+    let mut options = host().options.history;
+    (options.retention.bytes_max, options.kept_bytes_min) = (Some(2000), 0);
+    let mut history = History::open(SimDisk::new(), options).unwrap();
+    (21..=40).for_each(|height| history.append(&stamped(height, 0)).unwrap());
+    assert!(age(&mut history, 0..=3) > 20);
+    assert_eq!(oldest_at_a_peer_of(&history), 1, "I3: a peer deletes blocks that are a minute old");
+}

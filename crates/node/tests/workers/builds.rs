@@ -296,3 +296,29 @@ fn a_read_error_during_the_check_is_a_failure_of_the_disk() {
     let is_final = matches!(error, Some(Fatal::Unusable(_)));
     assert!(!is_final, "R6: a read error counts as an unusable disk: {error:?}");
 }
+
+/// The disk is full, and the operator follows the runbook.
+#[test]
+#[should_panic(expected = "I1: states that no check can use still take space")]
+fn a_start_frees_the_states_that_retention_has_passed() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 5;
+    host.trusted().settle(1..=72).unwrap();
+    host.disk.limit_capacity(host.disk.used_bytes());
+    host.options.history.kept_bytes_min = 0;
+    host.options.history.retention.bytes_max = Some(1);
+    assert_eq!(host.boot().node.history.extent().oldest, Height(66));
+    assert_eq!(waypoints(&host), [0; 0], "I1: states that no check can use still take space");
+}
+
+#[test]
+#[should_panic(expected = "I4: no snapshot is copied")]
+fn a_state_that_was_copied_in_from_further_on_does_not_end_the_copying() {
+    let [host, other] = [0, 1].map(|id| on(&Host::new(id), || "1".into()));
+    other.trusted().settle(1..=72).unwrap();
+    host.trusted();
+    let name = "builds-snapshot-60";
+    host.disk.replace(name, &other.disk.read(name).unwrap().unwrap()).unwrap();
+    host.boot().settle(1..=57).unwrap();
+    assert!(waypoints(&host).iter().any(|it| *it < 60), "I4: no snapshot is copied");
+}
