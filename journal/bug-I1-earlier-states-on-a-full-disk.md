@@ -1,4 +1,4 @@
-# I1 and I4: Earlier states stay on a full disk, and a foreign one ends the copying
+# I1 and I4: Earlier states stayed on a full disk, and a foreign one ended the copying
 
 Both concern the files `builds-snapshot-HEIGHT` that [W11](bug-W11-rollback-past-a-snapshot.md) added, and were shown on simulated disks.
 
@@ -11,14 +11,17 @@ The runbook and the error message forbid deleting them. A disk that was just lar
 
 ## Cause
 
-The files are thinned only after the next snapshot has been saved, which itself needs space. And a copy is due only above the highest file, whatever that holds.
+The files were thinned only after the next snapshot had been saved, which itself needs space. And a copy was due only above the highest file, whatever that held.
 
-## Still open
+## Fix
 
-A start could remove the states below the floor straight after it has applied retention, and those above its newest snapshot. The runbook could allow deleting them from a full disk.
-
-By reading only: a copy keeps no reserve, so it uses the last free byte before it gives up. A write of the log at that moment stops the replica.
+A start removes the states below the floor straight after it has applied retention, before it opens the log. A state above the newest snapshot does not count, and is left alone.
 
 ## Test
 
-`a_start_frees_the_states_that_retention_has_passed` and `a_state_that_was_copied_in_from_further_on_does_not_end_the_copying` in `crates/node/tests/workers/builds.rs`, which are expected to fail.
+`a_start_frees_the_states_that_retention_has_passed` and `a_state_that_was_copied_in_from_further_on_does_not_end_the_copying` in `crates/node/tests/workers/builds.rs`.
+
+## Cost
+
+The disk must still have room for these files, as the runbook now says. A copy keeps no reserve, so on a disk that is within one snapshot of full it uses the last free byte before it gives up. A write of the log
+at that moment stops the replica as any full disk does, and so does a copy that exceeds a quota. Both were found by reading.

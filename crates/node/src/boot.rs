@@ -40,7 +40,7 @@ use crate::{
     builds::Builds,
     divergence::Reporter,
     replay::replay,
-    snapshots::{Flaw, SnapshotStore, restore},
+    snapshots::{Flaw, SnapshotStore, restore, waypoints},
 };
 
 /// Fetching this many accounts takes about as long as pulling and executing one block.
@@ -105,6 +105,7 @@ pub fn boot<D: Disk>(
     // It does not go by a snapshot from the future, which wrong clocks may have left.
     let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
     let mut history = History::open_at(disk.clone(), options.history, keeper, as_of.as_ref())?;
+    waypoints::remove_below(&disk, history.reader().extent().oldest.previous())?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 

@@ -176,6 +176,9 @@ impl<D: Disk> SnapshotWorker<D> {
         let Some(history) = &self.history else { return Ok(None) };
         let floor = history.extent().oldest.previous();
         let mut kept = waypoints::heights(self.store.disk())?;
+        // One from further on was copied in, or has outlived its snapshots. It is left alone, and does not count.
+        let newest = self.store.newest().map(|it| it.height());
+        kept.retain(|it| Some(*it) <= newest);
         for height in waypoints::surplus(&kept, floor) {
             self.discard(&waypoints::name(height))?;
             kept.retain(|it| *it != height);

@@ -28,6 +28,11 @@ pub(crate) fn heights(disk: &impl Disk) -> io::Result<Vec<Height>> {
     Ok(heights)
 }
 
+/// Frees at once those that retention has passed, which works on a full disk.
+pub(crate) fn remove_below(disk: &impl Disk, floor: Height) -> io::Result<()> {
+    heights(disk)?.into_iter().filter(|it| *it < floor).try_for_each(|it| disk.remove(&name(it)))
+}
+
 /// Whether the snapshot at `newest` is to be copied. The history is kept above `floor`.
 pub(super) fn is_due(kept: &[Height], floor: Height, newest: Height) -> bool {
     let last = kept.last().map_or(floor, |last| floor.max(*last));

@@ -299,7 +299,6 @@ fn a_read_error_during_the_check_is_a_failure_of_the_disk() {
 
 /// The disk is full, and the operator follows the runbook.
 #[test]
-#[should_panic(expected = "I1: states that no check can use still take space")]
 fn a_start_frees_the_states_that_retention_has_passed() {
     let mut host = on(&Host::new(0), || "1".into());
     host.options.history.segment_blocks_max = 5;
@@ -312,7 +311,6 @@ fn a_start_frees_the_states_that_retention_has_passed() {
 }
 
 #[test]
-#[should_panic(expected = "I4: no snapshot is copied")]
 fn a_state_that_was_copied_in_from_further_on_does_not_end_the_copying() {
     let [host, other] = [0, 1].map(|id| on(&Host::new(id), || "1".into()));
     other.trusted().settle(1..=72).unwrap();
