@@ -187,7 +187,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [H12: an early Ctrl-C left `kestrel dev` refusing its directory](bug-H12-dev-early-interrupt.md) | fixed |
 | [H12: A retention that freed a long history took quadratic time](bug-H12-quadratic-retention.md) | fixed |
 | [H12: four small ways in which a replica stayed down or hung](bug-H12-server-stays-down.md) | fixed |
-| [I1 and I4: earlier states stay on a full disk, and a foreign one ends the copying](bug-I1-earlier-states-on-a-full-disk.md) | open |
+| [I1, I4 and I5: earlier states fill a disk and stay on it, and a foreign one ends the copying](bug-I1-earlier-states-on-a-full-disk.md) | open |
 | [I2 and I3: a retention clock that began above missing blocks is still given to peers](bug-I2-guessed-clock-is-shared.md) | open |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |

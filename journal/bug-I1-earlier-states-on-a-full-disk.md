@@ -1,6 +1,6 @@
-# I1 and I4: Earlier states stay on a full disk, and a foreign one ends the copying
+# I1, I4 and I5: Earlier states fill a disk and stay on it, and a foreign one ends the copying
 
-Both concern the files `builds-snapshot-HEIGHT` that [W11](bug-W11-rollback-past-a-snapshot.md) added, and were shown on simulated disks.
+All concern the files `builds-snapshot-HEIGHT` that [W11](bug-W11-rollback-past-a-snapshot.md) added, and were shown on simulated disks.
 
 ## How it showed
 
@@ -9,16 +9,18 @@ The runbook and the error message forbid deleting them. A disk that was just lar
 
 **I4.** A state from a greater height was copied in from another directory. No start refused it, and the replica copied no snapshot until it had passed that height.
 
+**I5.** A disk had room for the next snapshot and the next block, but not for a copy. The copy took that room before it gave up, and the log's write in between stopped the replica.
+
 ## Cause
 
-The files are thinned only after the next snapshot has been saved, which itself needs space. And a copy is due only above the highest file, whatever that holds.
+The files are thinned only after the next snapshot has been saved, which itself needs space. And a copy is due only above the highest file, whatever that holds. A copy keeps no reserve, and is tried again after every snapshot.
 
 ## Still open
 
 A start could remove the states below the floor straight after it has applied retention, and those above its newest snapshot. The runbook could allow deleting them from a full disk.
 
-By reading only: a copy keeps no reserve, so it uses the last free byte before it gives up. A write of the log at that moment stops the replica.
+A copy could begin only if the disk has room for it and for two more snapshots.
 
 ## Test
 
-`a_start_frees_the_states_that_retention_has_passed` and `a_state_that_was_copied_in_from_further_on_does_not_end_the_copying` in `crates/node/tests/workers/builds.rs`, which are expected to fail.
+`a_start_frees_the_states_that_retention_has_passed`, `a_copy_that_does_not_fit_leaves_room_for_the_log` and `a_state_that_was_copied_in_from_further_on_does_not_end_the_copying` in `crates/node/tests/workers/builds.rs`, which are expected to fail.

@@ -1,6 +1,6 @@
 //! Files that a build with another encoding, another checksum or other verdicts has written.
 
-use kestrel_node::{Fatal, load_snapshot, save_snapshot};
+use kestrel_node::{Fatal, SnapshotWork, Worker, load_snapshot, save_snapshot};
 use kestrel_store::{Disk, History, frame, snapshot};
 use kestrel_types::*;
 
@@ -321,4 +321,46 @@ fn a_state_that_was_copied_in_from_further_on_does_not_end_the_copying() {
     host.disk.replace(name, &other.disk.read(name).unwrap().unwrap()).unwrap();
     host.boot().settle(1..=57).unwrap();
     assert!(waypoints(&host).iter().any(|it| *it < 60), "I4: no snapshot is copied");
+}
+
+/// Saves a snapshot at 12 with this much room. The log writes a block after `steps` turns of the snapshot worker.
+/// Returns how many copies there then are, or `None` if the replica stopped.
+fn saves_with(base: &Host, room: u64, steps: usize) -> Option<usize> {
+    let (host, mut ledger) = (base.fork(), genesis());
+    let mut rig = host.boot();
+    ledger.execute(&Vec::from_iter((1..=12).map(|height| block(2, height))));
+    ledger.finalize(Height(12));
+    let certificate = certify(&header(12));
+    let finality = Finality { header: header(12), descendants: Vec::new(), certificate };
+    let mut jobs = vec![SnapshotWork::Save(Box::new((ledger.checkpoint(), finality)))];
+    host.disk.limit_capacity(host.disk.used_bytes() + room);
+    for _ in 0..steps {
+        let due = rig.node.snapshots.run(rig.now, std::mem::take(&mut jobs), &mut |_| {}).ok()?;
+        rig.now = due.unwrap_or(rig.now);
+    }
+    rig.write([Record::Block(block(2, 10)), Record::Header(header(10))]).ok()?;
+    Some(host.files("builds-snapshot-").len())
+}
+
+/// The sizes of disk that hold a snapshot and the next block, but no copy.
+fn too_small_for_a_copy() -> (Host, Vec<u64>) {
+    let host = on(&Host::new(0), || "1".into());
+    host.trusted().settle(1..=9).unwrap();
+    let rooms = (0..4000).step_by(50).filter(|room| saves_with(&host, *room, 200) == Some(0));
+    let rooms = Vec::from_iter(rooms);
+    (host, rooms)
+}
+
+#[test]
+fn a_copy_that_does_not_fit_is_given_up() {
+    assert!(too_small_for_a_copy().1.len() > 10);
+}
+
+#[test]
+#[should_panic(expected = "I5: the copy took the room that the log needed")]
+fn a_copy_that_does_not_fit_leaves_room_for_the_log() {
+    let (host, rooms) = too_small_for_a_copy();
+    let stops = |room: &u64| (1..40).any(|steps| saves_with(&host, *room, steps).is_none());
+    let stopped = Vec::from_iter(rooms.into_iter().filter(stops));
+    assert_eq!(stopped, [0; 0], "I5: the copy took the room that the log needed");
 }
