@@ -15,6 +15,8 @@ const PREFIX: &str = "builds-snapshot-";
 pub(super) const COPYING: &str = "builds-snapshot-copying.draft";
 /// How many are kept. The next is due once this share of the history lies above the last.
 const KEPT: usize = 4;
+/// A copy begins only if there is room for it and for two snapshots more.
+const ROOM_IN_SNAPSHOTS: u64 = 3;
 
 pub(crate) fn name(height: Height) -> String {
     format!("{PREFIX}{height}")
@@ -71,10 +73,19 @@ impl<D: Disk> Copying<D> {
         }
     }
 
+    /// The log and the next snapshots need the space more. A disk that cannot say is taken to have it.
+    fn has_room(&self, disk: &D) -> bool {
+        let sizes = disk.free_bytes().ok().zip(self.source.file_bytes().ok());
+        sizes.is_none_or(|(free, bytes)| free >= ROOM_IN_SNAPSHOTS * bytes)
+    }
+
     fn try_step(&mut self, disk: &D, sync_bytes: usize) -> io::Result<Option<usize>> {
         let summary = self.source.summary();
         let (mut draft, index) = match self.draft.take() {
             Some(begun) => begun,
+            None if !self.has_room(disk) => {
+                return give_up(disk, &io::ErrorKind::StorageFull.into());
+            }
             None => (Draft::create(disk, COPYING, summary)?, 0),
         };
         if index == summary.chunks {

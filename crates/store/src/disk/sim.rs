@@ -333,6 +333,11 @@ impl Disk for SimDisk {
         state.find(name).map_or(Ok(()), |inode| state.relink(inode, Some(name), None))
     }
 
+    fn free_bytes(&self) -> io::Result<u64> {
+        let state = self.0.lock();
+        Ok(state.capacity_bytes.map_or(u64::MAX, |it| it.saturating_sub(state.used_bytes())))
+    }
+
     fn sync(&self) -> io::Result<()> {
         let mut state = self.0.lock();
         state.operate_sync()?;

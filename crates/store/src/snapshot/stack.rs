@@ -8,7 +8,7 @@ use super::{
     layer::{self, Entry, Layer, chunk_salt},
     summary::Summary,
 };
-use crate::{Disk, frame};
+use crate::{Disk, File, frame};
 
 /// A snapshot open for reading. It stays readable after its files' names are removed.
 pub struct SnapshotFile<D: Disk> {
@@ -71,6 +71,11 @@ impl<D: Disk> SnapshotFile<D> {
     /// The heights of its layers, newest first.
     pub fn layers(&self) -> impl Iterator<Item = Height> {
         self.layers.iter().map(|layer| layer.height)
+    }
+
+    /// The size of all its layers.
+    pub fn file_bytes(&self) -> io::Result<u64> {
+        self.layers.iter().map(|layer| layer.file.size()).sum()
     }
 
     /// The files that it shares with no other open snapshot.
