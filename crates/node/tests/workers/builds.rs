@@ -1,6 +1,6 @@
 //! Files that a build with another encoding, another checksum or other verdicts has written.
 
-use kestrel_node::{Fatal, load_snapshot, save_snapshot};
+use kestrel_node::{Fatal, SnapshotWork, Worker, load_snapshot, save_snapshot};
 use kestrel_store::{Disk, History, frame, snapshot};
 use kestrel_types::*;
 
@@ -295,4 +295,92 @@ fn a_read_error_during_the_check_is_a_failure_of_the_disk() {
     let error = on(&host, || "2".into()).try_boot().err();
     let is_final = matches!(error, Some(Fatal::Unusable(_)));
     assert!(!is_final, "R6: a read error counts as an unusable disk: {error:?}");
+}
+
+/// The disk is full, and the operator follows the runbook.
+#[test]
+fn a_start_frees_the_states_that_retention_has_passed() {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 5;
+    host.trusted().settle(1..=72).unwrap();
+    host.disk.limit_capacity(host.disk.used_bytes());
+    host.options.history.kept_bytes_min = 0;
+    host.options.history.retention.bytes_max = Some(1);
+    assert_eq!(host.boot().node.history.extent().oldest, Height(66));
+    assert_eq!(waypoints(&host), [0; 0], "I1: states that no check can use still take space");
+}
+
+#[test]
+fn a_state_that_was_copied_in_from_further_on_does_not_end_the_copying() {
+    let [host, other] = [0, 1].map(|id| on(&Host::new(id), || "1".into()));
+    other.trusted().settle(1..=72).unwrap();
+    host.trusted();
+    let name = "builds-snapshot-60";
+    host.disk.replace(name, &other.disk.read(name).unwrap().unwrap()).unwrap();
+    host.boot().settle(1..=57).unwrap();
+    assert!(waypoints(&host).iter().any(|it| *it < 60), "I4: no snapshot is copied");
+}
+
+/// Saves a snapshot at 12 with this much room. The log writes a block after `steps` turns of the snapshot worker.
+/// Returns how many copies there then are, or `None` if the replica stopped.
+fn saves_with(base: &Host, room: u64, steps: usize) -> Option<usize> {
+    let (host, mut ledger) = (base.fork(), genesis());
+    let mut rig = host.boot();
+    ledger.execute(&Vec::from_iter((1..=12).map(|height| block(2, height))));
+    ledger.finalize(Height(12));
+    let certificate = certify(&header(12));
+    let finality = Finality { header: header(12), descendants: Vec::new(), certificate };
+    let mut jobs = vec![SnapshotWork::Save(Box::new((ledger.checkpoint(), finality)))];
+    host.disk.limit_capacity(host.disk.used_bytes() + room);
+    for _ in 0..steps {
+        let due = rig.node.snapshots.run(rig.now, std::mem::take(&mut jobs), &mut |_| {}).ok()?;
+        rig.now = due.unwrap_or(rig.now);
+    }
+    rig.write([Record::Block(block(2, 10)), Record::Header(header(10))]).ok()?;
+    Some(host.files("builds-snapshot-").len())
+}
+
+/// The sizes of disk that hold a snapshot and the next block, but no copy.
+fn too_small_for_a_copy() -> (Host, Vec<u64>) {
+    let host = on(&Host::new(0), || "1".into());
+    host.trusted().settle(1..=9).unwrap();
+    let rooms = (0..4000).step_by(50).filter(|room| saves_with(&host, *room, 200) == Some(0));
+    let rooms = Vec::from_iter(rooms);
+    (host, rooms)
+}
+
+#[test]
+fn a_copy_that_does_not_fit_is_given_up() {
+    assert!(too_small_for_a_copy().1.len() > 10);
+}
+
+#[test]
+fn a_copy_that_does_not_fit_leaves_room_for_the_log() {
+    let (host, rooms) = too_small_for_a_copy();
+    let stops = |room: &u64| (1..40).any(|steps| saves_with(&host, *room, steps).is_none());
+    let stopped = Vec::from_iter(rooms.into_iter().filter(stops));
+    assert_eq!(stopped, [0; 0], "I5: the copy took the room that the log needed");
+}
+
+/// It had room when it began.
+#[test]
+fn a_copy_is_given_up_if_the_disk_fills_under_it() {
+    let (host, mut ledger) = (on(&Host::new(0), || "1".into()), genesis());
+    let mut rig = host.trusted();
+    rig.settle(1..=9).unwrap();
+    ledger.execute(&Vec::from_iter((1..=12).map(|height| block(2, height))));
+    ledger.finalize(Height(12));
+    let certificate = certify(&header(12));
+    let finality = Finality { header: header(12), descendants: Vec::new(), certificate };
+    let mut jobs = vec![SnapshotWork::Save(Box::new((ledger.checkpoint(), finality)))];
+    let mut has_begun = false;
+    for _ in 0..200 {
+        let due = rig.node.snapshots.run(rig.now, std::mem::take(&mut jobs), &mut |_| {}).unwrap();
+        rig.now = due.unwrap_or(rig.now);
+        if !host.files("builds-snapshot-copying").is_empty() {
+            host.disk.limit_capacity(host.disk.used_bytes());
+            has_begun = true;
+        }
+    }
+    assert!(has_begun && host.files("builds-snapshot-").is_empty());
 }

@@ -34,6 +34,9 @@ pub trait Disk: Clone + Send + Sync + 'static {
     /// Makes every creation, renaming and removal so far durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// About how much more can be written.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// The whole of a file, if there is one.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         match self.open(name) {

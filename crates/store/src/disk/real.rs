@@ -97,6 +97,11 @@ impl Disk for RealDisk {
     fn sync(&self) -> io::Result<()> {
         sync_directory(&self.path)
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let found = rustix::fs::statvfs(&*self.path)?;
+        Ok(found.f_bavail.saturating_mul(found.f_frsize))
+    }
 }
 
 impl File for RealFile {
