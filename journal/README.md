@@ -187,6 +187,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [H12: an early Ctrl-C left `kestrel dev` refusing its directory](bug-H12-dev-early-interrupt.md) | fixed |
 | [H12: A retention that freed a long history took quadratic time](bug-H12-quadratic-retention.md) | fixed |
 | [H12: four small ways in which a replica stayed down or hung](bug-H12-server-stays-down.md) | fixed |
+| [H13: Links never cross a narrow black hole again once all of them have been down](bug-H13-black-hole-outlasts-a-restart.md) | open |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
