@@ -1,7 +1,7 @@
 """With three replicas down, nothing settles once a replica behind a narrow path-MTU black hole is restarted.
 
-What happens: frames of 600 bytes pass, and links work with segments of 536. But a dial uses that size only while another
-lane to the peer is up. After a restart none is, so every handshake is tried with 1,200 bytes, and stalls.
+What happens: frames of 600 bytes pass, and links work with segments of 536. But a dial uses that size only while
+another lane to the peer is up. After a restart none is, so every handshake is tried with 1,200 bytes, and stalls.
 
 The network is that of four_settle_behind_a_black_hole.py. This needs the network namespace that `run` gives it.
 """
