@@ -189,7 +189,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [H12: four small ways in which a replica stayed down or hung](bug-H12-server-stays-down.md) | fixed |
 | [I1, I4 and I5: earlier states filled a disk and stayed on it, and a foreign one ended the copying](bug-I1-earlier-states-on-a-full-disk.md) | fixed |
 | [I2 and I3: a retention clock that began above missing blocks was still given to peers](bug-I2-guessed-clock-is-shared.md) | fixed |
-| [H13: Links never cross a narrow black hole again once all of them have been down](bug-H13-black-hole-outlasts-a-restart.md) | open |
+| [H13: Links never cross a narrow black hole again once all of them have been down](bug-H13-black-hole-outlasts-a-restart.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |

@@ -54,7 +54,7 @@ stood aside in the last 15 s now waits those 2 s too (`a_leader_that_stepped_dow
 Then every block must reach all four that are left. If large packets did not pass to or from one of those, nothing settled, whoever led. The link stalled, was opened anew after 2 s, and stalled again.
 
 A link that breaks, or whose handshake stalls, is now dialed again with TCP segments of at most 1,200 bytes (`TCP_MAXSEG`, which holds in both directions). If that link fails too while another lane to the
-same peer is up, the limit is 536 bytes. A peer that takes no connection is down or cut off, so that lifts the limit. QUIC's packets were never over 1,200 bytes, and TCP carries whatever they lose.
+same peer is up, or [its handshake stalls](bug-H13-black-hole-outlasts-a-restart.md), the limit is 536 bytes. A peer that takes no connection is down or cut off, so that lifts the limit. QUIC's packets were never over 1,200 bytes, and TCP carries whatever they lose.
 
 The case `four_settle_behind_a_black_hole.py` tries four such faults on real processes. Before, none of its batches settled in 15 s. Now they take 2 s, or 4 s where only 600 bytes pass.
 
@@ -74,6 +74,8 @@ costs an election, and each such election doubles the wait.
 Its members waited 22 s, since the leader could not tell which of the two was at fault. Now, when a gateway says that the leader does not hear it, the others send a barrier that is padded to 1,500 bytes.
 If that stalls too, the rule for two gateways applies, and the wait is about 9 s. The tests are `one_gateway_unseats_a_leader_that_no_large_message_reaches_within_15_s` and
 `idle_gateways_test_a_leader_that_one_gateways_large_batches_do_not_reach`.
+
+In the simulator it has two costs. A second faulty gateway that is idle now causes an election. And behind such a fault, an idle gateway's linearizable reads fail for about 3 s.
 
 The wire changes in that a `Forward` may end in padding. A leader of an earlier build drops such a message, which can cost an election during an upgrade, but only while a gateway is already stalled.
 

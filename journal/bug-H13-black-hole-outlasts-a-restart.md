@@ -7,16 +7,17 @@ intends, and a batch settled. Then that replica was restarted, or cut off for 3 
 
 ## Cause
 
-`use_smaller_segments` in `crates/server/src/peers/dial.rs` chooses 536 bytes only while another lane to the peer is up. No handshake passes at 1,200 bytes, so once every lane is down, none comes up again.
+`use_smaller_segments` in `crates/server/src/peers/dial.rs` chose 536 bytes only while another lane to the peer was up. No handshake passed at 1,200 bytes, so once every lane was down, none came up again.
 
 ## Fix
 
-None yet. In a trial, a handshake that had stalled at 1,200 bytes was followed by one at 536, whatever the other lanes did, and the case settled after 6.7 s.
-A peer that hangs for several seconds then leaves more links at the least size.
+A handshake that has stalled at 1,200 bytes is followed by one at 536, whatever the other lanes do.
 
-Two pauses of 3 s already do that: they left 24 of one replica's 36 links at 536 bytes. With every link at that size, `kestrel-lab bench --packets` carried 60,000 transfers a second. In four runs of 15 s each
+## Cost
+
+A peer that hangs for several seconds leaves its links at the least size, until either end restarts. Even before this fix, two pauses of 3 s left 24 of one replica's 36 links at 536 bytes. With every link at that size, `kestrel-lab bench --packets` carried 60,000 transfers a second. In four runs of 15 s each
 on a busy machine, the leader used 0.76 to 0.85 cores, against 0.69 to 0.88 at full size. The worst site's p99 was 145 to 168 ms, against 148 to 196 ms. So any cost was lost in the noise.
 
 ## Test
 
-`black_hole_outlasts_a_restart.py`, which is expected to fail.
+`black_hole_outlasts_a_restart.py`.

@@ -46,7 +46,8 @@ impl Peers {
                     backoff = BACKOFF_MIN;
                     let broken = self.use_link(id, lane, stream).await;
                     let tried = *peer.segment_bytes_max[lane as usize].lock();
-                    self.use_smaller_segments(id, lane, tried);
+                    let is_there = peer.outboxes.iter().any(|it| it.queued_bytes().is_some());
+                    self.use_smaller_segments(id, lane, tried.is_some() && is_there);
                     broken
                 }
                 Err(broken) => broken,
@@ -128,20 +129,18 @@ impl Peers {
             *self.peers[id.index()].segment_bytes_max[lane as usize].lock() = segment_bytes_max;
         } else if began.elapsed() >= HANDSHAKE_MAX / 2 {
             // It has stalled, whichever end gave up first.
-            self.use_smaller_segments(id, lane, segment_bytes_max);
+            self.use_smaller_segments(id, lane, segment_bytes_max.is_some());
         }
         greeted
     }
 
     /// A link has broken, or its handshake has stalled. The path may be dropping large packets without a
     /// word (a path-MTU black hole), so the next dial limits their size. A wrong guess costs little at
-    /// first. The least size costs more, and is used only while another lane shows that the peer is there.
-    fn use_smaller_segments(&self, id: ReplicaId, lane: Lane, tried: Option<u32>) {
-        let peer = &self.peers[id.index()];
-        let is_there = peer.outboxes.iter().any(|outbox| outbox.queued_bytes().is_some());
-        let bytes =
-            if tried.is_some() && is_there { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
-        *peer.segment_bytes_max[lane as usize].lock() = Some(bytes);
+    /// first. The least size costs more. It is for a handshake that stalls all the same, and for a limited
+    /// link that breaks while another lane shows that the peer is there.
+    fn use_smaller_segments(&self, id: ReplicaId, lane: Lane, is_least_due: bool) {
+        let bytes = if is_least_due { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
+        *self.peers[id.index()].segment_bytes_max[lane as usize].lock() = Some(bytes);
     }
 
     pub(super) async fn shake_hands(
