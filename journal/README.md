@@ -196,12 +196,15 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [N6: a call that timed out was told "no majority answered in time" by a cluster that served](bug-N6-timeout-blames-a-majority.md) | fixed |
 | [D1: A revoked key paid through a machine that a recovery had not closed](bug-D1-old-machine-is-not-closed.md) | fixed |
 | [D2: A client gives the wrong reason while the cluster is closed to members](bug-D2-closed-cluster-gives-the-wrong-reason.md) | fixed |
+| [F1: A machine that joins a closed cluster honours the key of an earlier closing](bug-F1-joiner-keeps-an-older-closing.md) | fixed |
+| [F2: A mark that was left behind lets a leaked key be added again](bug-F2-stale-pending-mark.md) | fixed |
+| [F3: A machine that joins a closed cluster serves before it has closed itself](bug-F3-joiner-serves-before-it-is-closed.md) | fixed |
+| [F4: A machine that cannot write its closing is open after a restart](bug-F4-joiner-that-cannot-write.md) | fixed |
 | [G1: After a network had flapped, there was no leader for up to 35 s](bug-G1-no-leader-after-flapping.md) | fixed |
 | [G2: A candidate never finished copying a log over a thin link](bug-G2-log-copied-over-a-thin-link.md) | fixed |
 | [G3: No test noticed three bugs that were planted in the copy of a log](bug-G3-untested-rules-of-the-copy.md) | fixed |
 | [J1: After a second recovery, a logbook's payment passed the fence and was made twice](bug-J1-fence-admits-a-greater-timeline.md) | fixed |
 | [J2: After a recovery, a retired logbook was told `Invalid` of every name](bug-J2-retired-logbook-after-a-recovery.md) | fixed |
-| [J3: After a recovery, a client's `token` is briefly too low](review-of-the-fence.md) | partly fixed |
 | [K1: `kestrel init --genesis` printed a key if it was given the key's file](bug-K1-key-quoted-as-a-column.md) | fixed |
 | [K2: Strangers left closed sockets with the kernel at the peer port](bug-K2-closed-sockets-at-the-peer-port.md) | fixed |
 | [K3: One balance proof let a neighbour see when its owner next paid](bug-K3-one-proof-shows-the-next-payment.md) | fixed |
@@ -266,6 +269,9 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
 | [A5: `kestrel recover` waited for a replica that it had already told](bug-A5-recover-waits-for-a-told-replica.md) | fixed |
 | [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | fixed |
+| [A2: After a recovery, `kestrel member keys add` put a leaked key back in force](bug-A2-leaked-key-added-again.md) | fixed |
+| [A3: A restore kept the name of the timeline](bug-A3-restore-keeps-the-timelines-name.md) | fixed |
+| [A4: A closed replica showed its console to a revoked key of the operator's](bug-A4-console-of-a-closed-replica.md) | fixed |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |
