@@ -381,5 +381,5 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Checked by reading: as strict |
 | The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Checked: as strict, and the order fails if no mark is sent |
 | `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Not yet reviewed |
-| `a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time` compares the field `time` of what `History::clock` returns | No. The result now also says [where the clock began](bug-B2-one-peers-clock-ages-history.md) | It is the same comparison. Not yet reviewed |
+| `a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time` compares the field `time` of what `History::clock` returns | No. The result now also says [where the clock began](bug-B2-one-peers-clock-ages-history.md) | Yes. It is the same comparison, with the same bound. Checked by reading and running |
 | Two tests of the wait for a missing oldest block expect the gap to go one second later, and one of them holds blocks 30 to 99 where it held only block 30 | Yes. An age must exceed the retention, as for any block, and the newest block's time must now [agree](bug-V5-hole-stops-retention-by-age.md) | Yes. Each still demands the exact second. Checked by reading |

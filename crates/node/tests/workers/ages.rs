@@ -373,3 +373,76 @@ fn a_clock_that_began_above_what_a_limit_on_size_took_is_given_to_no_peer() {
     assert!(age(&mut history, 0..=3) > 20);
     assert_eq!(oldest_at_a_peer_of(&history), 1, "I3: a peer deletes blocks that are a minute old");
 }
+
+/// How many blocks a rebuilt replica that keeps ten seconds holds at most, while it fetches from a peer that keeps
+/// everything from `first` on, and has run for far longer than that.
+fn most_held_while_rebuilt_from(first: u64) -> u64 {
+    let mut options = host().options.history;
+    options.retention.age_max = None;
+    let mut peer = History::open(SimDisk::new(), options).unwrap();
+    let block = |height| {
+        let mut executed = (*chain(height).executed).clone();
+        executed.header.time.0 += A_YEAR_AHEAD.0;
+        FinalBlock { executed: executed.into(), certificate: None }
+    };
+    peer.give_up_through(Height(first - 1)).unwrap();
+    (first..=99).for_each(|height| peer.append(&block(height)).unwrap());
+    age(&mut peer, 0..=99);
+    let mut rebuilt = holding(&SimDisk::new(), [].into_iter());
+    let held = (first..=99).rev().map(|height| {
+        rebuilt.append(&block(height)).unwrap();
+        rebuilt.adopt_clock(peer.clock().unwrap());
+        age(&mut rebuilt, [0]);
+        let extent = rebuilt.reader().extent();
+        extent.newest.next().above(extent.oldest) - extent.missing_blocks
+    });
+    held.max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "I6: it keeps far more than its retention")]
+fn a_rebuilt_replica_keeps_to_its_retention_by_a_clock_that_began_long_ago() {
+    assert_eq!(most_held_while_rebuilt_from(1), 11);
+    assert_eq!(most_held_while_rebuilt_from(2), 11, "I6: it keeps far more than its retention");
+}
+
+/// The peer has lost its clock. Its first segment begins before the time was known, and ends after the jump.
+#[test]
+#[should_panic(expected = "I7: a guess has aged the history")]
+fn a_clock_that_began_at_the_end_of_a_segment_ages_no_earlier_block_of_it() {
+    let mut options = host().options.history;
+    options.segment_blocks_max = 25;
+    let mut peer = History::open(SimDisk::new(), options).unwrap();
+    (1..=40).for_each(|height| peer.append(&stamped(height, 3)).unwrap());
+    assert_eq!(age(&mut peer, [0]), 1);
+    let mut rebuilt = holding(&SimDisk::new(), (1..=40).rev().map(|it| stamped(it, 3)));
+    assert_eq!(age(&mut rebuilt, [0; 9]), 4);
+    peer.clock().into_iter().for_each(|it| rebuilt.adopt_clock(it));
+    assert_eq!(age(&mut rebuilt, [0; 9]), 4, "I7: a guess has aged the history");
+}
+
+/// The disk filled while the second and largest of three segments was being indexed. The limit is a fifth of the history.
+#[test]
+#[should_panic(expected = "I8: the start needs space before it frees any")]
+fn a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index() {
+    let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
+    options.segment_blocks_max = 20;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=20).for_each(|height| history.append(chain(height)).unwrap());
+    while history.seal_slice().unwrap() {}
+    options.segment_blocks_max = 70;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (21..=99).for_each(|height| history.append(chain(height)).unwrap());
+    history.sync().unwrap();
+
+    let limit = history.reader().extent().bytes / 5;
+    (options.retention.bytes_max, options.kept_bytes_min) = (Some(limit), limit);
+    options.segment_blocks_max = 5;
+    let oldest = |disk| {
+        let history = History::open_at(disk, options, Default::default(), Some(&header(99)));
+        history.map(|it| it.reader().extent().oldest.0).ok()
+    };
+    assert_eq!(oldest(disk.copy()), Some(21));
+    disk.limit_capacity(disk.used_bytes());
+    assert_eq!(oldest(disk), Some(21), "I8: the start needs space before it frees any");
+}

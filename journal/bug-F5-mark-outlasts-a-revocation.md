@@ -1,0 +1,18 @@
+# F5: A key's mark outlasts its revocation
+
+## How it showed
+
+`kestrel member add` was killed after its key had settled, and was not repeated. The key was revoked, and a recovery lost all of that. The revocation could not be made again, since the member was unknown.
+The admission was sent again under its old number, and the revoked key was in force.
+
+## Cause
+
+The fix for [F2](bug-F2-stale-pending-mark.md) trusts a `.pending` mark that holds the command's number. Only a repeat of that command removes the mark.
+
+## Still open
+
+`kestrel member keys revoke` could remove the mark of that key's usual file.
+
+## Test
+
+`check/cases/mark_outlasts_a_revocation.py`, which is expected to fail.
