@@ -9,10 +9,10 @@ The admission was sent again under its old number, and the revoked key was in fo
 
 The fix for [F2](bug-F2-stale-pending-mark.md) trusts a `.pending` mark that holds the command's number. Only a repeat of that command removes the mark.
 
-## Still open
+## Fix
 
-`kestrel member keys revoke` could remove the mark of that key's usual file.
+`kestrel member keys revoke` removes the mark of that key's usual file. If it is run on another machine, the addition must be followed by the revocation again, as the runbook says.
 
 ## Test
 
-`check/cases/mark_outlasts_a_revocation.py`, which is expected to fail.
+`check/cases/mark_outlasts_a_revocation.py`.

@@ -172,6 +172,9 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return add_key(&session, &connection, &numbering, member, out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
+            // So that no repeat of its addition finds it, if a recovery loses both.
+            let file = KeyFile { out: None }.path(&connection, Identity { member, key: key_id });
+            _ = fs::remove_file(pending_mark(&file));
             Admin::RevokeKey { member, key: key_id }
         }
         MemberCommand::Cap { member, limit, currency, .. } => {
