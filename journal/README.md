@@ -269,7 +269,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |
 | [C4: Past retention, a retired logbook looked up every binding and erased its stars](bug-C4-retired-logbook-past-retention.md) | fixed |
-| [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | open |
+| [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | fixed |
 | [C6: A closed logbook sent a mark, and so shut its own file out](bug-C6-closed-logbook-sends-a-mark.md) | fixed |
 | [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | fixed |
 | [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | fixed |

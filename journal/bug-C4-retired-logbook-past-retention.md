@@ -11,8 +11,9 @@ With a retired client number, an opening goes on to the next lower binding after
 
 ## Fix
 
-Both logbooks stop at the first group that has a star and is too old, and take back no star while the client number is retired. If the retirement is lost, the next opening judges the stars by the marks, as it would for a file that was idle. The Rust client's half has no test of its own.
+Both logbooks stop at the first group that has a star and is too old, and take back no star while the client number is retired. If the retirement is lost, the next opening judges the stars by the marks, as it would for a file that was idle.
 
 ## Test
 
 `test_past_retention_a_retired_logbook_opens_with_a_few_reads` and `test_past_retention_a_logbook_opens_after_its_retirement_is_lost`. The Python tests are in `clients/python/tests/test_marks.py`.
+For Rust, `without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_its_stars` in `crates/cli/tests/backup.rs`.

@@ -103,7 +103,7 @@ and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refus
 - The format is version 4.
 - A logbook takes one more range, and leaves one more refused request, for each recovery or restore after which it is used. At the member's limit on ranges it waits until the operator raises that.
   A file whose very first opening failed also takes one more.
-- An honest logbook is refused if its last binding is past retention *and* a second loss has taken its mark, as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
+- An honest logbook is refused if its last binding is past retention *and* a second loss has taken a mark after which it [went on](bug-C5-mark-that-was-never-sent.md), as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
 - A retired client number is shown no marks. Once its last binding is past retention, all its names are `TooOld`.
 
 ## A payment that was kept without its binding

@@ -383,3 +383,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Not yet reviewed |
 | `a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time` compares the field `time` of what `History::clock` returns | No. The result now also says [where the clock began](bug-B2-one-peers-clock-ages-history.md) | It is the same comparison. Not yet reviewed |
 | Two tests of the wait for a missing oldest block expect the gap to go one second later, and one of them holds blocks 30 to 99 where it held only block 30 | Yes. An age must exceed the retention, as for any block, and the newest block's time must now [agree](bug-V5-hole-stops-retention-by-age.md) | Yes. Each still demands the exact second. Checked by reading |
+| The tests of the logbook's heading and stamp, three in Rust and two in Python, have the stamp's earlier sum too | They follow [C5](bug-C5-mark-that-was-never-sent.md) | The heading is still exact, and both clients demand the same stamp. Not yet reviewed |

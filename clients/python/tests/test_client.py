@@ -131,7 +131,7 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
                 Logbook(bank, 7, path)
         old = path.read_bytes()
         heading = b"kestrel logbook v4 member 1 client 7 id [0-9a-f]{32} "
-        heading += b"[0-9a-f]{16} 0{16} [0-9a-f]{8}\n"
+        heading += b"[0-9a-f]{16} 0{16} 0{16} [0-9a-f]{8}\n"
         assert re.fullmatch(heading + rb"[0-9a-f]{8}\*\+ a\n", old)
         path.write_bytes(old + b"tor")
         with Logbook(bank, 7, path) as logbook:

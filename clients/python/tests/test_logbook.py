@@ -47,8 +47,8 @@ def test_a_logbook_is_checked_against_no_replica_that_lags(tmp_path: Path) -> No
 
 
 def test_marks_and_stamps_are_those_of_the_rust_client() -> None:
-    stamp = _stamp("5f0c", _mark_of(bytes(32), 1 << 28), 3)
-    assert stamp == b" 0008e78921e9ef7e 0000000000000003 66cc25fd"
+    stamp = _stamp("5f0c", _mark_of(bytes(32), 1 << 28), 2, 3)
+    assert stamp == b" 0008e78921e9ef7e 0000000000000002 0000000000000003 c9baa665"
 
 
 def test_a_logbook_of_an_older_version_is_refused_and_left_as_it_is(tmp_path: Path) -> None:

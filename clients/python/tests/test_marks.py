@@ -16,10 +16,6 @@ from kestrel.logbook import BINDINGS, BINDINGS_CHECKED, _mark_of
 from kestrel.v1.ledger_pb2 import GetClientResponse
 
 
-def known_bug(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 class RetiringLedger(LedgerWithTimelines):
     is_retired, lookups = False, 0
 
@@ -116,7 +112,6 @@ def test_past_retention_a_logbook_opens_after_its_retirement_is_lost(tmp_path: P
     assert opens(ledger, tmp_path / "logbook")
 
 
-@known_bug("C5: the stamp counts a mark that was never recorded")
 def test_past_retention_a_sole_holder_goes_on_if_its_mark_was_never_sent(tmp_path: Path) -> None:
     ledger = idle_past_retention(tmp_path / "logbook")
     ledger.recover(ledger.requests)
@@ -125,6 +120,32 @@ def test_past_retention_a_sole_holder_goes_on_if_its_mark_was_never_sent(tmp_pat
         Logbook(ledger, 7, tmp_path / "logbook")
     ledger.recover(ledger.requests)
     assert opens(ledger, tmp_path / "logbook")
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_star_from_after_a_mark_does_not_count_in_a_ledger_without_it(
+    tmp_path: Path, is_retired: bool
+) -> None:
+    """A backup from before the recovery is restored. It has the binding that the recovery lost."""
+    ledger, active, standby = two_holders(tmp_path, RetiringLedger)
+    with active, standby:
+        kept = dict(ledger.requests)
+        standby.submit("invoice", PAY)
+        backup = dict.fromkeys(ledger.requests)
+        ledger.recover(kept)
+        active._number_of("other")
+        before_its_mark = (tmp_path / "active").read_bytes()
+        active.submit("other", PAY)
+    if is_retired:
+        # This copy gets to see its binding only while it is shown no marks.
+        (tmp_path / "active").write_bytes(before_its_mark)
+        ledger.is_retired = True
+        assert opens(ledger, tmp_path / "active")
+        ledger.is_retired = False
+    ledger.recover(backup)
+    with contextlib.suppress(LogbookError), Logbook(ledger, 7, tmp_path / "active") as active:
+        active.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
 def test_a_call_on_a_closed_logbook_does_not_shut_its_file_out(tmp_path: Path) -> None:

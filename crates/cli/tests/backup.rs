@@ -280,6 +280,96 @@ async fn without_its_history_a_logbook_that_a_new_file_replaced_is_refused() {
     assert!(matches!(again, Err(LogbookError::Behind)), "{again:?}");
 }
 
+async fn pay_by_name(cluster: &Cluster, path: &Path, name: &str) -> Result<Outcome> {
+    let mut logbook = Logbook::open(&cluster.client(BANK)?, 7, path).await?;
+    Ok(logbook.number(name, payment(1))?.send().await?.outcome)
+}
+
+async fn administer(cluster: &Cluster, admin: Admin) -> Result<()> {
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    let decision = operator.submit(77, Seq(1), Operation::Admin(admin.into())).await?;
+    ensure!(decision.outcome == Outcome::Settled, "{decision:?}");
+    Ok(())
+}
+
+/// In the first restored cluster, the mark is over bound until the opening gives up.
+#[tokio::test(flavor = "multi_thread")]
+async fn without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let path = old.dir().join("logbook");
+    assert_eq!(pay_by_name(&old, &path, "kept").await?, Outcome::Settled);
+    let (backup, unstamped) = (back_up_without_history(&old).await?, fs::read(&path)?);
+
+    let first = restore(&old, backup.clone()).await?;
+    let change = LimitsChange { ranges_max: Some(1), ..LimitsChange::default() };
+    administer(&first, Admin::SetLimits { member: BANK, change }).await?;
+    let bank = first.client(BANK)?;
+    let stamped = eventually(|| async { (fs::read(&path).ok()? != unstamped).then_some(()) });
+    tokio::select! {
+        opened = Logbook::open(&bank, 7, &path) => panic!("it did not wait: {:?}", opened.err()),
+        stamped = stamped => ensure!(stamped.is_some(), "the stamp was never written"),
+    }
+    drop(first);
+
+    let second = restore(&old, backup).await?;
+    assert_eq!(pay_by_name(&second, &path, "next").await?, Outcome::Settled);
+    Ok(())
+}
+
+/// The later backup has the standby's binding, which the first restore lost, and no mark.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let [active, standby, earlier] = ["a", "b", "earlier"].map(|it| old.dir().join(it));
+    assert_eq!(pay_by_name(&old, &active, "kept").await?, Outcome::Settled);
+    fs::copy(&active, &standby)?;
+    fs::rename(back_up_without_history(&old).await?, &earlier)?;
+    assert_eq!(pay_by_name(&old, &standby, "invoice").await?, Outcome::Settled);
+    let later = back_up_without_history(&old).await?;
+
+    let first = restore(&old, earlier).await?;
+    assert_eq!(pay_by_name(&first, &active, "other").await?, Outcome::Settled);
+    drop(first);
+
+    let second = restore(&old, later).await?;
+    let again = pay_by_name(&second, &active, "invoice").await;
+    let is_refused =
+        again.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(LogbookError::Behind)));
+    assert!(is_refused, "the invoice is paid twice: {again:?}");
+    Ok(())
+}
+
+/// The second restore loses the retirement.
+#[tokio::test(flavor = "multi_thread")]
+async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_its_stars()
+-> Result<()> {
+    const GROUPS: u64 = 60;
+    let old = Cluster::launch(spec()).await?;
+    let path = old.dir().join("logbook");
+    let mut logbook = Logbook::open(&old.client(BANK)?, 7, &path).await?;
+    for name in 0..GROUPS {
+        _ = logbook.number(&name.to_string(), payment(1))?.send().await?;
+    }
+    drop(logbook);
+    let (backup, starred) = (back_up_without_history(&old).await?, fs::read_to_string(&path)?);
+
+    let first = restore(&old, backup.clone()).await?;
+    administer(&first, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
+    let bank = first.client(BANK)?;
+    // On a quiet ledger, each linearizable read makes a block.
+    let height = async || balance(&bank).await.map(|_| bank.token().0);
+    let before = height().await?;
+    drop(Logbook::open(&bank, 7, &path).await?);
+    let reads = height().await? - before;
+    assert!(reads < GROUPS, "{reads} reads");
+    assert_eq!(fs::read_to_string(&path)?, starred);
+    drop(first);
+
+    let second = restore(&old, backup).await?;
+    assert_eq!(pay_by_name(&second, &path, "next").await?, Outcome::Settled);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_proves_what_it_kept_and_not_what_it_lost() -> Result<()> {
     let (old, decisions) = used_cluster().await?;

@@ -195,7 +195,7 @@ impl Names {
         if is_new {
             file.0.set_len(0)?;
             let id = format!("{:032x}", rand::random::<u128>());
-            bytes = format!("{prefix}{id}{}\n", Stamp::text(&id, 0, 0)).into_bytes();
+            bytes = format!("{prefix}{id}{}\n", Stamp::text(&id, 0, [0, 0])).into_bytes();
             file.0.write_all(&bytes)?;
         }
         // This also syncs what the last process wrote just before it died.
@@ -305,7 +305,7 @@ mod tests {
         let path = directory.path().join("logbook");
         let mut names = Names::open(&path, OWNER).unwrap();
         assert_eq!(["a", "bb", "a"].map(|name| names.seq(name).unwrap().0), [1, 2, 1]);
-        let stamp = Stamp::text(&names.id, 0, 0);
+        let stamp = Stamp::text(&names.id, 0, [0, 0]);
         let heading = format!("kestrel logbook v4 member 1 client 7 id {}{stamp}\n", names.id);
         let first = link(&names.id, "+ a");
         let second = link(&first, "= bb");

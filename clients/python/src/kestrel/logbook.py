@@ -30,7 +30,8 @@ A star may be of a binding that a recovery lost, and that a copy then made anew.
 recovery or restore, an opening first uses one more number, that timeline's mark. The ledger keeps
 used numbers for ever. The heading's stamp holds the mark of the home, in which the file was made,
 the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another sum,
-a copy may have gone on after a recovery, and the stars do not count.
+a copy may have gone on after a recovery, and the stars do not count. The stamp is written before
+the mark is sent, so it also keeps the earlier sum, without that mark, until there is a new star.
 
 A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
 that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
@@ -124,8 +125,8 @@ def _mark_of(cluster: bytes, timeline: int) -> int:
     return MARKS + 2 * int(blake3(f"{cluster.hex()} {timeline}".encode()).hexdigest()[:12], 16)
 
 
-def _stamp(id: str, home: int, marks: int) -> bytes:
-    fields = f" {home:016x} {marks:016x} "
+def _stamp(id: str, home: int, earlier: int, marks: int) -> bytes:
+    fields = f" {home:016x} {earlier:016x} {marks:016x} "
     return (fields + blake3((id + fields).encode()).hexdigest()[:CHECK_DIGITS]).encode()
 
 
@@ -158,7 +159,7 @@ class Logbook:
         self._length = 0
         # The stamp. A file that has just been made has no home until the ledger has named one.
         self._home: int | None = None
-        self._marks = 0
+        self._earlier = self._marks = 0
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
         try:
             self._load(Path(path))
@@ -179,7 +180,7 @@ class Logbook:
             raise LogbookError(f"{path} is not a version 4 logbook of {owner}")
         data = data[: data.rfind(b"\n") + 1]
         new_id = secrets.token_hex(16)
-        heading = b"" if data else prefix + new_id.encode() + _stamp(new_id, 0, 0) + b"\n"
+        heading = b"" if data else prefix + new_id.encode() + _stamp(new_id, 0, 0, 0) + b"\n"
         # This also syncs what the last process wrote just before it died.
         self._write(heading)
         directory = os.open(path.absolute().parent, os.O_RDONLY)
@@ -189,11 +190,12 @@ class Logbook:
             os.close(directory)
 
         first, *lines = (data + heading)[len(prefix) : -1].split(b"\n")
-        parts = re.fullmatch(rb"(\w+)( ([0-9a-f]{16}) ([0-9a-f]{16}) \w+)", first)
-        if not parts or parts[2] != _stamp(parts[1].decode(), int(parts[3], 16), int(parts[4], 16)):
+        parts = re.fullmatch(rb"(\w+)(((?: [0-9a-f]{16}){3}) \w+)", first)
+        fields = [int(it, 16) for it in parts[3].split()] if parts else []
+        if not parts or parts[2] != _stamp(parts[1].decode(), *fields):
             raise LogbookError(f"line 1 of {path} is damaged. {FIND_THEM}")
         self._id, self._stamp_offset = parts[1].decode(), len(prefix) + len(parts[1])
-        self._home, self._marks = int(parts[3], 16) if data else None, int(parts[4], 16)
+        self._home, self._earlier, self._marks = fields[0] if data else None, fields[1], fields[2]
         self._length = len(prefix) + len(first) + 1
         for nth, line in enumerate(lines, 1):
             start, rest = line[: CHECK_DIGITS + 1], line[CHECK_DIGITS + 1 :]
@@ -268,7 +270,7 @@ class Logbook:
             if not sums or self._known is not before:
                 return known
             home = here if self._home is None else self._home
-            self._restamp(home, stamped, max(known.bound, paid))
+            self._restamp(home, sums[0], stamped, max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known
         except Retired:
@@ -278,18 +280,22 @@ class Logbook:
                 raise
             return self._open(before)
 
-    def _restamp(self, home: int, marks: int, bound: int) -> None:
+    def _restamp(self, home: int, earlier: int, marks: int, bound: int) -> None:
         """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
-        if (home, marks) != (self._home, self._marks):
+        if (home, earlier, marks) != (self._home, self._earlier, self._marks):
             # A mark that the stamp lacks would shut the file out.
             self._require_open()
             for line in self._groups[bound:]:
                 os.pwrite(self._file.fileno(), NO_STAR, line.star_offset)
             os.fsync(self._file.fileno())
-            os.pwrite(self._file.fileno(), _stamp(self._id, home, marks), self._stamp_offset)
+            stamp = _stamp(self._id, home, earlier, marks)
+            os.pwrite(self._file.fileno(), stamp, self._stamp_offset)
             os.fsync(self._file.fileno())
         self._unstar_above(bound)
-        self._home, self._marks = home, marks
+        self._home, self._earlier, self._marks = home, earlier, marks
+
+    def _stars_count(self, sums: list[int]) -> bool:
+        return self._earlier in sums or self._marks in sums
 
     def _claim(self, known: Known) -> Known:
         try:
@@ -310,7 +316,7 @@ class Logbook:
             if last_used <= (self._groups[last_bound - 1].seq if last_bound else 0):
                 return 0
             for nth, line in enumerate(self._groups, 1):
-                if line.seq >= last_used and line.has_star and self._marks in sums:
+                if line.seq >= last_used and line.has_star and self._stars_count(sums):
                     return nth
         raise self._behind()
 
@@ -331,7 +337,7 @@ class Logbook:
                 # The ledger can no longer compare, so the file must know that it won.
                 with self._lock:
                     has_star = self._groups[nth - 1].has_star
-                    if known.bound or (self._marks in sums and has_star):
+                    if known.bound or (has_star and self._stars_count(sums)):
                         return known._replace(bound=known.bound or nth)
                 if sums:
                     raise self._behind() from None
@@ -445,12 +451,20 @@ class Logbook:
             if after.openings > before.openings and not after.is_retired:
                 self._unstar_above(max(after.bound, after.paid))
             # Another thread may have written a new stamp, which would vouch for a lost binding.
-            if after.bound and after.marks == self._marks:
-                last = self._groups[after.bound - 1]
-                self._groups[after.bound - 1] = last._replace(has_star=True)
-                # Unsynced: a star that is lost is written again at the next opening.
-                with contextlib.suppress(OSError, ValueError):
-                    os.pwrite(self._file.fileno(), STAR, last.star_offset)
+            # A retired client number is shown no marks, so no stamp can vouch for a new star.
+            if after.bound and after.marks == self._marks and not after.is_retired:
+                # A star that is lost is written again at the next opening.
+                with contextlib.suppress(OSError, ValueError, LogbookError):
+                    self._star(after.bound)
+
+    def _star(self, nth: int) -> None:
+        """Unsynced. The ledger must have the stamp's last mark."""
+        last = self._groups[nth - 1]
+        if self._home is not None and not last.has_star:
+            # A ledger without that mark may have a copy's binding of this group.
+            self._restamp(self._home, self._marks, self._marks, len(self._groups))
+        self._groups[nth - 1] = last._replace(has_star=True)
+        os.pwrite(self._file.fileno(), STAR, last.star_offset)
 
     def _confirm(self, seq: int) -> Known:
         """Waits until the ledger says that the name of `seq` is bound."""

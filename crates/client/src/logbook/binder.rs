@@ -17,7 +17,8 @@
 //! or restore, an opening first uses one more number, that timeline's *mark*. The ledger keeps used
 //! numbers for ever. The heading's *stamp* holds the mark of the *home*, in which the file was made,
 //! the sum of the marks that the file has seen, and a checksum. If the ledger's marks have another
-//! sum, a copy may have gone on after a recovery, and the stars do not count.
+//! sum, a copy may have gone on after a recovery, and the stars do not count. The stamp is written
+//! before the mark is sent, so it also keeps the earlier sum, without that mark, until there is a new star.
 //!
 //! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
 //! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
@@ -68,12 +69,14 @@ pub(super) struct Stamp {
     offset: u64,
     /// A file that has just been made has none, until the ledger has named one.
     pub(super) home: Option<u64>,
+    /// The sum before the last mark, which the ledger may never have recorded.
+    earlier: u64,
     marks: u64,
 }
 
 impl Stamp {
-    pub(super) fn text(id: &str, home: u64, marks: u64) -> String {
-        let fields = format!(" {home:016x} {marks:016x} ");
+    pub(super) fn text(id: &str, home: u64, [earlier, marks]: [u64; 2]) -> String {
+        let fields = format!(" {home:016x} {earlier:016x} {marks:016x} ");
         format!("{fields}{}", &link(id, &fields)[..CHECK_DIGITS])
     }
 
@@ -83,9 +86,15 @@ impl Stamp {
         let mut words = line.split(' ');
         let id = words.next()?;
         let mut number = || u64::from_str_radix(words.next()?, 16).ok();
-        let (home, marks, offset) = (number()?, number()?, (offset + id.len()) as u64);
-        let is_sound = line[id.len()..] == Self::text(id, home, marks);
-        is_sound.then(|| Self { id: id.into(), offset, home: Some(home), marks })
+        let (home, earlier, marks) = (number()?, number()?, number()?);
+        let offset = (offset + id.len()) as u64;
+        let is_sound = line[id.len()..] == Self::text(id, home, [earlier, marks]);
+        is_sound.then(|| Self { id: id.into(), offset, home: Some(home), earlier, marks })
+    }
+
+    /// Whether the stars count. A retired client number has no `sums`.
+    fn vouches(&self, sums: Option<[u64; 2]>) -> bool {
+        sums.is_some_and(|it| it.contains(&self.earlier) || it.contains(&self.marks))
     }
 }
 
@@ -146,9 +155,15 @@ impl Groups {
     }
 
     /// Unsynced, and it may fail: a star that is lost is written again at the next opening.
+    /// The ledger must have the stamp's last mark.
     fn star(&mut self, groups: u64) {
-        let Some(line) = self.ends[..groups as usize].last_mut() else { return };
-        if !std::mem::replace(&mut line.has_star, true) {
+        if self.ends[..groups as usize].last().is_some_and(|line| !line.has_star)
+            && let Some(home) = self.stamp.home
+            // A ledger without that mark may have a copy's binding of this group.
+            && self.restamp(home, [self.stamp.marks; 2], self.len()).is_ok()
+        {
+            let line = &mut self.ends[groups as usize - 1];
+            line.has_star = true;
             let offset = line.star_offset;
             self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
         }
@@ -169,19 +184,19 @@ impl Groups {
     }
 
     /// The new stamp vouches for all stars, so those above `groups` must be gone before it.
-    fn restamp(&mut self, home: u64, marks: u64, groups: u64) -> io::Result<()> {
-        if (Some(home), marks) != (self.stamp.home, self.stamp.marks) {
+    fn restamp(&mut self, home: u64, sums: [u64; 2], groups: u64) -> io::Result<()> {
+        if (Some(home), sums) != (self.stamp.home, [self.stamp.earlier, self.stamp.marks]) {
             // A mark that the stamp lacks would shut the file out.
             let file = self.file.as_ref().ok_or_else(|| io::Error::other("it has been closed"))?;
             for line in &self.ends[groups as usize..] {
                 file.write_all_at(b" ", line.star_offset)?;
             }
             file.sync_data()?;
-            let text = Stamp::text(&self.stamp.id, home, marks);
+            let text = Stamp::text(&self.stamp.id, home, sums);
             file.write_all_at(text.as_bytes(), self.stamp.offset)?;
             file.sync_data()?;
         }
-        (self.stamp.home, self.stamp.marks) = (Some(home), marks);
+        (self.stamp.home, [self.stamp.earlier, self.stamp.marks]) = (Some(home), sums);
         Ok(())
     }
 }
@@ -388,7 +403,10 @@ impl Task {
     }
 
     fn learn(&mut self, known: Known) {
-        self.groups.lock().star(known.bound);
+        // A retired client number is shown no marks, so no stamp can vouch for a new star.
+        if !known.is_retired {
+            self.groups.lock().star(known.bound);
+        }
         self.known = known;
     }
 
@@ -416,9 +434,9 @@ impl Task {
                 self.claim(&mut known).await?;
             }
             // While the client number is retired, nothing shows which stars are of lost bindings.
-            if let Some([_, marks]) = sums {
+            if let Some(sums) = sums {
                 self.groups.lock().unstar_above(known.bound.max(paid));
-                self.groups.lock().restamp(home, marks, known.bound.max(paid))?;
+                self.groups.lock().restamp(home, sums, known.bound.max(paid))?;
             }
             if due != 0 {
                 match self.record(&mut known, Seq(due), self.claim.clone()).await {
@@ -462,7 +480,7 @@ impl Task {
             return Ok(0);
         }
         let starred = groups.ends.iter().position(|it| it.seq >= last_used && it.has_star);
-        let starred = starred.filter(|_| sums.is_some_and(|it| it.contains(&groups.stamp.marks)));
+        let starred = starred.filter(|_| groups.stamp.vouches(sums));
         starred.map(|index| index as u64 + 1).ok_or(LogbookError::Behind)
     }
 
@@ -483,7 +501,7 @@ impl Task {
             let found = self.client.status(self.number, seq, Freshness::Linearizable).await;
             let mut groups = self.groups.lock();
             let has_star = groups.ends[nth as usize - 1].has_star;
-            let has_won = has_star && sums.is_some_and(|it| it.contains(&groups.stamp.marks));
+            let has_won = has_star && groups.stamp.vouches(sums);
             match found {
                 Ok(Some(found)) if found.operation == groups.binding(nth) => {
                     known.bound = known.bound.max(nth);
@@ -579,14 +597,17 @@ mod tests {
     fn a_closed_file_fails_before_a_mark_is_sent_that_its_stamp_would_lack() {
         let mut groups = Groups::default();
         groups.stamp.home = Some(2);
-        assert!(groups.restamp(2, 0, 0).is_ok());
-        assert!(groups.restamp(2, MARKS, 0).is_err() && groups.stamp.marks == 0);
+        assert!(groups.restamp(2, [0, 0], 0).is_ok());
+        assert!(groups.restamp(2, [0, MARKS], 0).is_err() && groups.stamp.marks == 0);
     }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.
     #[test]
     fn marks_and_stamps_are_those_of_the_python_client() {
         let mark = mark_of(ClusterId::default(), 1 << 28);
-        assert_eq!(Stamp::text("5f0c", mark, 3), " 0008e78921e9ef7e 0000000000000003 66cc25fd");
+        assert_eq!(
+            Stamp::text("5f0c", mark, [2, 3]),
+            " 0008e78921e9ef7e 0000000000000002 0000000000000003 c9baa665"
+        );
     }
 }
