@@ -265,6 +265,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Z6: The Schemathesis test failed although every response was right](bug-Z6-schemathesis-health-check.md) | fixed |
 | [A5: `kestrel recover` waited for a replica that it had already told](bug-A5-recover-waits-for-a-told-replica.md) | fixed |
 | [A1: The Python client sent a request whose sequence number was `None` under number 0](bug-A1-none-as-a-number.md) | fixed |
+| [A6: A number next to a used one is stopped behind one that is over bound](bug-A6-neighbour-behind-over-bound.md) | open |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |

@@ -106,3 +106,11 @@ fn a_batch_at_the_limit_on_ranges_is_never_decided_out_of_order() {
     }
     assert_eq!(effects_at_the_limit(&[&[10, 20, 30], &[11]]), "R", "the next batch is not held up");
 }
+
+/// The test above demands the opposite of this very batch, so the two cannot both pass.
+#[test]
+#[should_panic(expected = "A6: a number next to a used one is stopped")]
+fn a_number_next_to_a_used_one_is_never_stopped() {
+    let effects = effects_at_the_limit(&[&[10, 20], &[15, 11]]);
+    assert!(effects.ends_with('R'), "A6: a number next to a used one is stopped: {effects}");
+}
