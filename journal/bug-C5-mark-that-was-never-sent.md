@@ -12,7 +12,8 @@ The stamp already counted the first mark, and could only be ahead of the ledger 
 
 The stamp now holds two sums, with and without the mark that is about to be sent. The stars count if the ledger has either, since they were all checked before that mark.
 A later star was not, and a ledger without the mark may have a copy's binding in its place. So the earlier sum is dropped, and that is synced, before a new star is written.
-For the same reason no star is written while the client number is retired, when the ledger shows no marks.
+For the same reason no star is written while the client number is retired, when the ledger shows no marks. That also closes an older hole: on the stand-in ledger,
+such a star let a copy pay a name again after an older backup was restored.
 
 The cost is one more field in the heading, and one more synced write after each recovery or restore. The format is still version 4, which no release has had.
 An honest logbook is [still refused](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) past retention if it went on after its mark, and a second loss then took that mark.
@@ -24,3 +25,4 @@ For Rust, on three real replicas, `without_its_history_a_sole_logbook_goes_on_if
 
 The [review's](review-of-the-marks.md) random histories were run again with the Python client. 80,000 with two or three copies gave no double payment and no false "settled".
 30,000 of them could also restore a backup from before an earlier loss. With the earlier sum never dropped, 6 of those paid twice.
+Of 20,000 with one file, crashes and retention, 1,028 end in a refusal, where 1,604 did. The shortest that remain are the one above, and a crash just before a star.
