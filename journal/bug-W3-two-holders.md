@@ -121,7 +121,7 @@ The cost is that the honest file is refused too, if a power cut has just taken t
 That check missed a log which held one copy's binding and the other's payment, or a binding and its payment without the mark before them. The copy then paid a name again.
 
 So the fence now names a height too, `Batch.after_height`. Both logbooks give that of their last check of the file, or of the last binding or mark since. A gateway that does not have that height as final sends the client to another.
-One that has it may still take an old leader for the present one, so it also passes nothing on to a leader whose term is below that of its newest final block. Every leader from that term on holds the block.
+One that has it may still take an old leader for the present one, so it also passes nothing on to a leader whose term is below that of its [newest certificate](bug-C9-fence-takes-too-low-a-term.md). Every leader from that term on holds the block.
 A linearizable read before each batch would do the same, but would cost a trip through the log.
 
 `a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks` in `crates/cli/tests/operating` shows the gateway's half on three real replicas. The rule on terms has only a unit test, `nothing_goes_to_a_leader_that_may_lack_what_a_batch_relies_on`.

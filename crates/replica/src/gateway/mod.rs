@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{Header, Height};
+use kestrel_types::{Header, Height, Term};
 
 pub(crate) use self::forward::{STALLED_AFTER, Target};
 use self::{forward::Forwarder, read::Reads};
@@ -59,15 +59,22 @@ impl Gateway {
     }
 
     /// Takes a batch, or refuses it. `last` is the newest final header. Rules only get newer, so
-    /// whichever block takes the batch can read all that its rules can.
-    pub(crate) fn submit(&mut self, batch: Submission, last: &Header, cx: &mut Context<'_>) {
+    /// whichever block takes the batch can read all that its rules can. `certified` is the term of the
+    /// newest certificate, which may be later: only from then on must every leader hold `last`.
+    pub(crate) fn submit(
+        &mut self,
+        batch: Submission,
+        last: &Header,
+        certified: Term,
+        cx: &mut Context<'_>,
+    ) {
         if batch.rules_min > last.next_rules {
             cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
         } else if batch.after > last.height {
             cx.reply(Reply::Retry(batch.call, Retry::Stalled));
         } else {
             if batch.after > Height(0) {
-                self.forwarder.shun_terms_below(last.term);
+                self.forwarder.shun_terms_below(last.term.max(certified));
             }
             self.forwarder.push(batch);
         }

@@ -144,7 +144,8 @@ impl Replica {
             }
             Event::Read(call, _) if standing != Standing::Active => refuse(call, standing, cx),
             Event::Submit(batch) => {
-                self.gateway.submit(batch, self.log.chain().final_header(), cx);
+                let certified = self.certifier.certified().term;
+                self.gateway.submit(batch, self.log.chain().final_header(), certified, cx);
             }
             Event::Read(call, freshness) => self.gateway.read(call, freshness, cx),
             Event::Message(envelope) => self.on_message(envelope),

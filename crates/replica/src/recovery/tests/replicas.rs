@@ -746,3 +746,44 @@ fn a_leader_whose_blocks_only_trickle_through_makes_way() {
     let [_, follower, _] = cluster.statuses();
     assert!(follower.final_header.term > Term(1), "H1: the leader stays");
 }
+
+/// After a snapshot, its newest final block may be older than the certificate that made it final.
+/// The leader of a term between the two may lack that block.
+#[test]
+fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certificate() {
+    for is_deposed in [false, true] {
+        let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
+        cluster.run(2 * SECOND);
+        let [Status { leader, term, final_header, .. }, ..] = cluster.statuses();
+        let gateway = (leader.expect("it has settled").index() + 1) % 3;
+        let block = BlockId { term: term.next(), height: final_header.height.next() };
+        let claim = Claim { block, header: Digest::default() };
+        let signatures = [0, 1].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
+        let certificate = Certificate { claim, signatures };
+        let is_forwarded = std::cell::Cell::new(false);
+        let network = |mut it: Envelope| {
+            let [from, to] = [it.route.from, it.route.to].map(|it| it.replica.index());
+            match &mut it.message {
+                Message::Pulse(pulse) if is_deposed && to == gateway => {
+                    pulse.certificate = Some(certificate.clone());
+                }
+                Message::Pulse(pulse) if from == gateway => pulse.certificate = None,
+                Message::Forward(it) if it.batches.iter().any(Option::is_some) => {
+                    is_forwarded.set(true);
+                    return None;
+                }
+                _ => {}
+            }
+            Some(it)
+        };
+        cluster.run_with(SECOND / 5, network);
+
+        let client = ClientId { member: MemberId(1), number: 7 };
+        let batch = Batch { client, key: KeyId(0), requests: Vec::new() };
+        let batch = Submission { after: final_header.height, ..Submission::new(CallId(1), &batch) };
+        cluster.tell(gateway, Event::Submit(batch));
+        cluster.run_with(SECOND / 5, network);
+        assert_eq!(cluster.statuses()[gateway].standing, Standing::Active);
+        assert_eq!(is_forwarded.get(), !is_deposed, "deposed: {is_deposed}");
+    }
+}
