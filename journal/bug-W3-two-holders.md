@@ -126,6 +126,7 @@ A linearizable read before each batch would do the same, but would cost a trip t
 
 `a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks` in `crates/cli/tests/operating` shows the gateway's half on three real replicas. The rule on terms has only a unit test, `nothing_goes_to_a_leader_that_may_lack_what_a_batch_relies_on`.
 The logbooks' half is shown by `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, against a stand-in ledger, and by `a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since` in Rust.
+That the clients send the height is shown by `test_the_height_of_a_fence_reaches_the_replicas` and `each_batch_carries_its_own_fence_whenever_it_is_sent`.
 
 The cost is one more field in `Batch`, which a replica of an earlier build ignores. A logbook that moves to a gateway which lags waits 100 ms and moves on. Payments of different groups no longer share a batch.
 

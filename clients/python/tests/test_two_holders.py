@@ -6,7 +6,7 @@ import shutil
 import pytest
 from cluster import FUNDS, Dev
 
-from kestrel import Logbook, LogbookError, Transfer
+from kestrel import Logbook, LogbookError, Transfer, Unknown
 
 PAY = Transfer(101, 201, 5)
 
@@ -60,3 +60,12 @@ def test_a_logbook_with_a_flipped_bit_is_refused(cluster: Dev) -> None:
                 path.write_bytes(whole[:at] + bytes([byte ^ bit]) + whole[at + 1 :])
                 with pytest.raises(LogbookError):
                     Logbook(bank, 7, path)
+
+
+def test_the_height_of_a_fence_reaches_the_replicas(cluster: Dev) -> None:
+    with cluster.client(1) as bank, cluster.client(1, deadline_s=1) as hasty:
+        reply = bank._used(7)
+        with pytest.raises(Unknown):
+            hasty._submit_in(reply.timeline, 7, 1, PAY, 1 << 40)
+        assert bank._submit_in(reply.timeline, 7, 2, PAY, reply.height).settled
+        assert bank.status(7, 1, "linearizable") is None

@@ -191,3 +191,22 @@ fn a_batch_that_is_wholly_over_bound_is_sent_again_in_runs_of_consecutive_number
     assert_eq!(bench.flush(50, HERE), [(1, vec![8, 9]), (2, vec![3]), (3, vec![5, 6])]);
     assert_eq!(bench.answer(3, &[SETTLED; 2]), [(3, true), (4, true)]);
 }
+
+#[test]
+fn each_batch_carries_its_own_fence_whenever_it_is_sent() {
+    let mut bench = Bench::new(100);
+    for after_height in [5, 8] {
+        let origin = Origin { client: 1, timeline: Some(3), after_height };
+        let request = Request { seq: Seq(after_height), operation: Operation::Release(HoldId(1)) };
+        bench.inbox.push(bench.now, &bench.sink, origin, (request, after_height));
+    }
+    for replica in [HERE, THERE] {
+        let sent = std::iter::from_fn(|| {
+            bench.outbox.admit(&mut bench.inbox, bench.credit);
+            bench.outbox.send(replica, bench.credit, BATCH_REQUESTS_MAX)
+        });
+        let fences = Vec::from_iter(sent.map(|it| (it.timeline, it.after_height)));
+        assert_eq!(fences, [(Some(3), 5), (Some(3), 8)]);
+        bench.outbox.recall(replica);
+    }
+}
