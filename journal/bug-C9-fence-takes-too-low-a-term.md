@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading, and no double payment was reproduced. A gateway's newest final block can be of term 2 although a certificate of term 4 made it final, as after it has fetched a snapshot.
+It was found by reading, and no double payment was reproduced. A gateway's newest final block can be of term 2 although a certificate of term 4 made it final, as after a restart or a fetched snapshot.
 A deposed leader of term 3 may lack that block, yet the gateway passed it a batch that [relies on the block](bug-W3-two-holders.md#a-deposed-leaders-log-that-passed-for-a-copys-own).
 A recovery that kept that leader's log could then hold a logbook's payment without its binding.
 

@@ -237,3 +237,12 @@ def test_lost_stars_are_synced_away_before_the_stamp_is_written(
     assert opens(ledger, path)
     assert not synced[-1].startswith(heading)
     assert b"*" not in [it for it in synced if it.startswith(heading)][-1]
+
+
+def test_past_retention_a_binding_names_the_height_of_the_check(tmp_path: Path) -> None:
+    """The logbook has then seen no request, whose place could stand for that height."""
+    ledger = idle_past_retention(tmp_path / "logbook")
+    checked_at = ledger._used(7).height
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        logbook.submit("next", PAY)
+    assert ledger.named[BINDINGS + 2] == checked_at > 0
