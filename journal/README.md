@@ -276,14 +276,16 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [A2: After a recovery, `kestrel member keys add` put a leaked key back in force](bug-A2-leaked-key-added-again.md) | fixed |
 | [A3: A restore kept the name of the timeline](bug-A3-restore-keeps-the-timelines-name.md) | fixed |
 | [A4: A closed replica showed its console to a revoked key of the operator's](bug-A4-console-of-a-closed-replica.md) | fixed |
+| [A6: A number next to a used one is stopped behind one that is over bound](bug-A6-neighbour-behind-over-bound.md) | open |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |
 | [C4: Past retention, a retired logbook looked up every binding and erased its stars](bug-C4-retired-logbook-past-retention.md) | fixed |
-| [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | open |
+| [C5: An honest logbook was refused after a mark that was never recorded](bug-C5-mark-that-was-never-sent.md) | fixed |
 | [C6: A closed logbook sent a mark, and so shut its own file out](bug-C6-closed-logbook-sends-a-mark.md) | fixed |
 | [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | fixed |
 | [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | fixed |
+| [C9: The fence let a batch go to a deposed leader that was newer than the last final block](bug-C9-fence-takes-too-low-a-term.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

@@ -103,7 +103,7 @@ and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refus
 - The format is version 4.
 - A logbook takes one more range, and leaves one more refused request, for each recovery or restore after which it is used. At the member's limit on ranges it waits until the operator raises that.
   A file whose very first opening failed also takes one more.
-- An honest logbook is refused if its last binding is past retention *and* a second loss has taken its mark, as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
+- An honest logbook is refused if its last binding is past retention *and* a second loss has taken a mark after which it [went on](bug-C5-mark-that-was-never-sent.md), as when one `--recent` backup is restored twice. Its owner must go on with a new file and client number.
 - A retired client number is shown no marks. Once its last binding is past retention, all its names are `TooOld`.
 
 ## A payment that was kept without its binding
@@ -121,11 +121,12 @@ The cost is that the honest file is refused too, if a power cut has just taken t
 That check missed a log which held one copy's binding and the other's payment, or a binding and its payment without the mark before them. The copy then paid a name again.
 
 So the fence now names a height too, `Batch.after_height`. Both logbooks give that of their last check of the file, or of the last binding or mark since. A gateway that does not have that height as final sends the client to another.
-One that has it may still take an old leader for the present one, so it also passes nothing on to a leader whose term is below that of its newest final block. Every leader from that term on holds the block.
+One that has it may still take an old leader for the present one, so it also passes nothing on to a leader whose term is below that of its [newest certificate](bug-C9-fence-takes-too-low-a-term.md). Every leader from that term on holds the block.
 A linearizable read before each batch would do the same, but would cost a trip through the log.
 
 `a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks` in `crates/cli/tests/operating` shows the gateway's half on three real replicas. The rule on terms has only a unit test, `nothing_goes_to_a_leader_that_may_lack_what_a_batch_relies_on`.
 The logbooks' half is shown by `test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice` in `test_forgetting.py`, against a stand-in ledger, and by `a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since` in Rust.
+That the clients send the height is shown by `test_the_height_of_a_fence_reaches_the_replicas` and `each_batch_carries_its_own_fence_whenever_it_is_sent`.
 
 The cost is one more field in `Batch`, which a replica of an earlier build ignores. A logbook that moves to a gateway which lags waits 100 ms and moves on. Payments of different groups no longer share a batch.
 
