@@ -408,7 +408,6 @@ fn a_rebuilt_replica_keeps_to_its_retention_by_a_clock_that_began_long_ago() {
 
 /// The peer has lost its clock. Its first segment begins before the time was known, and ends after the jump.
 #[test]
-#[should_panic(expected = "I7: a guess has aged the history")]
 fn a_clock_that_began_at_the_end_of_a_segment_ages_no_earlier_block_of_it() {
     let mut options = host().options.history;
     options.segment_blocks_max = 25;
@@ -419,6 +418,20 @@ fn a_clock_that_began_at_the_end_of_a_segment_ages_no_earlier_block_of_it() {
     assert_eq!(age(&mut rebuilt, [0; 9]), 4);
     peer.clock().into_iter().for_each(|it| rebuilt.adopt_clock(it));
     assert_eq!(age(&mut rebuilt, [0; 9]), 4, "I7: a guess has aged the history");
+}
+
+/// The jump lies in the second segment, and the first has the first true time. The clock goes on after a restart.
+#[test]
+fn a_clock_begins_at_the_first_true_time_within_a_segment() {
+    let (disk, mut options) = (SimDisk::new(), host().options.history);
+    options.segment_blocks_max = 10;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=40).for_each(|height| history.append(&stamped(height, 3)).unwrap());
+    history.sync().unwrap();
+    assert_eq!(age(&mut history, [0]), 1);
+    assert_eq!(history.clock().unwrap().time, stamped(4, 3).executed.header.time);
+    assert_eq!(age(&mut history, 1..=30), 21);
+    assert_eq!(History::open(disk, options).unwrap().clock(), history.clock());
 }
 
 /// The disk filled while the second and largest of three segments was being indexed. The limit is a fifth of the history.

@@ -108,18 +108,26 @@ fn save(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-/// The earliest time in the segments below the first gap, and a true one if there is any. Above a gap, a block may be
-/// from after a jump of the ledger's time, and would age the older ones that are yet to come. A segment ages by its
-/// last block, so even that block's time does not age it.
-fn oldest_time(catalog: &Catalog) -> Option<Timestamp> {
-    let end = catalog.gaps().next().map_or(catalog.newest(), |gap| *gap.start());
-    let summaries =
-        || catalog.segments_from(Height(0)).map(|it| it.summary).take_while(|it| it.first <= end);
-    let times = || summaries().flat_map(|it| [it.first_time, it.last_time]);
-    times().find(|time| *time >= TRUE_TIME_MIN).or_else(|| times().next())
-}
-
 impl<D: Disk> History<D> {
+    /// The time of the oldest block below the first gap, and of the oldest with a true time if there is any. A later
+    /// block may be from after a jump of the ledger's time, and would age those before it, here or at a peer. So if
+    /// that block cannot be read, there is no answer yet.
+    fn oldest_time(&self) -> Option<Timestamp> {
+        let catalog = self.shared.catalog.read();
+        let end = catalog.gaps().next().map_or(catalog.newest(), |gap| *gap.start());
+        let summaries = || {
+            catalog.segments_from(Height(0)).map(|it| it.summary).take_while(|it| it.first <= end)
+        };
+        let with_true_time = summaries().find(|it| it.last_time >= TRUE_TIME_MIN);
+        let summary = with_true_time.or_else(|| summaries().next())?;
+        drop(catalog);
+        if summary.first_time >= TRUE_TIME_MIN || summary.last_time < TRUE_TIME_MIN {
+            return Some(summary.first_time);
+        }
+        let reader = self.reader();
+        reader.height_at(TRUE_TIME_MIN).and_then(|it| reader.header(it)).ok().map(|it| it.time)
+    }
+
     /// Moves the retention clock towards the wall clock, as far as the monotonic time `now` allows.
     /// Retention then counts ages up to the earliest of those two and the newest block's time.
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
@@ -127,9 +135,9 @@ impl<D: Disk> History<D> {
         let elapsed = as_of.map_or(Duration::ZERO, |it| now.saturating_sub(it));
         self.clock.wall = wall;
         self.wait(elapsed)?;
+        let oldest = if self.clock.time < Some(TRUE_TIME_MIN) { self.oldest_time() } else { None };
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
-        if clock.time < Some(TRUE_TIME_MIN)
-            && let Some(oldest) = oldest_time(&catalog)
+        if let Some(oldest) = oldest
             && (clock.time.is_none() || oldest >= TRUE_TIME_MIN)
         {
             (clock.time, clock.began_above) = (Some(oldest), catalog.floor);
