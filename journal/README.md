@@ -192,7 +192,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [H13: Links never cross a narrow black hole again once all of them have been down](bug-H13-black-hole-outlasts-a-restart.md) | fixed |
 | [I6: A rebuilt replica fetches far more than its retention](bug-I6-rebuild-fetches-past-retention.md) | open |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](bug-I7-clock-begins-at-a-segments-end.md) | fixed |
-| [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | open |
+| [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | fixed |
 | [F5: A key's mark outlasts its revocation](bug-F5-mark-outlasts-a-revocation.md) | open |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |

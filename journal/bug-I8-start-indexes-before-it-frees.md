@@ -6,13 +6,20 @@ A real replica filled a volume of 90 MiB while it indexed a segment of 32 MiB. I
 
 ## Cause
 
-A segment without an index counts in the size only once it is salvaged, and retention takes no segment unless `retention_mib` would be left. Under the smaller setting both such segments count as full,
-so salvaging the second writes the index of the first. That comes before retention is applied again. A history that is well over 64 MiB larger than the setting is not affected.
+A segment without an index counts in the size only once it is salvaged, and retention takes no segment unless `retention_mib` would be left. Under the smaller setting both such segments counted as full,
+so salvaging the second wrote the index of the first. That came before retention was applied again. A history that is well over 64 MiB larger than the setting was not affected.
 
-## Still open
+## Fix
 
-`History::open_at` could apply retention after each segment that it salvages, or write no index until it has applied retention.
+A start now lets four full segments wait for their indexes until it has salvaged all and applied retention. A writer that stops leaves no more than that without an index, and the bound keeps the memory small
+if many indexes were lost. What retention takes, and when it judges that, has not changed.
+
+Applying retention after each salvaged segment was tried too. It frees nothing if the oldest segment may go only once the next one counts.
 
 ## Test
 
-`a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index` in `crates/node/tests/workers/ages.rs`, which is expected to fail.
+`a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index` and `a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index` in `crates/node/tests/workers/ages.rs`.
+
+## Cost
+
+A start may hold three more indexes in memory. It still needs free space before retention if more segments than that have lost their indexes, or if it must move the blocks that follow a damaged one.

@@ -436,7 +436,6 @@ fn a_clock_begins_at_the_first_true_time_within_a_segment() {
 
 /// The disk filled while the second and largest of three segments was being indexed. The limit is a fifth of the history.
 #[test]
-#[should_panic(expected = "I8: the start needs space before it frees any")]
 fn a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index() {
     let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
     options.segment_blocks_max = 20;
@@ -458,4 +457,26 @@ fn a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index()
     assert_eq!(oldest(disk.copy()), Some(21));
     disk.limit_capacity(disk.used_bytes());
     assert_eq!(oldest(disk), Some(21), "I8: the start needs space before it frees any");
+}
+
+/// No segment has an index, and each must count before the first may go. The blocks above the snapshot stay.
+#[test]
+fn a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index() {
+    let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
+    options.segment_blocks_max = 70;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    history.sync().unwrap();
+
+    let limit = history.reader().extent().bytes / 5;
+    (options.retention.bytes_max, options.kept_bytes_min) = (Some(limit), limit);
+    options.segment_blocks_max = 5;
+    let held = |disk, snapshot| {
+        let history = History::open_at(disk, options, Default::default(), Some(&header(snapshot)));
+        let extent = history.ok()?.reader().extent();
+        Some((extent.oldest.0, extent.newest.0, extent.missing_blocks))
+    };
+    assert_eq!(held(disk.copy(), 69), Some((1, 99, 0)));
+    disk.limit_capacity(disk.used_bytes());
+    assert_eq!(held(disk, 99), Some((71, 99, 0)), "I8: the start needs space before it frees any");
 }
