@@ -12,7 +12,11 @@ All clocks begin above zero after a restore of a recent backup, or an upgrade of
 
 ## Still open
 
-A replica could also take a clock by which one of its blocks above `began_above` is past retention. All blocks below that one are older still.
+One fix was tried and undone. A replica also took a clock by which one of its blocks above `began_above` was past retention, since all blocks below that one are older still. The test below then passed, but three tests of
+B2's fix failed: `a_guess_ages_no_older_block_whatever_way_it_takes`, `a_guess_is_taken_once_the_blocks_below_it_are_given_up` and `a_saved_clock_that_does_not_say_where_it_began_ages_no_older_block`.
+
+In those, a guess has run for 31 s under a retention of 10 s, and they require that it deletes nothing below where it began. This bug's test requires such a deletion, so one of the two rules must give way.
+The deletion may well be right, but it cannot be undone, and this bug only keeps too much. So B2's rule stays.
 
 ## Test
 
