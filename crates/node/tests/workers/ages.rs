@@ -408,7 +408,6 @@ fn a_rebuilt_replica_keeps_to_its_retention_by_a_clock_that_began_long_ago() {
 
 /// The peer has lost its clock. Its first segment begins before the time was known, and ends after the jump.
 #[test]
-#[should_panic(expected = "I7: a guess has aged the history")]
 fn a_clock_that_began_at_the_end_of_a_segment_ages_no_earlier_block_of_it() {
     let mut options = host().options.history;
     options.segment_blocks_max = 25;
@@ -421,9 +420,22 @@ fn a_clock_that_began_at_the_end_of_a_segment_ages_no_earlier_block_of_it() {
     assert_eq!(age(&mut rebuilt, [0; 9]), 4, "I7: a guess has aged the history");
 }
 
+/// The jump lies in the second segment, and the first has the first true time. The clock goes on after a restart.
+#[test]
+fn a_clock_begins_at_the_first_true_time_within_a_segment() {
+    let (disk, mut options) = (SimDisk::new(), host().options.history);
+    options.segment_blocks_max = 10;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=40).for_each(|height| history.append(&stamped(height, 3)).unwrap());
+    history.sync().unwrap();
+    assert_eq!(age(&mut history, [0]), 1);
+    assert_eq!(history.clock().unwrap().time, stamped(4, 3).executed.header.time);
+    assert_eq!(age(&mut history, 1..=30), 21);
+    assert_eq!(History::open(disk, options).unwrap().clock(), history.clock());
+}
+
 /// The disk filled while the second and largest of three segments was being indexed. The limit is a fifth of the history.
 #[test]
-#[should_panic(expected = "I8: the start needs space before it frees any")]
 fn a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index() {
     let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
     options.segment_blocks_max = 20;
@@ -445,4 +457,26 @@ fn a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index()
     assert_eq!(oldest(disk.copy()), Some(21));
     disk.limit_capacity(disk.used_bytes());
     assert_eq!(oldest(disk), Some(21), "I8: the start needs space before it frees any");
+}
+
+/// No segment has an index, and each must count before the first may go. The blocks above the snapshot stay.
+#[test]
+fn a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index() {
+    let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
+    options.segment_blocks_max = 70;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    history.sync().unwrap();
+
+    let limit = history.reader().extent().bytes / 5;
+    (options.retention.bytes_max, options.kept_bytes_min) = (Some(limit), limit);
+    options.segment_blocks_max = 5;
+    let held = |disk, snapshot| {
+        let history = History::open_at(disk, options, Default::default(), Some(&header(snapshot)));
+        let extent = history.ok()?.reader().extent();
+        Some((extent.oldest.0, extent.newest.0, extent.missing_blocks))
+    };
+    assert_eq!(held(disk.copy(), 69), Some((1, 99, 0)));
+    disk.limit_capacity(disk.used_bytes());
+    assert_eq!(held(disk, 99), Some((71, 99, 0)), "I8: the start needs space before it frees any");
 }
