@@ -364,26 +364,16 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The storm also records what the Python client sends through `_submit_in` | Yes. A logbook now sends by that method, so its requests were missing from the record, and the check called them never sent | Yes. No rule changed. Checked by reading |
 | `an_idle_connection_is_charged_for_the_most_frames…` also ends when five connections in a row are refused for the member's memory, and fails after 200 rounds | Yes. Once the idle connections left room for a read but none for another connection, which is what the test is to show, and it looped for ten minutes until it was killed | Yes. The first connection fitted, so only a charge for the idle ones can keep later ones out. The limit of 256 MiB is unchanged. Checked by reading, and then tightened as the reviewer asked |
 | Five assertions about a copy of a Rust logbook that has lost expect `Error::Logbook` with the text of `Behind`, where they expected `Conflict` | Yes. They demanded the [wrong answer](bug-W3-two-holders.md#a-conflict-that-was-none) | Each still demands one exact error. Reviewed by reading. `Conflict` was true of a new name, but false of one that the other copy had paid, and the client cannot tell which |
-| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Reviewed and run. The recovery still comes between the binding and the payment |
+| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Reviewed and run. The recovery still comes between the binding and the payment, and it fails if `seq` gives out a number again |
 | Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Reviewed: `_bind` makes the same two calls. The case and `test_client.py` were only read |
-| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Reviewed by reading |
+| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Reviewed: the order fails if no mark is sent |
 | `a_thousand_restores_of_one_backup…` is an ordinary test, and draws from a seeded generator. `a_cursor_outlasts_just_those_restores…` no longer restores again when two tags meet. Other tests use the type `Cursor`, and read its index from JSON as a string | They follow [X4](bug-X4-cursor-after-restore.md#a-tag-that-was-too-short). With fresh draws the first would fail once in 17,000 runs | Yes, by reading. The number of restores and the assertion are the same, and the test without its loop is stricter |
 | The proxies of `test_missing_history.py` have a certificate for `*.replica-N.kestrel`, and `test_stream.py` gives its link a name where it gave an id | They follow [S6](bug-S6-admitted-exposures.md#floods). No assertion moved | Yes. Reviewed and run. `test_flood.py` fails if the client asks for the plain name |
 | The simulator's oracle accepts `too old` for a number in a gap of the replica that answers, if every other replica has given up all of that gap. `gap_that_every_peer_let_expire_stays_open.py` is still expected to fail, and demands that answer where it demanded `history_missing` | They follow [Y6](bug-Y6-gap-that-every-peer-let-expire.md). The oracle knew only of floors, and its rule for all other reads is unchanged | Reviewed with planted bugs. The old oracle was wrong to demand a floor: it fails 4 of 2,500 seeds. With one replica that keeps everything it fails 25 of 4,000, and there no running replica held any block of the gap. The new oracle catches a search that stops at the gap, a number called unused, a wrong height, and a peer that is not waited for. No seed that was tried showed a floor inside the gap, so [a test of its own](bug-Y6-gap-that-every-peer-let-expire.md#test) does. The case is as strict |
 | `test_a_deposed_leaders_log_that_passes…` lets the deposed leader order only those requests whose fence names a height that it has, and the stand-in ledger tells heights. It fails if both of the invoice's numbers are used, and has a third case | Yes. It set up the harmful log directly, so a fix that prevents that log could not pass | The old assertion, that number 2 is unused, would forbid the one payment that is now right. All three cases fail if the logbook names no height. Reviewed and run: as strict, since the invoice's two numbers are 1 and 2 |
 | The storm passes on the new argument of `_submit_in`, and the tests' batches and requests have the new fields, as zero | They follow [W3](bug-W3-two-holders.md) and [B1](bug-B1-retired-logbook-has-no-fence.md) | No assertion moved. Reviewed by reading |
-| Five assertions about a copy of a Rust logbook that has lost expect `Error::Logbook` with the text of `Behind`, where they expected `Conflict` | Yes. They demanded the [wrong answer](bug-W3-two-holders.md#a-conflict-that-was-none) | Each still demands one exact error. Checked by reading: as strict |
-| `test_a_payment_that_the_application_sends_itself…` demands that `Logbook.seq` is refused and writes nothing, and that the logbook has no other public way to a number. The application then uses `submit`, and meets the same recovery | It used a call that is [withdrawn](bug-W3-two-holders.md#a-payment-that-the-application-sent-itself) | Its last assertion, that the invoice is paid once, is unchanged. Checked: it fails if `seq` gives out a number again |
-| Eight other uses of `Logbook.seq` in the Python tests, and one in `old_logbook_hides_payment`, call `_bind`, which is the first half of `submit` | Likewise | It does what `seq` did, and no assertion moved. Checked by reading: as strict |
-| The tests of the logbook's heading expect version 4 with its stamp, and refuse version 3. `test_a_sole_holder_sends_again…` expects the timeline's mark before the bindings, and the stand-in ledger has a cluster id | They follow the [new format](bug-W3-two-holders.md#a-copy-that-was-idle-until-past-retention) | The heading and the order of requests are still exact. Checked: as strict, and the order fails if no mark is sent |
-| `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Not yet reviewed |
 | `a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time` compares the field `time` of what `History::clock` returns | No. The result now also says [where the clock began](bug-B2-one-peers-clock-ages-history.md) | Yes. It is the same comparison, with the same bound. Checked by reading and running |
 | Two tests of the wait for a missing oldest block expect the gap to go one second later, and one of them holds blocks 30 to 99 where it held only block 30 | Yes. An age must exceed the retention, as for any block, and the newest block's time must now [agree](bug-V5-hole-stops-retention-by-age.md) | Yes. Each still demands the exact second. Checked by reading |
-| `a_thousand_restores_of_one_backup…` is an ordinary test, and draws from a seeded generator. `a_cursor_outlasts_just_those_restores…` no longer restores again when two tags meet. Other tests use the type `Cursor`, and read its index from JSON as a string | They follow [X4](bug-X4-cursor-after-restore.md#a-tag-that-was-too-short). With fresh draws the first would fail once in 17,000 runs | Not yet reviewed |
-| The proxies of `test_missing_history.py` have a certificate for `*.replica-N.kestrel`, and `test_stream.py` gives its link a name where it gave an id | They follow [S6](bug-S6-admitted-exposures.md#floods). No assertion moved | Not yet reviewed |
-| The simulator's oracle accepts `too old` for a number in a gap of the replica that answers, if every other replica has given up all of that gap. `gap_that_every_peer_let_expire_stays_open.py` is still expected to fail, and demands that answer where it demanded `history_missing` | They follow [Y6](bug-Y6-gap-that-every-peer-let-expire.md). The oracle knew only of floors, and its rule for all other reads is unchanged | Not yet reviewed |
 | `an_abandoned_batch_is_kept_if_it_was_sent_again…` demands that the leader changes, where it first demanded that the abandoned batch is answered | Yes. A gateway rightly drops that batch once there is a new leader, as it did on each of 12 seeds | It still fails with a single range in place of the set. It would also pass if no successor were elected, though one was on all 12. Checked by running |
 | `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Reviewed and run. The second still fails without the fix for C7 |
-| `a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time` compares the field `time` of what `History::clock` returns | No. The result now also says [where the clock began](bug-B2-one-peers-clock-ages-history.md) | It is the same comparison. Reviewed by reading |
-| Two tests of the wait for a missing oldest block expect the gap to go one second later, and one of them holds blocks 30 to 99 where it held only block 30 | Yes. An age must exceed the retention, as for any block, and the newest block's time must now [agree](bug-V5-hole-stops-retention-by-age.md) | Yes. Each still demands the exact second. Checked by reading |
-| The tests of the logbook's heading and stamp, three in Rust and two in Python, have the stamp's earlier sum too | They follow [C5](bug-C5-mark-that-was-never-sent.md) | The heading is still exact, and both clients demand the same stamp. Not yet reviewed |
+| The tests of the logbook's heading and stamp, three in Rust and two in Python, have the stamp's earlier sum too | They follow [C5](bug-C5-mark-that-was-never-sent.md) | The heading is still exact, and both clients demand the same stamp. Reviewed by reading: as strict. The two pinned stamps have different sums, so they also fix their order |
