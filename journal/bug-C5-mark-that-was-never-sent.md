@@ -21,7 +21,8 @@ An honest logbook is [still refused](bug-W3-two-holders.md#a-copy-that-was-idle-
 ## Test
 
 `test_past_retention_a_sole_holder_goes_on_if_its_mark_was_never_sent` and `test_a_star_from_after_a_mark_does_not_count_in_a_ledger_without_it` in `clients/python/tests/test_marks.py`.
-For Rust, on three real replicas, `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` and `a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it` in `crates/cli/tests/backup.rs`.
+For Rust, on three real replicas, `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded`, `a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it`
+and `a_logbook_writes_no_star_while_its_client_number_is_retired` in `crates/cli/tests/backup.rs`.
 
 The [review's](review-of-the-marks.md) random histories were run again with the Python client. 80,000 with two or three copies gave no double payment and no false "settled".
 30,000 of them could also restore a backup from before an earlier loss. With the earlier sum never dropped, 6 of those paid twice.

@@ -339,6 +339,33 @@ async fn a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it
     Ok(())
 }
 
+/// The idle copy sees its binding only while it is shown no marks. The later backup has the standby's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logbook_writes_no_star_while_its_client_number_is_retired() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let [active, standby, idle, earlier] = ["a", "b", "c", "earlier"].map(|it| old.dir().join(it));
+    assert_eq!(pay_by_name(&old, &active, "kept").await?, Outcome::Settled);
+    fs::copy(&active, &standby)?;
+    drop(Logbook::open(&old.client(BANK)?, 7, &active).await?.number("other", payment(1))?);
+    fs::copy(&active, &idle)?;
+    fs::rename(back_up_without_history(&old).await?, &earlier)?;
+    assert_eq!(pay_by_name(&old, &standby, "invoice").await?, Outcome::Settled);
+    let later = back_up_without_history(&old).await?;
+
+    let first = restore(&old, earlier).await?;
+    assert_eq!(pay_by_name(&first, &active, "other").await?, Outcome::Settled);
+    administer(&first, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
+    assert_eq!(pay_by_name(&first, &idle, "other").await?, Outcome::Settled);
+    drop(first);
+
+    let second = restore(&old, later).await?;
+    let again = pay_by_name(&second, &idle, "invoice").await;
+    let is_refused =
+        again.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(LogbookError::Behind)));
+    assert!(is_refused, "the invoice is paid twice: {again:?}");
+    Ok(())
+}
+
 /// The second restore loses the retirement.
 #[tokio::test(flavor = "multi_thread")]
 async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_its_stars()
