@@ -148,6 +148,28 @@ def test_a_star_from_after_a_mark_does_not_count_in_a_ledger_without_it(
     assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C10: the earlier sum comes back")
+def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> None:
+    """Both copies bind their first group before any mark, one of them with a deposed leader."""
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        ledger.before[BINDINGS + 1] = time_out
+        with pytest.raises(Unknown):
+            active.submit("other", PAY)
+        deposed = kept | {BINDINGS + 1: Transfer(0, 0, 0, active._binding(1))}
+        standby.submit("invoice", PAY)
+        backup = dict.fromkeys(ledger.requests)
+    # The second recovery loses the first one's mark.
+    for _ in range(2):
+        ledger.recover(deposed)
+        Logbook(ledger, 7, tmp_path / "active").close()
+    ledger.recover(backup)
+    with contextlib.suppress(LogbookError), Logbook(ledger, 7, tmp_path / "active") as active:
+        active.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
 def test_a_call_on_a_closed_logbook_does_not_shut_its_file_out(tmp_path: Path) -> None:
     ledger = idle_past_retention(tmp_path / "logbook")
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
