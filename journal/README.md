@@ -286,8 +286,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](bug-C7-late-star.md) | fixed |
 | [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](bug-C8-keep-alives-under-gevent.md) | fixed |
 | [C9: The fence let a batch go to a deposed leader that was newer than the last final block](bug-C9-fence-takes-too-low-a-term.md) | fixed |
-| [C10: A logbook's star counts again after its mark is lost](bug-C10-earlier-sum-comes-back.md) | open |
-| [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | open |
+| [C10: A logbook's star counts again after its mark is lost](bug-C10-earlier-sum-comes-back.md) | fixed |
+| [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

@@ -10,7 +10,7 @@ The next key id was the same as before, so its usual file existed. The command t
 
 ## Fix
 
-The command keeps its number in a file `NAME.pending` beside a new key, until the ledger has answered. It uses a key file at the usual place only if it runs under that same number.
+The command keeps its number in a file `NAME.pending` beside a new key, until the ledger has answered. It uses a key file at the usual place only if it runs under that same number, with no recovery or restore between.
 Otherwise it fails, and says to name a file with `--out`.
 
 ## Test

@@ -15,8 +15,9 @@ In step 3 the opening writes the ledger's sum into the stamp as the earlier one,
 
 ## Fix
 
-Not yet fixed. An opening should keep the earlier sum only if the old stamp vouched for the stars. In a trial in Python, that passed this test and the others of `test_marks.py` and `test_forgetting.py`.
+In both clients, an opening keeps the earlier sum only if the old stamp vouched for the stars.
 
 ## Test
 
-Expected to fail: `test_a_star_does_not_count_again_once_its_mark_is_lost` in `clients/python/tests/test_marks.py`.
+`test_a_star_does_not_count_again_once_its_mark_is_lost` in `clients/python/tests/test_marks.py`.
+Rust has only a unit test of the rule, `a_stamp_does_not_take_back_a_sum_that_it_has_dropped`.

@@ -12,8 +12,8 @@ A revocation removes only the mark beside its own profile.
 
 ## Fix
 
-Not yet fixed. The mark could hold the timeline too. A repeat after any recovery would then have to name the key's file with `--out`. This was not tried.
+The mark holds the cluster and the timeline too, so no mark counts after a recovery or a restore. A repeat must then name the key's file with `--out`. It costs each addition of a key one more read.
 
 ## Test
 
-Expected to fail: `check/cases/mark_outlasts_a_revocation_elsewhere.py`.
+`check/cases/mark_outlasts_a_revocation_elsewhere.py`.

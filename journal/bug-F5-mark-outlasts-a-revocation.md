@@ -11,7 +11,7 @@ The fix for [F2](bug-F2-stale-pending-mark.md) trusts a `.pending` mark that hol
 
 ## Fix
 
-`kestrel member keys revoke` removes the mark of that key's usual file. If it is run on another machine, [the mark stays](bug-C11-mark-outlasts-a-revocation-elsewhere.md).
+At first a revocation removed the mark, which failed if it came from another machine. Now [no mark counts after a recovery](bug-C11-mark-outlasts-a-revocation-elsewhere.md).
 
 ## Test
 

@@ -148,7 +148,6 @@ def test_a_star_from_after_a_mark_does_not_count_in_a_ledger_without_it(
     assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C10: the earlier sum comes back")
 def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> None:
     """Both copies bind their first group before any mark, one of them with a deposed leader."""
     ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)

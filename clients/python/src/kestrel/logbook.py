@@ -270,7 +270,9 @@ class Logbook:
             if not sums or self._known is not before:
                 return known
             home = here if self._home is None else self._home
-            self._restamp(home, sums[0], stamped, max(known.bound, paid))
+            # A sum that the stamp has dropped must not come back.
+            earlier = sums[0] if self._stars_count(sums) else stamped
+            self._restamp(home, earlier, stamped, max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known
         except Retired:

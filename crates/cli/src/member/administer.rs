@@ -172,9 +172,6 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return add_key(&session, &connection, &numbering, member, out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
-            // So that no repeat of its addition finds it, if a recovery loses both.
-            let file = KeyFile { out: None }.path(&connection, Identity { member, key: key_id });
-            _ = fs::remove_file(pending_mark(&file));
             Admin::RevokeKey { member, key: key_id }
         }
         MemberCommand::Cap { member, limit, currency, .. } => {
@@ -202,7 +199,11 @@ async fn give_first_key(
         }
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
-    let key = out.read_or_make(connection, Some((admitted.client, admitted.seq)), identity);
+    let mark = match timeline(session).await {
+        Ok(timeline) => mark_text(&timeline, (admitted.client, admitted.seq)),
+        Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
+    };
+    let key = out.read_or_make(connection, Some(mark), identity);
     let key = key.map_err(|error| admitted.unfinished(error))?;
     let added = admitted.step(session, 1, key.addition()).await;
     let file = key.keep_unless_turned_down(&added);
@@ -226,9 +227,10 @@ async fn add_key(
             highest => Ok(highest?),
         };
         let first = numbering.first_use(session).await?.map(|first| first.operation);
-        Ok((if first.is_some() { highest.unwrap_or_default() } else { highest? }, first))
+        let highest = if first.is_some() { highest.unwrap_or_default() } else { highest? };
+        Ok((highest, first, timeline(session).await?))
     };
-    let (highest, first) = match reads.await {
+    let (highest, first, timeline) = match reads.await {
         Ok(read) => read,
         Err(error) => return numbering.give_up(session, error),
     };
@@ -252,11 +254,12 @@ async fn add_key(
     }
     let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
     let identity = Identity { member, key: next.context("no key id is left")? };
-    let key = out.read_or_make(connection, numbering.given(), identity)?;
+    let mark = numbering.given().map(|number| mark_text(&timeline, number));
+    let key = out.read_or_make(connection, mark, identity)?;
     let added = numbering.submit(session, key.addition()).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
-        _ = fs::write(pending_mark(&key.path), mark_text((added.client, added.seq)));
+        _ = fs::write(pending_mark(&key.path), mark_text(&timeline, (added.client, added.seq)));
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
@@ -277,15 +280,15 @@ impl KeyFile {
     }
 
     /// A file at the usual place may hold a leaked key, whose addition and revocation a recovery has both
-    /// lost. So it is used only to repeat a command that made it and got no answer.
+    /// lost. So it is used only to repeat a command that made it and got no answer, in the same timeline.
     fn read_or_make(
         &self,
         connection: &Connection,
-        number: Option<(u64, Seq)>,
+        text: Option<String>,
         identity: Identity,
     ) -> Result<StoredKey> {
         let path = self.path(connection, identity);
-        let (mark, text) = (pending_mark(&path), number.map(mark_text));
+        let mark = pending_mark(&path);
         if self.out.is_none() && path.exists() {
             ensure!(
                 text.is_some() && fs::read_to_string(&mark).ok() == text,
@@ -302,13 +305,20 @@ impl KeyFile {
     }
 }
 
-/// Lies beside a new key's file until the ledger has answered, and holds the command's number.
+/// Lies beside a new key's file until the ledger has answered, and holds the command's number and timeline.
 fn pending_mark(key_file: &Path) -> PathBuf {
     key_file.with_added_extension("pending")
 }
 
-fn mark_text((client, seq): (u64, Seq)) -> String {
-    format!("--client {client} --seq {seq}\n")
+fn mark_text(timeline: &str, (client, seq): (u64, Seq)) -> String {
+    format!("--client {client} --seq {seq} in {timeline}\n")
+}
+
+/// Names the cluster and the timeline of the linearizable read before it.
+async fn timeline(session: &Session) -> Result<String, Error> {
+    let header = session.client.header(Some(session.client.token()));
+    let (header, _) = session.wait("the timeline", header).await?;
+    Ok(format!("{} {}", header.cluster.0, header.term.timeline()))
 }
 
 /// The secret is on disk before its hash is sent, so no key can be in force and lost.

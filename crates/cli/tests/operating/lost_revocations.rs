@@ -305,7 +305,7 @@ async fn a_new_key_is_not_the_one_whose_revocation_was_lost() -> Result<()> {
 
     // As if the command that made the file had got no answer.
     let mark = new.dir().join("keys/member-9.key.pending");
-    fs::write(&mark, "--client 8 --seq 2\n")?;
+    fs::write(&mark, format!("--client 8 --seq 2 in {} 0\n", new.profile().cluster.0))?;
     assert!(run(&new, "member add 9 --name Nine --client 8 --seq 2")?.status.success());
     assert_eq!((keys(9).await?.keys.len(), mark.exists()), (1, false));
     Ok(())

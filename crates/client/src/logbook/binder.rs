@@ -96,6 +96,11 @@ impl Stamp {
     fn vouches(&self, sums: Option<[u64; 2]>) -> bool {
         sums.is_some_and(|it| it.contains(&self.earlier) || it.contains(&self.marks))
     }
+
+    /// What it is to hold, given the ledger's sums. One that it has dropped must not come back.
+    fn next_sums(&self, sums: [u64; 2]) -> [u64; 2] {
+        if self.vouches(Some(sums)) { sums } else { [sums[1]; 2] }
+    }
 }
 
 /// A line of the file.
@@ -436,6 +441,7 @@ impl Task {
             // While the client number is retired, nothing shows which stars are of lost bindings.
             if let Some(sums) = sums {
                 self.groups.lock().unstar_above(known.bound.max(paid));
+                let sums = self.groups.lock().stamp.next_sums(sums);
                 self.groups.lock().restamp(home, sums, known.bound.max(paid))?;
             }
             if due != 0 {
@@ -599,6 +605,14 @@ mod tests {
         groups.stamp.home = Some(2);
         assert!(groups.restamp(2, [0, 0], 0).is_ok());
         assert!(groups.restamp(2, [0, MARKS], 0).is_err() && groups.stamp.marks == 0);
+    }
+
+    #[test]
+    fn a_stamp_does_not_take_back_a_sum_that_it_has_dropped() {
+        let stamp = |earlier, marks| Stamp { earlier, marks, ..Stamp::default() };
+        assert_eq!(stamp(0, 10).next_sums([0, 20]), [0, 20]);
+        assert_eq!(stamp(10, 10).next_sums([10, 30]), [10, 30]);
+        assert_eq!(stamp(10, 10).next_sums([0, 20]), [20, 20]);
     }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.
