@@ -480,3 +480,62 @@ fn a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index() {
     disk.limit_capacity(disk.used_bytes());
     assert_eq!(held(disk, 99), Some((71, 99, 0)), "I8: the start needs space before it frees any");
 }
+
+/// Whatever the layout and whichever read fails, the clock begins at the first true time or not yet.
+#[test]
+fn a_clock_begins_at_no_later_block_for_a_failed_read_or_a_gap() {
+    for (blocks_max, unknown) in [7, 25].into_iter().flat_map(|it| [3, 19].map(|n| (it, n))) {
+        let first_true = stamped(unknown + 1, unknown).executed.header.time;
+        for (missing, layout) in
+            [0, 1, 3, 4, 5, 20, 21].into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n)))
+        {
+            let (disk, mut options) = (SimDisk::new(), host().options.history);
+            options.segment_blocks_max = blocks_max;
+            let mut history = History::open(disk.clone(), options).unwrap();
+            let heights = (1..=40).map(|it| if layout % 2 == 0 { it } else { 41 - it });
+            heights
+                .filter(|it| *it != missing)
+                .for_each(|it| history.append(&stamped(it, unknown)).unwrap());
+            while layout > 1 && history.seal_slice().unwrap() {}
+            for reads in 0..6 {
+                let disk = disk.copy();
+                let mut history = History::open(disk.clone(), options).unwrap();
+                let case = format!("{blocks_max} {unknown} {missing} {layout} {reads}");
+                disk.fail_one_read_after(reads);
+                let is_early =
+                    |it: &History<SimDisk>| it.clock().is_none_or(|it| it.time <= first_true);
+                assert!(age(&mut history, [0]) <= unknown + 1 && is_early(&history), "{case}");
+                disk.heal();
+                if missing > 0 {
+                    history.append(&stamped(missing, unknown)).unwrap();
+                }
+                assert!(age(&mut history, [0; 9]) <= unknown + 1, "{case}");
+                assert_eq!(history.clock().map(|it| it.time), Some(first_true), "{case}");
+            }
+        }
+    }
+}
+
+/// The search for the first true time may run into a block that stays unreadable, until the scrub has made it a gap.
+#[test]
+fn a_bad_sector_in_the_first_segment_does_not_stop_retention() {
+    let (whole, mut options) = (SimDisk::new(), host().options.history);
+    options.segment_blocks_max = 30;
+    let mut history = History::open(whole.clone(), options).unwrap();
+    (1..=99).for_each(|height| history.append(&stamped(height, 3)).unwrap());
+    while history.seal_slice().unwrap() {}
+    let (name, mut delayed) = ("history-0000000000.blocks", 0);
+    for offset in (200..4000).step_by(200) {
+        let disk = whole.copy();
+        let mut history = History::open(disk.clone(), options).unwrap();
+        disk.fail_reads_of(name, offset..offset + 1);
+        age(&mut history, [0]);
+        delayed += u64::from(history.clock().is_none());
+        for second in 1..60 {
+            history.scrub(Duration::from_secs(second)).unwrap();
+            age(&mut history, [second]);
+        }
+        assert!(history.reader().extent().oldest > Height(4), "offset {offset}");
+    }
+    assert!(delayed > 0, "no search met the sector");
+}
