@@ -16,7 +16,17 @@ One fix was tried and undone. A replica also took a clock by which one of its bl
 B2's fix failed: `a_guess_ages_no_older_block_whatever_way_it_takes`, `a_guess_is_taken_once_the_blocks_below_it_are_given_up` and `a_saved_clock_that_does_not_say_where_it_began_ages_no_older_block`.
 
 In those, a guess has run for 31 s under a retention of 10 s, and they require that it deletes nothing below where it began. This bug's test requires such a deletion, so one of the two rules must give way.
-The deletion may well be right, but it cannot be undone, and this bug only keeps too much. So B2's rule stays.
+
+## Review of the attempt
+
+**The operator's retention allows that deletion, so the three tests are wrong to forbid it.** The blocks below a guess were final before it began. It has since run for 31 s by a monotonic clock, so they are at least 31 s old,
+whatever the ledger's time and the wall clocks say, and the operator asked for 10 s. The tests need the 31 s only because a clock is first saved after 30 s. B2 was the deletion of blocks that were *younger* than the retention.
+
+The attempt's rule holds in general too. A guess begins no later than the time of any block above `began_above`, unless that block and all below it are from 1970, and it gains two seconds at most in each second.
+If it is a whole retention past such a block, at least half of the retention has truly passed, and less than the whole only while wall clocks were ahead. A sound clock has the same bound, which
+[the manual](../docs/backup.md) states. With the attempt applied, a guess and a sound clock first took the last block before the jump in the same second: after 3, 6, 16 and 36 s under retentions of 5, 10, 30 and 70 s.
+
+The three tests should give the rebuilt replica a retention of 70 s, which is more than the guess has counted. So changed, they pass with the attempt, and each still fails without B2's fix.
 
 ## Test
 

@@ -110,12 +110,12 @@ fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_retention_keeps() {
 fn a_limit_on_size_frees_a_disk_wherever_it_filled() {
     let chain = Chain::random(12, 200);
     let heights = (1..=10).chain((1..=90).flat_map(|step| [110 + step, 111 - step]));
-    for capacity in (30_000..74_000).step_by(211) {
+    for capacity in (10_000..56_000).step_by(211) {
         let disk = SimDisk::new();
-        let large = HistoryOptions { segment_blocks_max: 30, ..options(1) };
+        let large = HistoryOptions { segment_blocks_max: 60, ..options(1) };
         let mut history = History::open(disk.clone(), large).unwrap();
         disk.limit_capacity(capacity);
-        heights.clone().try_for_each(|it| append(&mut history, &chain, [it])).unwrap_err();
+        heights.clone().try_for_each(|it| history.append(chain.block(it))).unwrap_err();
         let limit = history.reader().extent().bytes / 8;
         drop(history);
         disk.limit_capacity(disk.used_bytes());
