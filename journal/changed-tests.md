@@ -387,3 +387,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The proxies of `test_missing_history.py` have a certificate for `*.replica-N.kestrel`, and `test_stream.py` gives its link a name where it gave an id | They follow [S6](bug-S6-admitted-exposures.md#floods). No assertion moved | Not yet reviewed |
 | The simulator's oracle accepts `too old` for a number in a gap of the replica that answers, if every other replica has given up all of that gap. `gap_that_every_peer_let_expire_stays_open.py` is still expected to fail, and demands that answer where it demanded `history_missing` | They follow [Y6](bug-Y6-gap-that-every-peer-let-expire.md). The oracle knew only of floors, and its rule for all other reads is unchanged | Not yet reviewed |
 | `an_abandoned_batch_is_kept_if_it_was_sent_again…` demands that the leader changes, where it first demanded that the abandoned batch is answered | Yes. A gateway rightly drops that batch once there is a new leader, as it did on each of 12 seeds | It still fails with a single range in place of the set. It would also pass if no successor were elected, though one was on all 12. Checked by running |
+| The storm's judge accepts that a logbook's batch is told "the cluster has been recovered since the batch's timeline" | Yes. Seed 5200 had a binding in flight across a recovery. That answer is documented and was true, but the judge had no rule for it | Only if a recovery overlaps that very call. A doctored record without one fails. Not yet reviewed |
