@@ -23,8 +23,8 @@ Taking the least of the answers would not have been enough. The guess may come f
 
 ## Cost
 
-If every clock began above a floor, as after a restore of a recent backup, a rebuilt replica takes none until it has given up the blocks below that floor. So it first fetches all that its peers keep, even if
-its own `retention_days` is shorter. `retention_mib` still bounds that.
+If every clock began above a floor, as after a restore of a recent backup, a rebuilt replica takes none until it has given up the blocks below that floor,
+or [the clock has itself counted a whole retention](bug-I6-rebuild-fetches-past-retention.md).
 
 `history-clock` has a second frame, which an older release ignores. Without that frame the clock counts as begun at the present floor. The message that carries a clock has changed, so during an upgrade
 replicas take no clock from the other release.

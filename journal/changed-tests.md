@@ -378,3 +378,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Reviewed and run. The second still fails without the fix for C7 |
 | The tests of the logbook's heading and stamp, three in Rust and two in Python, have the stamp's earlier sum too | They follow [C5](bug-C5-mark-that-was-never-sent.md) | The heading is still exact, and both clients demand the same stamp. Reviewed by reading: as strict. The two pinned stamps have different sums, so they also fix their order |
 | The storm's judge accepts that a logbook's batch is told "the cluster has been recovered since the batch's timeline" | Yes. Seed 5200 had a binding in flight across a recovery. That answer is documented and was true, but the judge had no rule for it | Only if a recovery overlaps that very call. A doctored record without one fails. Not yet reviewed |
+| Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Not yet reviewed |

@@ -282,6 +282,15 @@ fn keeping_from(disk: &SimDisk, first: u64) -> History<SimDisk> {
     history
 }
 
+/// It keeps 70 s, which is more than a guess counts in the 31 s that it takes to be saved.
+fn keeping_longer(first: u64) -> History<SimDisk> {
+    let mut options = host().options.history;
+    options.retention.age_max = Some(Duration::from_secs(70));
+    let mut history = History::open(SimDisk::new(), options).unwrap();
+    (first..=40).for_each(|height| history.append(&stamped(height, 0)).unwrap());
+    history
+}
+
 /// The guess is from after the jump. It is saved and restarted on, passed on by another peer, and heard alone or
 /// in either order with a sound clock. Retention runs after each answer.
 #[test]
@@ -293,13 +302,13 @@ fn a_guess_ages_no_older_block_whatever_way_it_takes() {
     relay.adopt_clock(short.clock().unwrap());
     relay.adopt_clock(sound.clock().unwrap());
     for peers in [&[&short][..], &[&relay], &[&short, &sound], &[&sound, &short]] {
-        let mut rebuilt = keeping_from(&SimDisk::new(), 1);
+        let mut rebuilt = keeping_longer(1);
         for peer in peers {
             rebuilt.adopt_clock(peer.clock().unwrap());
             assert_eq!(age(&mut rebuilt, [0]), 1, "B2: one peer's guess has aged the history");
         }
         assert_eq!(rebuilt.wants_clock(), peers.len() == 1);
-        assert_eq!(age(&mut rebuilt, 1..=30), 21, "retention has stopped");
+        assert_eq!(age(&mut rebuilt, 1..=60), 21, "retention has stopped");
     }
 }
 
@@ -309,9 +318,13 @@ fn a_guess_is_taken_once_the_blocks_below_it_are_given_up() {
     let disk = SimDisk::new();
     assert_eq!(age(&mut keeping_from(&disk, 21), 0..=31), 30);
     let guess = holding(&disk, [].into_iter()).clock().unwrap();
+    let mut longer = keeping_longer(21);
+    longer.adopt_clock(guess);
+    assert_eq!((age(&mut longer, [0]), longer.clock()), (1, None));
+    longer.give_up_through(Height(20)).unwrap();
+    longer.adopt_clock(guess);
+    assert_eq!(longer.clock(), Some(guess));
     let mut rebuilt = holding(&SimDisk::new(), (21..=40).map(|it| stamped(it, 0)));
-    rebuilt.adopt_clock(guess);
-    assert_eq!(age(&mut rebuilt, [0]), 1);
     rebuilt.give_up_through(Height(20)).unwrap();
     rebuilt.adopt_clock(guess);
     assert_eq!(age(&mut rebuilt, [0; 4]), 30);
@@ -336,7 +349,7 @@ fn a_saved_clock_that_does_not_say_where_it_began_ages_no_older_block() {
     let bytes = disk.read(CLOCK).unwrap().unwrap();
     let (_, second) = kestrel_store::frame::split(&bytes, 0).unwrap();
     disk.replace(CLOCK, &bytes[..bytes.len() - second.len()]).unwrap();
-    let mut rebuilt = keeping_from(&SimDisk::new(), 1);
+    let mut rebuilt = keeping_longer(1);
     rebuilt.adopt_clock(holding(&disk, [].into_iter()).clock().unwrap());
     assert_eq!(age(&mut rebuilt, [0]), 1, "B2: one peer's guess has aged the history");
 }
@@ -400,7 +413,6 @@ fn most_held_while_rebuilt_from(first: u64) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "I6: it keeps far more than its retention")]
 fn a_rebuilt_replica_keeps_to_its_retention_by_a_clock_that_began_long_ago() {
     assert_eq!(most_held_while_rebuilt_from(1), 11);
     assert_eq!(most_held_while_rebuilt_from(2), 11, "I6: it keeps far more than its retention");
@@ -538,4 +550,17 @@ fn a_bad_sector_in_the_first_segment_does_not_stop_retention() {
         assert!(history.reader().extent().oldest > Height(4), "offset {offset}");
     }
     assert!(delayed > 0, "no search met the sector");
+}
+
+/// Under wall clocks that are ahead, a sound clock takes a block after half of the retention. A guess takes none sooner.
+#[test]
+fn a_guess_ages_older_blocks_only_once_it_has_itself_counted_the_retention() {
+    for seconds in 0..=40 {
+        let mut peer = keeping_from(&SimDisk::new(), 21);
+        (41..=99).for_each(|height| peer.append(&stamped(height, 0)).unwrap());
+        age(&mut peer, 0..=seconds);
+        let mut rebuilt = keeping_longer(1);
+        rebuilt.adopt_clock(peer.clock().unwrap());
+        assert_eq!(age(&mut rebuilt, [0; 9]), if seconds > 35 { 21 } else { 1 }, "{seconds} s");
+    }
 }

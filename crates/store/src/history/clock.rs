@@ -38,7 +38,7 @@ pub struct ClockReading {
     /// The time up to which ages are counted.
     pub time: Timestamp,
     /// The clock began at the block above this height. That block may be from after a jump of the ledger's time,
-    /// so the clock says nothing of the age of those before it.
+    /// so those before it are known to be only as old as the clock has counted since.
     began_above: Height,
 }
 
@@ -222,11 +222,17 @@ impl<D: Disk> History<D> {
     }
 
     /// Takes a peer's retention clock, if that is further on. One that began above a block which this history holds,
-    /// or may yet be sent, is ignored.
+    /// or may yet be sent, is ignored until it has itself counted a whole retention: those blocks are older still.
     pub fn adopt_clock(&mut self, reading: ClockReading) {
-        if reading.began_above > self.shared.catalog.read().floor {
+        let (catalog, above) = (self.shared.catalog.read(), reading.began_above);
+        let oldest = catalog.segments_from(above.next()).next().map(|it| it.summary);
+        let time = oldest.map(|it| if it.first > above { it.first_time } else { it.last_time });
+        let age = time.map(|it| Duration::from_micros(reading.time.0.saturating_sub(it.0)));
+        let is_old = age.zip(self.shared.options.retention.age_max).is_some_and(|it| it.0 > it.1);
+        if above > catalog.floor && !is_old {
             return;
         }
+        drop(catalog);
         if self.clock.time < Some(reading.time) {
             (self.clock.time, self.clock.began_above) = (Some(reading.time), reading.began_above);
         }
