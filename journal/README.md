@@ -277,8 +277,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [A3: A restore kept the name of the timeline](bug-A3-restore-keeps-the-timelines-name.md) | fixed |
 | [A4: A closed replica showed its console to a revoked key of the operator's](bug-A4-console-of-a-closed-replica.md) | fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](bug-A6-neighbour-behind-over-bound.md) | open |
-| [A7: The admin port keeps a connection that has shown a revoked key](bug-A7-admin-port-keeps-a-revoked-connection.md) | open |
-| [A8: The console shows a reference unescaped in the whole receipt](bug-A8-console-passes-on-an-override.md) | open |
+| [A7: The admin port keeps a connection that has shown a revoked key](bug-A7-admin-port-keeps-a-revoked-connection.md) | fixed |
+| [A8: The console shows a reference unescaped in the whole receipt](bug-A8-console-passes-on-an-override.md) | fixed |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |

@@ -11,8 +11,8 @@ Only `close_after` in `crates/server/src/port/connection.rs` watches for a revoc
 
 ## Fix
 
-None yet. The console's guard could have the connection closed in the same way, or end it after each call that shows a key.
+The admin port closes each connection after a call that needs a key. So the console opens a new one for each of its polls.
 
 ## Test
 
-`admin_port_keeps_a_revoked_keys_connection.py` in `check/cases` is expected to fail.
+`admin_port_keeps_a_revoked_keys_connection.py` in `check/cases`.

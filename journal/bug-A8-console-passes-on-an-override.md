@@ -11,8 +11,8 @@ But the JSON under "The receipt, for kestrel verify" held it as it was. A payer 
 
 ## Fix
 
-None yet. The text must stay valid JSON, so such characters need the form `\u202e`, and not the one that `quote` gives them.
+The console escapes such characters in the whole receipt too, which stays valid JSON.
 
 ## Test
 
-`console_shows_a_reference_unescaped.py` in `check/cases` is expected to fail.
+`console_shows_a_reference_unescaped.py` in `check/cases`.

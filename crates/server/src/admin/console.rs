@@ -42,6 +42,9 @@ const ASSETS: [(&str, &str, &str); 8] = assets! {
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 
+/// This port does not watch for revocations, so no connection outlasts a call that shows a key.
+const CLOSE: [(header::HeaderName, &str); 1] = [(header::CONNECTION, "close")];
+
 /// All of the API that this port serves. The method alone would not do: gRPC submits on a GET too.
 const API_READS: [&str; 3] =
     ["/v1/receipts/{height}/{index}", "/v1/clients/{client}/requests/{seq}", "/v1/operator/log"];
@@ -76,14 +79,14 @@ async fn only_the_operator(
     match caller {
         Ok(Some(caller)) if caller.member == MemberId::OPERATOR => {
             match admin.board.gate.admit(caller) {
-                Ok(()) => next.run(request).await,
+                Ok(()) => (CLOSE, next.run(request).await).into_response(),
                 Err(closed) => {
                     let refusal = Json(json!({ "detail": closed.detail }));
-                    (StatusCode::SERVICE_UNAVAILABLE, refusal).into_response()
+                    (StatusCode::SERVICE_UNAVAILABLE, CLOSE, refusal).into_response()
                 }
             }
         }
-        _ => (StatusCode::UNAUTHORIZED, refusal).into_response(),
+        _ => (StatusCode::UNAUTHORIZED, CLOSE, refusal).into_response(),
     }
 }
 
