@@ -194,6 +194,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [F5: A key's mark outlasts its revocation](bug-F5-mark-outlasts-a-revocation.md) | fixed |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](bug-I7-clock-begins-at-a-segments-end.md) | fixed |
 | [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | fixed |
+| [I9: A guess that was taken above the floor passes for a sound clock after damage](bug-I9-taken-guess-loses-its-beginning.md) | open |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
@@ -290,6 +291,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C9: The fence let a batch go to a deposed leader that was newer than the last final block](bug-C9-fence-takes-too-low-a-term.md) | fixed |
 | [C10: A logbook's star counts again after its mark is lost](bug-C10-earlier-sum-comes-back.md) | fixed |
 | [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
+| [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | open |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

@@ -377,5 +377,6 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `an_abandoned_batch_is_kept_if_it_was_sent_again…` demands that the leader changes, where it first demanded that the abandoned batch is answered | Yes. A gateway rightly drops that batch once there is a new leader, as it did on each of 12 seeds | It still fails with a single range in place of the set. It would also pass if no successor were elected, though one was on all 12. Checked by running |
 | `test_a_payment_that_is_kept_without_its_mark…` uses the same deposed leader and the same assertion as `test_a_deposed_leaders_log…`. `test_the_late_answer…` passes on the fence's height | Yes, the first, for the same reason | The first fails if the logbook names no height. Reviewed and run. The second still fails without the fix for C7 |
 | The tests of the logbook's heading and stamp, three in Rust and two in Python, have the stamp's earlier sum too | They follow [C5](bug-C5-mark-that-was-never-sent.md) | The heading is still exact, and both clients demand the same stamp. Reviewed by reading: as strict. The two pinned stamps have different sums, so they also fix their order |
-| The storm's judge accepts that a logbook's batch is told "the cluster has been recovered since the batch's timeline" | Yes. Seed 5200 had a binding in flight across a recovery. That answer is documented and was true, but the judge had no rule for it | Only if a recovery overlaps that very call. A doctored record without one fails. Not yet reviewed |
-| Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Not yet reviewed |
+| The storm's judge accepts that a logbook's batch is told "the cluster has been recovered since the batch's timeline" | Yes. Seed 5200 had a binding in flight across a recovery. That answer is documented and was true, but the judge had no rule for it | Only if a recovery overlaps that very call. A doctored record without one fails. Reviewed, and run on made-up calls: a recovery that ends before the call or begins after it excuses nothing. But the rule does not ask whose batch it is, so during a recovery it would also excuse that refusal of a shipped client's plain batch, which names no timeline |
+| Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Reviewed and run: as strict. All three fail without the check of B2, and also if a guess is taken after half of the retention |
+| `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |

@@ -169,6 +169,31 @@ def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> No
     assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C12: the earlier sum comes back")
+def test_a_star_does_not_count_again_after_an_opening_that_is_repeated(tmp_path: Path) -> None:
+    """As above, but the second mark times out once. The stamp that expects it is then trusted."""
+    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    with active, standby:
+        kept = dict(ledger.requests)
+        ledger.before[BINDINGS + 1] = time_out
+        with pytest.raises(Unknown):
+            active.submit("other", PAY)
+        deposed = kept | {BINDINGS + 1: Transfer(0, 0, 0, active._binding(1))}
+        standby.submit("invoice", PAY)
+        backup = dict.fromkeys(ledger.requests)
+    ledger.recover(deposed)
+    Logbook(ledger, 7, tmp_path / "active").close()
+    ledger.recover(deposed)
+    ledger.before[_mark_of(b"cluster", 2)] = time_out
+    with pytest.raises(Unknown):
+        Logbook(ledger, 7, tmp_path / "active")
+    Logbook(ledger, 7, tmp_path / "active").close()
+    ledger.recover(backup)
+    with contextlib.suppress(LogbookError), Logbook(ledger, 7, tmp_path / "active") as active:
+        active.submit("invoice", PAY)
+    assert 2 not in ledger.requests, "the invoice is paid twice"
+
+
 def test_a_call_on_a_closed_logbook_does_not_shut_its_file_out(tmp_path: Path) -> None:
     ledger = idle_past_retention(tmp_path / "logbook")
     logbook = Logbook(ledger, 7, tmp_path / "logbook")

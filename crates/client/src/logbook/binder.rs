@@ -615,6 +615,14 @@ mod tests {
         assert_eq!(stamp(10, 10).next_sums([0, 20]), [20, 20]);
     }
 
+    #[test]
+    #[should_panic(expected = "C12: the earlier sum comes back")]
+    fn a_repeated_opening_does_not_take_back_a_dropped_sum() {
+        let stamp = |[earlier, marks]: [u64; 2]| Stamp { earlier, marks, ..Stamp::default() };
+        let first = stamp([10, 10]).next_sums([0, 20]);
+        assert_eq!(stamp(first).next_sums([0, 20]), first, "C12: the earlier sum comes back");
+    }
+
     /// `test_logbook.py` has the same values, since either client may open the other's file.
     #[test]
     fn marks_and_stamps_are_those_of_the_python_client() {

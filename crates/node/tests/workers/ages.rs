@@ -564,3 +564,25 @@ fn a_guess_ages_older_blocks_only_once_it_has_itself_counted_the_retention() {
         assert_eq!(age(&mut rebuilt, [0; 9]), if seconds > 35 { 21 } else { 1 }, "{seconds} s");
     }
 }
+
+/// A replica that keeps ten seconds takes a guess, saves it, and loses the file's second frame to damage or to an
+/// older release. Its one segment holds the newest block, so its floor is still below where the guess began.
+#[test]
+#[should_panic(expected = "I9: a peer deletes blocks that are seconds old")]
+fn a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage() {
+    let mut short = keeping_from(&SimDisk::new(), 21);
+    age(&mut short, 0..=15);
+    let (disk, mut options) = (SimDisk::new(), host().options.history);
+    options.segment_blocks_max = 40;
+    let mut relay = History::open(disk.clone(), options).unwrap();
+    (1..=40).for_each(|height| relay.append(&stamped(height, 0)).unwrap());
+    relay.sync().unwrap();
+    relay.adopt_clock(short.clock().unwrap());
+    assert_eq!((age(&mut relay, [0]), oldest_at_a_peer_of(&relay)), (1, 1));
+    if let Some(bytes) = disk.read(CLOCK).unwrap() {
+        let (_, second) = kestrel_store::frame::split(&bytes, 0).unwrap();
+        disk.replace(CLOCK, &bytes[..bytes.len() - second.len()]).unwrap();
+    }
+    let oldest = oldest_at_a_peer_of(&History::open(disk, options).unwrap());
+    assert_eq!(oldest, 1, "I9: a peer deletes blocks that are seconds old");
+}
