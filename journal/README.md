@@ -194,7 +194,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [F5: A key's mark outlasts its revocation](bug-F5-mark-outlasts-a-revocation.md) | fixed |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](bug-I7-clock-begins-at-a-segments-end.md) | fixed |
 | [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | fixed |
-| [I9: A guess that was taken above the floor passes for a sound clock after damage](bug-I9-taken-guess-loses-its-beginning.md) | open |
+| [I9: A guess that was taken above the floor passes for a sound clock after damage](bug-I9-taken-guess-loses-its-beginning.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
@@ -256,6 +256,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](bug-V6-age-frees-nothing-after-a-restore.md) | open |
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](bug-V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [V8: Increments could not fill a hole if one of them ended inside it](bug-V8-increment-that-ends-in-a-hole.md) | fixed |
+| [O3: A retry from an expired gap was sent after a block that did not hold it](bug-O3-wrong-reason-for-a-retry.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](bug-Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](bug-Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](bug-Y2-closed-replica-says-that-it-serves.md) | fixed |
@@ -291,7 +292,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C9: The fence let a batch go to a deposed leader that was newer than the last final block](bug-C9-fence-takes-too-low-a-term.md) | fixed |
 | [C10: A logbook's star counts again after its mark is lost](bug-C10-earlier-sum-comes-back.md) | fixed |
 | [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
-| [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | open |
+| [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

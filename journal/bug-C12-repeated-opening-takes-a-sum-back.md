@@ -11,8 +11,8 @@ The first opening rightly leaves the ledger's sum out of the stamp, and writes o
 
 ## Fix
 
-Not yet fixed. An opening should keep the ledger's sum only if the stamp has that very sum. In a trial in Python, that passed this test and the others of `test_marks.py` and `test_forgetting.py`.
+In both clients, an opening keeps the ledger's sum only if the stamp has that very sum.
 
 ## Test
 
-Expected to fail: `test_a_star_does_not_count_again_after_an_opening_that_is_repeated` in `clients/python/tests/test_marks.py`, and `a_repeated_opening_does_not_take_back_a_dropped_sum` in `crates/client/src/logbook/binder.rs`.
+`test_a_star_does_not_count_again_after_an_opening_that_is_repeated` in `clients/python/tests/test_marks.py`, and `a_repeated_opening_does_not_take_back_a_dropped_sum` in `crates/client/src/logbook/binder.rs`.

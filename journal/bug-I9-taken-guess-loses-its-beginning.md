@@ -13,8 +13,8 @@ until retention has raised the floor. That usually follows at once.
 
 ## Fix
 
-Not yet fixed. `advance_clock` should not save a clock that began above the floor, which a start ignores anyway. In a trial, that passed this test and the others of `ages.rs`.
+A clock that began above the floor is not saved. A start would ignore it anyway.
 
 ## Test
 
-Expected to fail: `a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage` in `crates/node/tests/workers/ages.rs`.
+`a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage` in `crates/node/tests/workers/ages.rs`.

@@ -169,7 +169,6 @@ def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> No
     assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C12: the earlier sum comes back")
 def test_a_star_does_not_count_again_after_an_opening_that_is_repeated(tmp_path: Path) -> None:
     """As above, but the second mark times out once. The stamp that expects it is then trusted."""
     ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)

@@ -271,7 +271,7 @@ class Logbook:
                 return known
             home = here if self._home is None else self._home
             # A sum that the stamp has dropped must not come back.
-            earlier = sums[0] if self._stars_count(sums) else stamped
+            earlier = sums[0] if self._stars_count(sums[:1]) else stamped
             self._restamp(home, earlier, stamped, max(known.bound, paid))
         try:
             return self._remark(known, due, f"logbook {self._id}") if due else known

@@ -99,7 +99,7 @@ impl Stamp {
 
     /// What it is to hold, given the ledger's sums. One that it has dropped must not come back.
     fn next_sums(&self, sums: [u64; 2]) -> [u64; 2] {
-        if self.vouches(Some(sums)) { sums } else { [sums[1]; 2] }
+        if self.vouches(Some([sums[0]; 2])) { sums } else { [sums[1]; 2] }
     }
 }
 
@@ -616,7 +616,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "C12: the earlier sum comes back")]
     fn a_repeated_opening_does_not_take_back_a_dropped_sum() {
         let stamp = |[earlier, marks]: [u64; 2]| Stamp { earlier, marks, ..Stamp::default() };
         let first = stamp([10, 10]).next_sums([0, 20]);

@@ -568,7 +568,6 @@ fn a_guess_ages_older_blocks_only_once_it_has_itself_counted_the_retention() {
 /// A replica that keeps ten seconds takes a guess, saves it, and loses the file's second frame to damage or to an
 /// older release. Its one segment holds the newest block, so its floor is still below where the guess began.
 #[test]
-#[should_panic(expected = "I9: a peer deletes blocks that are seconds old")]
 fn a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage() {
     let mut short = keeping_from(&SimDisk::new(), 21);
     age(&mut short, 0..=15);

@@ -45,7 +45,7 @@ pub struct ClockReading {
 #[derive(Default)]
 pub(super) struct RetentionClock {
     pub(super) time: Option<Timestamp>,
-    /// As in [`ClockReading`]. While there is a time, it is not above the floor.
+    /// As in [`ClockReading`]. While it is above the floor, the clock is not saved.
     began_above: Height,
     /// The moment of the monotonic clock at which it was last advanced.
     as_of: Option<Duration>,
@@ -151,6 +151,9 @@ impl<D: Disk> History<D> {
         let reach = if before < TRUE_TIME_MIN { reach.min(TRUE_TIME_MIN.0 - 1) } else { reach };
         let time = wall.clamp(before, Timestamp(reach));
         (clock.time, catalog.age_until) = (Some(time), Some(time.min(wall)));
+        if clock.began_above > catalog.floor {
+            return Ok(());
+        }
         drop(catalog);
         let next_save = |time: Timestamp| Timestamp(time.0.saturating_add(SAVE_EVERY_US));
         if time < *clock.save_at.get_or_insert(next_save(before)) {

@@ -41,6 +41,7 @@ impl<D: Disk> Finder<'_, D> {
     fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
         let catalog = &self.visit.shared.catalog;
         let (mut next, mut doubt, mut expired) = (catalog.read().newest(), None, None);
+        let mut missing = None;
         loop {
             next = self.visit.skip_down(client, seq, next);
             if next == Height(0) {
@@ -52,9 +53,10 @@ impl<D: Disk> Finder<'_, D> {
                 }
                 Ok((summary, None)) => summary.first.previous(),
                 Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
-                    let expired =
-                        expired.filter(|_| matches!(given_up, Unavailable::Expired { .. }));
-                    return Err(doubt.or(expired).unwrap_or(given_up));
+                    // While the peers' words disagree, the gap is only missing.
+                    let is_too_old = matches!(given_up, Unavailable::Expired { .. });
+                    let gap = if is_too_old { expired } else { missing };
+                    return Err(doubt.or(gap).unwrap_or(given_up));
                 }
                 Err(error) => {
                     let catalog = catalog.read();
@@ -62,6 +64,7 @@ impl<D: Disk> Finder<'_, D> {
                         Some(gap) => {
                             expired
                                 .get_or_insert(Unavailable::Expired { oldest: gap.end().next() });
+                            missing = Some(error);
                         }
                         None => doubt = Some(error),
                     }
