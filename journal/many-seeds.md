@@ -46,3 +46,13 @@ Neither test was changed.
 - `a_suspended_member_is_told_so_and_writes_nothing_even_after_a_restart` failed 9 of 1,500 runs, with 24 at once on four cores. Just after the restart the replica served before the block
   that held the suspension was final again. It now serves only once it has been up to date in its present life.
 - `large_blocks_wake_each_replicas_threads_and_give_one_result` failed once, at a load average of 200: a replica's threads had not gone back to sleep. We did not find out why.
+
+## After the last changes to the leader's rules
+
+80,000 new seeds passed at 8904a52. Of 90,000 at 89eb2b2, one failed, which was [O3](bug-O3-wrong-reason-for-a-retry.md). At 46998e7, 1,000 seeds of each of the six hardships ran, and two of `long-pause` failed.
+Both fail at de2f076 too. Neither the oracle nor the system was changed for them.
+
+- In 35000398 the only replica pauses for 40 s and then loses power. It serves the other callers at once, but those that use the real client's protocol get no answer. That fits
+  [E6](bug-E6-dial-outlives-a-power-cut.md), whose fix the simulator does not model. The dial itself was not traced.
+- In 35000831, after a pause of 90 s, one replica keeps 32 blocks more than the others, and they refer readers to it. Those answers are true. The oracle demands `too old`, since it allows a retention clock
+  to lag only on a replica that was restarted after the pause.
