@@ -380,4 +380,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The storm's judge accepts that a logbook's batch is told "the cluster has been recovered since the batch's timeline" | Yes. Seed 5200 had a binding in flight across a recovery. That answer is documented and was true, but the judge had no rule for it | Only if a recovery overlaps that very call. A doctored record without one fails. Reviewed, and run on made-up calls: a recovery that ends before the call or begins after it excuses nothing. But the rule does not ask whose batch it is, so during a recovery it would also excuse that refusal of a shipped client's plain batch, which names no timeline |
 | Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Reviewed and run: as strict. All three fail without the check of B2, and also if a guess is taken after half of the retention |
 | `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |
-| The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Stricter. Its reviewer proposed it |
+| The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
