@@ -56,3 +56,5 @@ Both fail at de2f076 too. Neither the oracle nor the system was changed for them
   [E6](bug-E6-dial-outlives-a-power-cut.md), whose fix the simulator does not model. The dial itself was not traced.
 - In 35000831, after a pause of 90 s, one replica keeps 32 blocks more than the others, and they refer readers to it. Those answers are true. The oracle demands `too old`, since it allows a retention clock
   to lag only on a replica that was restarted after the pause.
+
+Of 40,000 ordinary seeds at 46998e7, one failed. In 35015605 gateways of 2 KiB answer a steady 80 batches a second, and a backlog outlasts the deadline, as in [H11](bug-H11-leader-wakes-and-serves.md#still-open).

@@ -700,7 +700,7 @@ fn a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so() {
 fn a_retry_from_an_expired_gap_is_not_sent_after_an_older_block() {
     let mut history = History::open(SimDisk::new(), options()).unwrap();
     history.give_up_through(Height(5)).unwrap();
-    (6..=20).chain(78..=99).for_each(|height| history.append(&chain(height)).unwrap());
+    (6..=20).chain(78..=99).for_each(|height| history.append(chain(height)).unwrap());
     history.set_kept_elsewhere(Some(Height(1)));
     history.set_given_up_by_peers(Height(78));
     let found = history.reader().find(ClientId { member: MemberId(1), number: 0 }, Seq(50));
