@@ -228,7 +228,8 @@ impl<D: Disk> History<D> {
     /// or may yet be sent, is ignored until it has itself counted a whole retention: those blocks are older still.
     pub fn adopt_clock(&mut self, reading: ClockReading) {
         let (catalog, above) = (self.shared.catalog.read(), reading.began_above);
-        let oldest = catalog.segments_from(above.next()).next().map(|it| it.summary);
+        let oldest =
+            catalog.segments_from(Height(above.0.saturating_add(1))).next().map(|it| it.summary);
         let time = oldest.map(|it| if it.first > above { it.first_time } else { it.last_time });
         let age = time.map(|it| Duration::from_micros(reading.time.0.saturating_sub(it.0)));
         let is_old = age.zip(self.shared.options.retention.age_max).is_some_and(|it| it.0 > it.1);
