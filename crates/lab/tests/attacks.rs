@@ -147,18 +147,19 @@ fn a_member_that_floods_from_where_it_has_shown_its_key_keeps_no_other_out() {
     }
 }
 
-/// A busy machine gives a thread less CPU time and never more, so this limit is no timed test.
 fn cores(attack: &Value, thread: &str) -> f64 {
     attack["thread_cores"][thread].as_f64().unwrap()
 }
 
 #[test]
 fn a_members_reads_take_little_of_the_execution_thread() {
-    // A member's budget allows a tenth, and the honest load and the waking take less than that.
+    // A member's budget allows a twentieth, and the measurement errs by less than that.
     // A read is dear only while many members have requests in speculative blocks.
     let load = "--replicas 3 --accounts 5000 --members 900 --threads 2 --rate 20000";
-    let attack = withstands_beside(load, READS, 4);
-    assert!(cores(&attack, "execution") < 0.2, "{attack:#}");
+    let attack = withstands_beside(&format!("{load} --attack-spares-one"), READS, 4);
+    // What the honest load takes depends on the machine. The spared replica executes the same blocks.
+    let honest = attack["spared_thread_cores"]["execution"].as_f64().unwrap();
+    assert!(cores(&attack, "execution") - honest < 0.1, "{attack:#}");
 }
 
 #[test]

@@ -54,6 +54,9 @@ pub struct Args {
     /// Attack from this many other loopback addresses, rather than from the honest members' own
     #[arg(long, value_name = "N", default_value_t = 0, requires = "attack")]
     pub(super) attack_addresses: u16,
+    /// Leave one follower out of the attack, to compare the others with
+    #[arg(long, requires = "attack")]
+    pub(super) attack_spares_one: bool,
     /// Write answers.csv, log.csv, balances-N.csv and timeline.csv here
     #[arg(long, value_name = "DIR")]
     pub(super) record: Option<PathBuf>,

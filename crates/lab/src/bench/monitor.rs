@@ -188,28 +188,32 @@ impl<'a> Monitor<'a> {
 /// The CPU time of each replica's threads, by their name.
 pub(super) struct ThreadTimes {
     read_at: Instant,
-    cpu_s: BTreeMap<(u32, String), f64>,
+    cpu_s: BTreeMap<(ReplicaId, String), f64>,
 }
 
 impl ThreadTimes {
     pub(super) fn read(cluster: &Cluster) -> Self {
         let mut cpu_s = BTreeMap::new();
-        for pid in cluster.ids().filter_map(|id| cluster.pid(id)) {
+        for (id, pid) in cluster.ids().filter_map(|id| Some((id, cluster.pid(id)?))) {
             let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
             for (name, used_s) in threads.filter_map(|thread| name_and_cpu_s(&thread.path())) {
-                *cpu_s.entry((pid, name)).or_default() += used_s;
+                *cpu_s.entry((id, name)).or_default() += used_s;
             }
         }
         Self { read_at: Instant::now(), cpu_s }
     }
 
-    /// For each name, the most cores that one replica's threads have taken since.
-    pub(super) fn cores_since(&self, cluster: &Cluster) -> BTreeMap<String, f64> {
-        let (now, mut most) = (Self::read(cluster), BTreeMap::<_, f64>::new());
-        let wall_s = (now.read_at - self.read_at).as_secs_f64();
-        for (key, cpu_s) in now.cpu_s {
-            let usage = Usage { cpu_s: cpu_s - self.cpu_s.get(&key).unwrap_or(&0.0), wall_s };
-            let most = most.entry(key.1).or_default();
+    /// For each name, the most cores that the threads of one of these replicas have taken.
+    pub(super) fn cores_since(
+        &self,
+        before: &Self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+    ) -> BTreeMap<String, f64> {
+        let (replicas, mut most) = (Vec::from_iter(replicas), BTreeMap::<_, f64>::new());
+        let wall_s = (self.read_at - before.read_at).as_secs_f64();
+        for (key, cpu_s) in self.cpu_s.iter().filter(|((id, _), _)| replicas.contains(id)) {
+            let usage = Usage { cpu_s: cpu_s - before.cpu_s.get(key).unwrap_or(&0.0), wall_s };
+            let most = most.entry(key.1.clone()).or_default();
             *most = most.max(usage.cores());
         }
         most

@@ -23,6 +23,8 @@ use tokio::{
 
 /// About what it costs to queue a task and wake it again, which its own poll does not show.
 const QUEUEING_COST: Duration = Duration::from_micros(5);
+/// About what it costs another thread to wake for a piece of work, send the result and sleep again.
+const WAKING_COST: Duration = Duration::from_micros(10);
 /// A poll that took less than this is not worth a system call to see whether it was preempted.
 const PREEMPTION_MIN: Duration = Duration::from_millis(2);
 
@@ -104,11 +106,11 @@ impl CpuBudget {
         (result, spent)
     }
 
-    /// Likewise, on a thread whose time counts `weight` times.
+    /// Likewise, on another thread, whose time counts `weight` times.
     pub(crate) fn spend_weighted<T>(&self, weight: u32, work: impl FnOnce() -> T) -> T {
         let watch = Stopwatch::start();
         let result = work();
-        self.charge(watch.started, watch.cpu_time() * weight);
+        self.charge(watch.started, (watch.cpu_time() + WAKING_COST) * weight);
         result
     }
 
@@ -213,6 +215,14 @@ mod tests {
         assert!(budget.turn().now_or_never().is_none());
         drop(exclusive);
         assert!(budget.turn().now_or_never().is_some());
+    }
+
+    #[test]
+    fn waking_another_thread_is_charged_however_little_it_does() {
+        // It repays a millisecond in 1,000 s.
+        let budget = CpuBudget::new(0.000_001, MS);
+        (0..1000).for_each(|_| budget.spend_weighted(10, || ()));
+        assert!(budget.debt() > Duration::from_secs(99 * 1000));
     }
 
     #[test]

@@ -123,6 +123,8 @@ pub(super) struct Withstood {
     health_ms_max: u64,
     /// For each name of a thread, the most cores that those of one replica took, until the restart.
     thread_cores: BTreeMap<String, f64>,
+    /// The same for the replica that was spared, if one was.
+    spared_thread_cores: BTreeMap<String, f64>,
     wrote_through_admin_port: bool,
     /// Of the honest transfers that fell due in the attack's planned time.
     pub(super) worst_site_p99_ms: f64,
@@ -214,8 +216,9 @@ impl<'a> Assault<'a> {
         sleep_until((start + self.attack.at).into()).await;
         let leader = self.cluster.leader().await?;
         let (began, written_before) = (Instant::now(), self.written_bytes());
+        let targets = self.cluster.ids().filter(|&id| Some(id) != self.spared(leader));
         let attackers =
-            self.attack.kinds.iter().flat_map(|&kind| self.cluster.ids().map(move |id| (kind, id)));
+            self.attack.kinds.iter().flat_map(|&kind| targets.clone().map(move |id| (kind, id)));
         let attackers = try_join_all(attackers.map(|(kind, id)| self.spawn(kind, id))).await?;
         let limit = self.attack.length + self.args.load.patience;
         let aborted = tokio::select! {
@@ -242,6 +245,11 @@ impl<'a> Assault<'a> {
             log_bytes_per_second,
             ..seen
         })
+    }
+
+    /// The last follower. The first is the one that is restarted.
+    fn spared(&self, leader: ReplicaId) -> Option<ReplicaId> {
+        self.cluster.ids().filter(|&id| self.args.attack_spares_one && id != leader).last()
     }
 
     async fn spawn(&self, kind: Kind, replica: ReplicaId) -> Result<Child> {
@@ -296,7 +304,10 @@ impl<'a> Assault<'a> {
         };
         let restart = async {
             sleep(self.attack.length + RESTART_DELAY).await;
-            self.seen.lock().thread_cores = cpu_before.cores_since(self.cluster);
+            let cpu = monitor::ThreadTimes::read(self.cluster);
+            self.seen.lock().thread_cores = cpu.cores_since(&cpu_before, self.cluster.ids());
+            self.seen.lock().spared_thread_cores =
+                cpu.cores_since(&cpu_before, self.spared(leader));
             let follower = self.cluster.ids().find(|&id| id != leader).unwrap_or(leader);
             self.cluster.kill(follower);
             self.cluster.start(follower)?;
