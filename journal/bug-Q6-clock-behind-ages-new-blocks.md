@@ -15,7 +15,10 @@ Each segment that ends in such a block then goes that much too early. The cluste
 
 ## Fix
 
-None yet.
+None yet. One that was tried sets the retention clock back to the newest block's time at its first step after a start, and saves it at once. The case then holds, and so do the tests of the history and of the workers.
+
+By reading, that is only a partial fix. The clock makes up the difference at twice the true rate, so those blocks can still go after half of the retention, less half of the time for which the fault lasted before they were made.
+A replica that was cut off, and not restarted, still deletes its own copies at once. To take no block early, retention would have to go by an upper bound on when the block was made, such as its `holds_from`.
 
 ## Test
 
