@@ -18,6 +18,7 @@ and is asked again. When a peer first reports those blocks as expired, earlier r
 ## Test
 
 `a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up` and `history_is_not_given_up_on_an_old_refusal`.
+On real processes, `check/cases/one_refusal_gives_up_history_for_good.py`.
 
 ## Review
 

@@ -1,0 +1,19 @@
+# K6: A statement with two starts is called too old
+
+## How it showed
+
+The check of fbe429f asked for statements by height and time, on a cluster whose history began at height 361. One with `from_height=364` was answered. With an earlier `from_time_us` as well,
+it was `too_old`, although the later bound counts and the whole period was kept. No wrong entry or balance was shown.
+
+## Cause
+
+`period` in `crates/server/src/service/history.rs` turns the time into a height before it compares the bounds. That fails for a time that is older than the history.
+It treats a cursor in the same way, so a later page of a statement by time should fail too once retention passes that time. That was not run.
+
+## Still open
+
+No fix has been tried. A member can leave out the earlier bound.
+
+## Test
+
+`check/cases/statement_with_two_starts_is_too_old.py`, which is expected to fail.
