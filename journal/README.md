@@ -283,8 +283,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [A6: A number next to a used one is stopped behind one that is over bound](bug-A6-neighbour-behind-over-bound.md) | open |
 | [A7: The admin port keeps a connection that has shown a revoked key](bug-A7-admin-port-keeps-a-revoked-connection.md) | fixed |
 | [A8: The console shows a reference unescaped in the whole receipt](bug-A8-console-passes-on-an-override.md) | fixed |
-| [K5: A wrong setting is called a failing disk](bug-K5-wrong-setting-is-called-a-failing-disk.md) | open |
-| [K6: A statement with two starts is called too old](bug-K6-statement-with-two-starts.md) | open |
+| [K5: A wrong setting is called a failing disk](bug-K5-wrong-setting-is-called-a-failing-disk.md) | fixed |
+| [K6: A statement with two starts is called too old](bug-K6-statement-with-two-starts.md) | fixed |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |
@@ -302,7 +302,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
 | [T4: a cluster whose machines were all starved made no progress](bug-T4-starved-tests.md) | fixed |
 | [T5: two tests of attacks fail on a starved machine](bug-T5-newcomers-on-starved-cores.md) | open |
-| [T6: a test of a member's reads failed on a busy machine](bug-T6-reads-on-the-execution-thread.md) | partly fixed |
+| [T6: a test of a member's reads failed now and then](bug-T6-reads-on-the-execution-thread.md) | fixed |
 | [T7: the check's flood never settled, because the check kept abandoning it](bug-T7-check-chokes-its-own-flood.md) | fixed |
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |

@@ -11,12 +11,12 @@ systemd restarts the replica after both codes. No file is changed.
 
 ## Cause
 
-`Config::check` looks at neither. The errors then come from the file system and from `bind`, and are classed as a failing disk and as a port that is taken.
+`Config::check` looked at neither. The errors then came from the file system and from `bind`, and were classed as a failing disk and as a port that is taken.
 
-## Still open
+## Fix
 
-No fix has been tried.
+`Config::check` refuses all three by name. It also refuses a `witness_dir` that is a file, a directory below a file, and a port that one key takes on all addresses and another on one.
 
 ## Test
 
-`check/cases/wrong_setting_is_called_a_failing_disk.py`, which is expected to fail.
+`check/cases/wrong_setting_is_called_a_failing_disk.py`, and four rows of `each_mistake_names_its_key_and_its_mend` in `crates/server/src/config/tests.rs`.

@@ -7,13 +7,13 @@ it was `too_old`, although the later bound counts and the whole period was kept.
 
 ## Cause
 
-`period` in `crates/server/src/service/history.rs` turns the time into a height before it compares the bounds. That fails for a time that is older than the history.
-It treats a cursor in the same way, so a later page of a statement by time should fail too once retention passes that time. That was not run.
+`period` in `crates/server/src/service/history.rs` turned the time into a height before it compared the bounds. That fails for a time that is older than the history.
+It treated a cursor in the same way, so a later page of a statement by time failed too once retention had passed that time.
 
-## Still open
+## Fix
 
-No fix has been tried. A member can leave out the earlier bound.
+The first time is not looked up if the block at the first height, or at the cursor, is at least that late. That costs one more header for a statement that gives both.
 
 ## Test
 
-`check/cases/statement_with_two_starts_is_too_old.py`, which is expected to fail.
+`check/cases/statement_with_two_starts_is_too_old.py`. It asks with a first height, and with a cursor.

@@ -24,12 +24,21 @@ cluster.dir = new
 shutil.copy(new / "keys/operator.key", cluster.keys)
 cluster.found(is_restored=True)
 
-statement = f"/v1/accounts/101/statement?from_height={cluster.pay(0, 1000, 7)['height']}"
+height = cluster.pay(0, 1000, 7)["height"]
+statement = f"/v1/accounts/101/statement?from_height={height}"
 assert cluster.api(0, "/v1/accounts/101/statement?from_height=1")["code"] == "too_old"
 assert [entry["change"] for entry in cluster.api(0, statement)["entries"]] == ["-7"]
-reply = cluster.api(0, statement + "&from_time_us=1")
-print(reply)
-is_refused = reply.get("code") == "too_old"
-assert is_refused or [entry["change"] for entry in reply["entries"]] == ["-7"]
+is_refused = False
+cluster.pay(0, 1001, 7)
+cursor = cluster.api(0, statement + "&limit=1")["next"]
+page = f"/v1/accounts/101/statement?cursor.height={cursor['height']}&cursor.index={cursor['index']}"
+for start in (f"{statement}&to_height={height}", page):
+    reply = cluster.api(0, start + "&from_time_us=1")
+    print(reply)
+    is_refused |= reply.get("code") == "too_old"
+    assert reply.get("code") == "too_old" or [entry["change"] for entry in reply["entries"]] == ["-7"]
+# A time that is the later bound still counts.
+later = int(cluster.api(0, statement)["entries"][-1]["time_us"]) + 1
+assert not cluster.api(0, f"{statement}&from_time_us={later}")["entries"]
 print("BUG: a period that is kept is called too old" if is_refused else "holds")
 sys.exit(is_refused)

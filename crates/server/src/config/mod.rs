@@ -252,6 +252,27 @@ impl Config {
             let problem = "it is inside data_dir, and would go back in time with it".into();
             return fail("witness_dir", problem, "name a directory under /run or /dev/shm");
         }
+        if self.genesis.is_dir() {
+            return fail("genesis", "it is a directory".into(), "name the genesis file");
+        }
+        for (key, path) in [("data_dir", &self.data_dir), ("witness_dir", &self.witness_dir())] {
+            if let Some(file) = path.ancestors().find(|it| it.is_file()) {
+                return fail(key, format!("{} is a file", file.display()), "name a directory");
+            }
+        }
+        let Listen { peers, clients, admin } = self.listen;
+        for (key, one, other) in [
+            ("listen.clients", clients, peers),
+            ("listen.admin", admin, peers),
+            ("listen.admin", admin, clients),
+        ] {
+            let is_any = one.ip().is_unspecified() || other.ip().is_unspecified();
+            let overlap = one.ip() == other.ip() || is_any && one.is_ipv4() == other.is_ipv4();
+            if overlap && one.port() == other.port() && one.port() != 0 {
+                let problem = format!("another key of `listen` has {other}");
+                return fail(key, problem, "give each a port of its own");
+            }
+        }
         let tuning = self.tuning();
         if tuning.election_timeout < 3 * tuning.pulse_interval {
             let problem = "it is shorter than three heartbeats".into();

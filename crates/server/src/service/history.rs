@@ -246,13 +246,19 @@ fn period(
     // The history may have grown past `newest` since the state was looked at.
     let first_at = |time| Ok(history.height_at(Timestamp(time))?.min(newest.next()));
     let at = |time: Option<u64>| time.map(first_at).transpose();
-    let first = request.from_height.map(Height).max(at(request.from_time_us)?);
-    let from = first.map(|height| Place { height, index: 0 }).max(request.cursor.map(place_of));
+    let start_of = |height| Place { height, index: 0 };
+    let from = request.from_height.map(Height).map(start_of).max(request.cursor.map(place_of));
+    // A time that lies before that place does not count, and so need not be within the history.
+    let is_earlier = |time| {
+        let header = from.and_then(|from| history.header(from.height.min(newest)).ok());
+        header.is_some_and(|header| Timestamp(time) <= header.time)
+    };
+    let from = from.max(at(request.from_time_us.filter(|time| !is_earlier(*time)))?.map(start_of));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
     let earliest = history.oldest_anywhere().min(through.next());
-    Ok((from.unwrap_or(Place { height: earliest, index: 0 }), through))
+    Ok((from.unwrap_or(start_of(earliest)), through))
 }
 
 fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {
