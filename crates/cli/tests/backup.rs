@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use futures_util::future::try_join_all;
 use kestrel_client::{Client, Cursor, Decision, Error, Freshness, Logbook, LogbookError, Period};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually, kestrel_binary};
 use kestrel_store::{
@@ -616,20 +617,69 @@ async fn a_forged_backup_is_refused() -> Result<()> {
     assert_refused(&cluster, &backup, "fewer than a majority").await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
-    let (cluster, decisions) = used_cluster().await.unwrap();
-    let earlier = back_up(&cluster, &[]).await.unwrap();
-    _ = cluster.client(BANK).unwrap().submit(1, Seq(PAYMENTS + 1), payment(1)).await.unwrap();
-    let lost = decisions[9].place.height;
+/// Whether this replica holds each of these blocks with a certificate of its own. One that lagged may not.
+async fn are_certified(cluster: &Cluster, id: ReplicaId, from: Height, to: Height) -> Result<bool> {
+    let page = cluster.client(MemberId::OPERATOR)?.pinned(id).export_history(from, to).await?;
+    let blocks = page.iter().map(|bytes| codec::decode::<StoredBlock>(bytes));
+    Ok(blocks.collect::<Result<Vec<_>, _>>()?.iter().all(|it| it.certificate.is_some()))
+}
+
+/// A used cluster, and a payment's block below its first snapshot. Every replica can prove each of the
+/// two blocks before that without it.
+async fn with_a_block_that_proves_no_other() -> Result<(Cluster, Vec<Decision>, Height)> {
+    for _ in 0..20 {
+        let (cluster, decisions) = used_cluster().await?;
+        let heights = Vec::from_iter(decisions[9..].iter().map(|it| it.place.height));
+        for height in heights.into_iter().filter(|it| it.0 < 25) {
+            let (from, to) = (height.previous().previous(), height.previous());
+            let each = try_join_all(cluster.ids().map(|id| are_certified(&cluster, id, from, to)));
+            if !each.await?.contains(&false) {
+                return Ok((cluster, decisions, height));
+            }
+        }
+    }
+    bail!("a replica has lagged every time")
+}
+
+fn damage_everywhere(cluster: &Cluster, height: Height) {
     for id in cluster.ids() {
         let file =
             RealDisk::new(cluster.data_dir(id)).unwrap().open("history-0000000000.blocks").unwrap();
         // The file's head is followed by one frame for each block.
         let length = |at| u32::from_le_bytes(file.read_vec(at, 4).unwrap().try_into().unwrap());
-        let frame = (0..lost.0).fold(0, |at, _| at + 8 + u64::from(length(at)));
+        let frame = (0..height.0).fold(0, |at, _| at + 8 + u64::from(length(at)));
         file.write_at(frame + 20, b"damage").unwrap();
     }
+}
+
+/// The first hole makes the backup go on at the replica with the lowest id. Only the last has the certificate.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "T10: it gives up a block that a replica can prove")]
+async fn a_backup_with_holes_keeps_each_block_that_any_replica_can_prove() {
+    let (cluster, decisions, lost) = with_a_block_that_proves_no_other().await.unwrap();
+    for id in [0, 1].map(ReplicaId) {
+        cluster.wipe(id).unwrap();
+        cluster.start(id).unwrap();
+        cluster.whole().await.unwrap();
+    }
+    damage_everywhere(&cluster, decisions[1].place.height);
+    damage_everywhere(&cluster, lost);
+    let words = ["backup", "--deadline-ms", "5000", "--accept-missing", "--out"];
+    let taken = kestrel(&cluster, &words, &cluster.dir().join("partial")).await.unwrap();
+    let last_hole = taken["missing"].as_array().unwrap().last().unwrap();
+    assert_eq!(
+        *last_hole,
+        json!([lost, lost]),
+        "T10: it gives up a block that a replica can prove"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
+    let (cluster, decisions, lost) = with_a_block_that_proves_no_other().await.unwrap();
+    let earlier = back_up(&cluster, &[]).await.unwrap();
+    _ = cluster.client(BANK).unwrap().submit(1, Seq(PAYMENTS + 1), payment(1)).await.unwrap();
+    damage_everywhere(&cluster, lost);
     let words = ["backup", "--deadline-ms", "5000", "--out"];
     let error = kestrel(&cluster, &words, &cluster.dir().join("whole")).await.unwrap_err();
     assert!(error.to_string().contains(&format!("block {lost}")), "{error}");
