@@ -383,3 +383,9 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
 | `a_members_reads_take_little_of_the_execution_thread` spares one follower, and allows the others 0.1 cores more than that one takes. It allowed 0.2 in all | Yes. It counted the honest load, whose cost [depends on the machine](bug-T6-reads-on-the-execution-thread.md) | Not yet reviewed |
 | `statement_with_two_starts_is_too_old.py` also asks with a cursor, and with a time that is the later bound. Its first question names a last height | No. It needs a second payment for the cursor | Not yet reviewed |
+
+## Races that a crowded machine showed
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
