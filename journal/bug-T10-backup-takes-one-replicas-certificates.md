@@ -9,16 +9,16 @@ It shows on demand. Rebuild a replica, lose blocks 4 and 12 everywhere, and run 
 ## Cause
 
 A block below a hole is proven only by a certificate at or above it, and below the hole. A replica that lagged holds fewer certificates, and one that caught up holds one in 32.
-The backup takes each page from one replica. So it can give up some thirty sound blocks at each hole, and a restore then lacks their outcomes and receipts. The backup does say so, and no balance is affected.
+The backup took each page from one replica. So it could give up some thirty sound blocks at each hole, and a restore then lacked their outcomes and receipts. The backup did say so, and no balance was affected.
 
 The test had a race of its own. It assumed that its source holds a certificate for each of the two blocks below the hole, and nothing promises that of any replica.
 
 ## Fix
 
-None yet for the backup. At a hole, it should ask every replica for the blocks since its last certificate, and keep the copy that proves the most.
+At a hole, the backup asks every replica for the blocks since its last certificate, and keeps each certificate that it finds. A replica that is down costs it one more deadline at each such hole.
 
 The test now loses a block only if every replica holds those two certificates. Its assertions are unchanged.
 
 ## Test
 
-`a_backup_with_holes_keeps_each_block_that_any_replica_can_prove`, in `crates/cli/tests/backup.rs`, is expected to fail.
+`a_backup_with_holes_keeps_each_block_that_any_replica_can_prove`, in `crates/cli/tests/backup.rs`.

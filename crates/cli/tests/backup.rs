@@ -654,7 +654,6 @@ fn damage_everywhere(cluster: &Cluster, height: Height) {
 
 /// The first hole makes the backup go on at the replica with the lowest id. Only the last has the certificate.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "T10: it gives up a block that a replica can prove")]
 async fn a_backup_with_holes_keeps_each_block_that_any_replica_can_prove() {
     let (cluster, decisions, lost) = with_a_block_that_proves_no_other().await.unwrap();
     for id in [0, 1].map(ReplicaId) {

@@ -158,7 +158,8 @@ async fn copy_blocks(
     through: Height,
     replicas: Option<usize>,
 ) -> Result<Copied> {
-    let (mut writer, mut next, mut unproven_from) = (BlockWriter::create(disk)?, from, from);
+    // The blocks since the last certificate are not written yet, since a hole may follow them.
+    let (mut writer, mut next, mut unproven) = (BlockWriter::create(disk)?, from, Vec::new());
     let mut copied = Copied { first: from, holes: Vec::new(), is_whole: true };
     let bar = progress("history", through.next().above(from));
     while next <= through {
@@ -178,22 +179,56 @@ async fn copy_blocks(
         let start = blocks.first().map_or(through.next(), |block| block.header.height);
         ensure!(start >= next, "a replica sent block {start} in place of {next}");
         if start > next {
-            if may_skip && next > copied.first {
+            if let Some(replicas) = replicas.filter(|_| may_skip && next > copied.first) {
+                add_certificates(client, replicas, &mut unproven).await;
+                writer.append(&unproven)?;
+                let unproven_from =
+                    unproven.get(proven(&unproven)).map_or(next, |it| it.header.height);
                 copied.holes.push(Hole { unproven_from, missing: next..=start.previous() });
             } else {
                 (writer, copied.first) = (BlockWriter::create(disk)?, start);
                 copied.holes.clear();
             }
-            (unproven_from, copied.is_whole) = (start, copied.is_whole && !may_skip);
+            unproven.clear();
+            copied.is_whole &= !may_skip;
         }
-        writer.append(&blocks)?;
-        let certified = blocks.iter().rfind(|block| block.certificate.is_some());
-        unproven_from = certified.map_or(unproven_from, |block| block.header.height.next());
         next = Height(start.0 + blocks.len() as u64);
+        unproven.extend(blocks);
+        writer.append(&Vec::from_iter(unproven.drain(..proven(&unproven))))?;
         bar.set_position(next.above(from));
     }
+    writer.append(&unproven)?;
     writer.finish(disk, &copied.holes)?;
     Ok(copied)
+}
+
+/// How many of these blocks lie at or below a certificate.
+fn proven(blocks: &[StoredBlock]) -> usize {
+    blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |last| last + 1)
+}
+
+/// Gives these blocks the certificates that any replica holds. One that lagged keeps only a few.
+async fn add_certificates(client: &Client, replicas: usize, blocks: &mut [StoredBlock]) {
+    let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
+    let (first, last) = (first.header.height, last.header.height);
+    let ask = async |id| {
+        let (client, mut from, mut found) = (client.pinned(ReplicaId(id)), first, Vec::new());
+        while from <= last
+            && let Ok(page) = client.export_history_at_hand(from, last).await
+            && let Ok(page) = decode(&page)
+            && let Some(end) = page.last().filter(|it| it.header.height >= from)
+        {
+            from = end.header.height.next();
+            found.extend(page.into_iter().filter_map(|it| Some((it.header, it.certificate?))));
+        }
+        found
+    };
+    for (header, certificate) in join_all((0..replicas as u8).map(ask)).await.into_iter().flatten()
+    {
+        if let Some(block) = blocks.iter_mut().find(|it| it.header == header) {
+            block.certificate = Some(certificate);
+        }
+    }
 }
 
 /// Each replica may lack other blocks, so all are asked for the first that they hold.
