@@ -301,7 +301,8 @@ async fn without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_record
     let (backup, unstamped) = (back_up_without_history(&old).await?, fs::read(&path)?);
 
     let first = restore(&old, backup.clone()).await?;
-    let change = LimitsChange { ranges_max: Some(1), ..LimitsChange::default() };
+    // Three are in use, and the pledge takes the fourth.
+    let change = LimitsChange { ranges_max: Some(4), ..LimitsChange::default() };
     administer(&first, Admin::SetLimits { member: BANK, change }).await?;
     let bank = first.client(BANK)?;
     let stamped = eventually(|| async { (fs::read(&path).ok()? != unstamped).then_some(()) });

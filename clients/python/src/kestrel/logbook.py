@@ -33,6 +33,12 @@ the sum of the marks that the file has seen, and a checksum. If the ledger's mar
 a copy may have gone on after a recovery, and the stars do not count. The stamp is written before
 the mark is sent, so it also keeps the earlier sum, without that mark, until there is a new star.
 
+A recovery may also keep a copy's binding in place of one that has a star here, and some replicas
+may show it while others call it too old. So an opening that goes by a star first uses the group's
+pledge, a number that is made from its link, and starts again. A file that lacks the group of a
+pledge is refused. An opening looks for pledges again after its mark, so of two that run at once,
+one sees the other's pledge or mark.
+
 A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
 that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
 payment without its binding. Only a file with a star over that payment opens then, and it keeps the
@@ -64,7 +70,7 @@ BINDINGS = 1 << 52
 # A binding that names no timeline may outlive a recovery, and stand above another copy's. Each
 # recovery can leave one such, so an opening checks this many.
 BINDINGS_CHECKED = 8
-# Marks lie from here up to the bindings.
+# Marks and pledges lie from here up to the bindings.
 MARKS = 1 << 51
 CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
 
@@ -123,6 +129,11 @@ def _timeline_of(reply: GetClientResponse) -> int | None:
 def _mark_of(cluster: bytes, timeline: int) -> int:
     """Even, so that no two marks share a range. A restore makes a new cluster."""
     return MARKS + 2 * int(blake3(f"{cluster.hex()} {timeline}".encode()).hexdigest()[:12], 16)
+
+
+def _pledge_of(group: Line) -> int:
+    """Odd, which tells it from a mark."""
+    return MARKS + 2 * int(group.link[:12], 16) + 1
 
 
 def _stamp(id: str, home: int, earlier: int, marks: int) -> bytes:
@@ -248,6 +259,7 @@ class Logbook:
         """Checks that the client number is this file's, and the file has all the ledger has."""
         reply = self._used()
         timeline, (last_bound, last_used, marks) = _timeline_of(reply), self._last_bound(reply)
+        pledges = self._check_pledges(reply)
         here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
         is_exempt = not timeline and self._home in (None, here)
         due = 0 if marks is None or here in marks or is_exempt else here
@@ -263,6 +275,12 @@ class Logbook:
             height=reply.height,
         )
         known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
+        # With no anchor, only a star shows that these groups are bound.
+        if due and known.bound and not known.anchor:
+            pledge = _pledge_of(self._groups[known.bound - 1])
+            if pledge not in pledges:
+                self._use(known, pledge)
+                return self._open(before)
         # A binding stands for the file's id too.
         known = known if known.bound else self._claim(known)
         with self._lock:
@@ -273,14 +291,31 @@ class Logbook:
             # A sum that the stamp has dropped must not come back.
             earlier = sums[0] if self._stars_count(sums[:1]) else stamped
             self._restamp(home, earlier, stamped, max(known.bound, paid))
-        try:
-            return self._remark(known, due, f"logbook {self._id}") if due else known
-        except Retired:
+        if not due:
+            return known
+        if not (marked := self._use(known, due)):
             return self._open(before)
+        self._check_pledges(self._used())
+        return marked
+
+    def _use(self, known: Known, seq: int) -> Known | None:
+        """Sends a mark or a pledge. `None` after a recovery or a retirement."""
+        try:
+            return self._remark(known, seq, f"logbook {self._id}")
+        except Retired:
+            return None
         except Invalid:
             if self._is_kept(known):
                 raise
-            return self._open(before)
+            return None
+
+    def _check_pledges(self, reply: GetClientResponse) -> set[int]:
+        """The ledger's pledges. Raises if one is of a group that the file lacks."""
+        pledges = {it.first for it in reply.used if MARKS <= it.first < BINDINGS and it.first % 2}
+        with self._lock:
+            if pledges and pledges.difference(map(_pledge_of, self._groups)):
+                raise self._behind()
+        return pledges
 
     def _restamp(self, home: int, earlier: int, marks: int, bound: int) -> None:
         """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
@@ -382,7 +417,8 @@ class Logbook:
         last, marks = BINDINGS, list[int]()
         for it in reply.used:
             if MARKS <= it.first == it.last < BINDINGS:
-                marks.append(it.first)
+                if it.first % 2 == 0:
+                    marks.append(it.first)
                 continue
             if it.last > (len(self._seqs) if it.first < BINDINGS else BINDINGS + len(self._groups)):
                 raise self._behind()

@@ -757,3 +757,62 @@ async fn a_cursor_outlasts_just_those_restores_that_keep_its_block() -> Result<(
     }
     Ok(())
 }
+
+/// The active copy's binding is left in the survivor's log, as in that of a deposed leader. The
+/// standby's star stands for a binding under the same number that was final, and is lost. All
+/// replicas then have the same retention, but one saves no snapshot, and so deletes nothing yet.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() -> Result<()> {
+    let spec = Spec { is_unlimited: true, ..spec(3) };
+    let cluster = Cluster::launch(spec.set("storage.retention_mib=1")).await?;
+    let (bank, path) = (client(&cluster)?, |name| cluster.dir().join(name));
+    let (trimmed, keeper, binding) = (ReplicaId(0), ReplicaId(2), Seq((1 << 52) + 1));
+    drop(Logbook::open(&bank, 7, path("active")).await?);
+    fs::copy(path("active"), path("standby"))?;
+    for (copy, name) in [("standby", "invoice"), ("active", "other")] {
+        drop(Logbook::open(&bank, 7, path(copy)).await?.number(name, one_cent())?);
+    }
+    // The reference of a binding holds the hash of the id and the first line.
+    let text = fs::read_to_string(path("active"))?;
+    let id = text.split(' ').nth(8).expect("the heading has an id");
+    let link = blake3::hash(format!("{id}+ other").as_bytes()).to_hex();
+    let reference = Some(format!("logbook names {link:.32}").into());
+    let nothing = Transfer { reference, ..Transfer::new(AccountId(0), AccountId(0), Amount(0)) };
+    _ = bank.submit(7, binding, Operation::Transfer(nothing)).await?;
+    fs::write(path("standby"), fs::read_to_string(path("standby"))?.replace(" + ", "*+ "))?;
+    leave_the_survivor_behind(&cluster).await?;
+    let before = received(&cluster, trimmed).await?;
+    cluster.set(trimmed, "storage.snapshot_interval_blocks=20");
+    cluster.set(keeper, "storage.snapshot_interval_blocks=1000000");
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+
+    let (near, far) = (bank.pinned(trimmed), bank.pinned(keeper));
+    let reference = Some("x".repeat(kestrel_types::TEXT_BYTES_MAX).into());
+    let filler = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(0)) };
+    let direct = cluster.direct(trimmed, &cluster.key(MemberId(1))?)?;
+    let mut sender = bank.sender().await?;
+    for round in 0.. {
+        let found = direct.status(7, binding, None).await;
+        let problem = found.err().and_then(|it| kestrel_api::Problem::from_status(&it));
+        if problem.is_some_and(|it| it.code == kestrel_api::ProblemCode::TooOld) {
+            break;
+        }
+        ensure!(round < 2000, "the binding is never too old");
+        let send = |_| sender.number(Operation::Transfer(filler.clone())).send();
+        for answer in Vec::from_iter((0..200).map(send)) {
+            _ = answer.await?;
+        }
+    }
+    assert!(far.status(7, binding, Freshness::Linearizable).await?.is_some());
+
+    let mut standby = Logbook::open(&near, 7, path("standby")).await?;
+    assert_eq!(pay_invoice(&mut standby, "invoice").await, Ok(Outcome::Settled));
+    let opened = Logbook::open(&far, 7, path("active")).await;
+    let is_refused = matches!(opened, Err(LogbookError::Behind));
+    if let Ok(mut active) = opened {
+        _ = pay_invoice(&mut active, "invoice").await;
+    }
+    assert_eq!(received(&cluster, keeper).await?, before + 1, "M3: the invoice is paid twice");
+    assert!(is_refused);
+    Ok(())
+}

@@ -20,6 +20,11 @@
 //! sum, a copy may have gone on after a recovery, and the stars do not count. The stamp is written
 //! before the mark is sent, so it also keeps the earlier sum, without that mark, until there is a new star.
 //!
+//! A recovery may also keep a copy's binding in place of one that has a star here, and some replicas may
+//! show it while others call it too old. So an opening that goes by a star first uses the group's *pledge*,
+//! a number that is made from its link, and starts again. A file that lacks the group of a pledge is refused.
+//! An opening looks for pledges again after its mark, so of two that run at once, one sees the other's pledge or mark.
+//!
 //! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
 //! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
 //! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
@@ -28,7 +33,7 @@
 //! like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
 //! of its bindings, the anchor.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{collections::BTreeSet, fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
 use kestrel_api::pb;
 use kestrel_types::{ClusterId, Operation, Seq};
@@ -47,7 +52,7 @@ const BINDINGS: u64 = 1 << 52;
 /// recovery can leave one such, so an opening checks this many.
 const BINDINGS_CHECKED: u64 = 8;
 
-/// Marks lie from here up to the bindings.
+/// Marks and pledges lie from here up to the bindings.
 const MARKS: u64 = 1 << 51;
 
 const RETIRED_UNBOUND: &str = "the operator has retired the logbook's client number, and a recovery \
@@ -60,6 +65,11 @@ pub(super) const STAR: char = '*';
 fn mark_of(cluster: ClusterId, timeline: u64) -> u64 {
     let hash = blake3::hash(format!("{} {timeline}", cluster.0).as_bytes());
     MARKS + 2 * hash.as_bytes()[..6].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte))
+}
+
+/// Odd, which tells it from a mark.
+fn pledge_of(link: &str) -> u64 {
+    MARKS + 2 * u64::from_str_radix(&link[..12], 16).expect("a link is a hash in hex") + 1
 }
 
 /// The end of the heading.
@@ -421,6 +431,7 @@ impl Task {
         loop {
             let used = self.used().await?;
             let (timeline, is_retired, height) = (used.timeline, used.retired(), used.height);
+            let pledges = self.check_pledges(&used)?;
             let names = used.used.iter().filter(|it| it.first < MARKS);
             let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
@@ -434,6 +445,14 @@ impl Task {
             let paid = self.check_payments(last, last_used, sums)?;
             let mut known =
                 Known { timeline, is_retired, height, ..self.check_bindings(last, sums).await? };
+            // With no anchor, only a star shows that these groups are bound.
+            if due != 0 && known.bound > 0 && known.anchor.is_none() {
+                let pledge = pledge_of(&self.groups.lock().ends[known.bound as usize - 1].link);
+                if !pledges.contains(&pledge) {
+                    self.use_number(&mut known, pledge).await?;
+                    continue;
+                }
+            }
             // A binding stands for the file's id too.
             if known.bound == 0 {
                 self.claim(&mut known).await?;
@@ -445,17 +464,35 @@ impl Task {
                 self.groups.lock().restamp(home, sums, known.bound.max(paid))?;
             }
             if due != 0 {
-                match self.record(&mut known, Seq(due), self.claim.clone()).await {
-                    Err(Error::Retired) => continue,
-                    Err(Error::Invalid(_)) if !self.is_kept(&known).await? => continue,
-                    Err(Error::Conflict) => return Err(LogbookError::Behind),
-                    recorded => recorded?,
+                if !self.use_number(&mut known, due).await? {
+                    continue;
                 }
+                self.check_pledges(&self.used().await?)?;
             }
             self.learn(known);
             self.openings += 1;
             return Ok(is_retired);
         }
+    }
+
+    /// Sends a mark or a pledge. False after a recovery or a retirement.
+    async fn use_number(&self, known: &mut Known, number: u64) -> Result<bool, LogbookError> {
+        match self.record(known, Seq(number), self.claim.clone()).await {
+            Ok(()) => Ok(true),
+            Err(Error::Retired) => Ok(false),
+            Err(Error::Invalid(_)) if !self.is_kept(known).await? => Ok(false),
+            Err(Error::Conflict) => Err(LogbookError::Behind),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The ledger's pledges. Fails if one is of a group that the file lacks.
+    fn check_pledges(&self, used: &pb::GetClientResponse) -> Result<BTreeSet<u64>, LogbookError> {
+        let is_pledge = |it: &u64| (MARKS..BINDINGS).contains(it) && it % 2 == 1;
+        let pledges = BTreeSet::from_iter(used.used.iter().map(|it| it.first).filter(is_pledge));
+        let mut foreign = pledges.clone();
+        self.groups.lock().ends.iter().for_each(|it| _ = foreign.remove(&pledge_of(&it.link)));
+        if foreign.is_empty() { Ok(pledges) } else { Err(LogbookError::Behind) }
     }
 
     async fn claim(&self, known: &mut Known) -> Result<(), LogbookError> {
@@ -560,7 +597,7 @@ impl Task {
                     it.first == it.last && (MARKS..BINDINGS).contains(&it.first)
                 };
                 let (marks, used): (Vec<_>, Vec<_>) = used.used.into_iter().partition(is_mark);
-                let marks = marks.iter().map(|it| it.first).collect();
+                let marks = marks.iter().map(|it| it.first).filter(|it| it % 2 == 0).collect();
                 let own_last = |first| if first < BINDINGS { last_name } else { last_binding };
                 if used.iter().any(|range| range.last > own_last(range.first)) {
                     return Err(LogbookError::Behind);
@@ -620,6 +657,12 @@ mod tests {
         let stamp = |[earlier, marks]: [u64; 2]| Stamp { earlier, marks, ..Stamp::default() };
         let first = stamp([10, 10]).next_sums([0, 20]);
         assert_eq!(stamp(first).next_sums([0, 20]), first, "C12: the earlier sum comes back");
+    }
+
+    /// `test_pledges.py` has the same value.
+    #[test]
+    fn a_pledge_is_that_of_the_python_client() {
+        assert_eq!(pledge_of("fedcba9876543210"), 0x0009_fdb9_7530_eca9);
     }
 
     /// `test_logbook.py` has the same values, since either client may open the other's file.

@@ -1,0 +1,51 @@
+# M3: One copy of a logbook went by its star and another by its binding, and both paid
+
+## How it showed
+
+1. Two copies of a logbook each send a binding under the same number. B's is final, and B writes its star. A's reaches only a deposed leader.
+2. A recovery keeps that leader's log, and so A's binding.
+3. B is told that the binding is too old. It believes its star, sends the mark, and pays an invoice under the number that the binding covers.
+4. A is shown the binding, and finds that it is its own. It goes on, and pays the invoice under its next number.
+
+This was run with the Rust client on three real replicas, where the invoice was paid twice, and with the Python client on the stand-in ledger. Both tests set up step 1 directly.
+
+It needs no gap and no disk that comes back, so undoing [Y6](bug-Y6-gap-that-every-peer-let-expire.md) would not have helped. A replica does not tell its peers of blocks that its retention is about to take,
+and it still answers from them. So with the same retention everywhere, one replica can say `too old` while another answers.
+
+Two forms need no such disagreement, and were shown on the stand-in ledger. In one, retention passes while A is between its check and its mark. In the other, A checks the binding, writes its stamp and fails to send the mark.
+It later takes B's mark for its own, and believes a star that it wrote after an earlier recovery.
+
+## Cause
+
+A star shows that a binding was final once, and not that the kept log holds that one. The mark was meant to let only the first copy go on. But all copies send the same mark, and a copy that can read its own binding ignores the marks.
+
+## Fix
+
+In both clients, an opening that is about to send a mark, and has only a star for its last binding, first uses one more number. This *pledge* is made from the hash of that group of names. It is odd, and marks are even.
+The ledger keeps used numbers for ever, so no history is needed to see it. A file that lacks the group of a pledge is refused.
+
+The opening starts again after its pledge, and every opening looks for pledges again after its mark. So of two that run at once, one sees the other's pledge or mark. Both may then be refused.
+
+| Option that lost | |
+|---|---|
+| Never taking a `too old` back | No replica can promise that of a disk or a backup that comes back, and it would leave the last two forms. |
+| The group's hash in the mark's reference | It passes retention too. |
+| Believing no star after a loss | It refuses every honest logbook after a restore from a `--recent` backup. |
+
+## Test
+
+`a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` in `crates/cli/tests/operating`, and `clients/python/tests/test_pledges.py`. Only Python has tests of openings that overtake each other.
+
+Random histories were run on the stand-in ledger, with timeouts, openings that overtake each other, any earlier log kept or restored, and `too old` at random. With two or three copies, 8 of 40,000 paid twice or shared a number before the fix, and none after it.
+
+## Cost
+
+A logbook whose last binding is past retention at its first opening after a recovery or a restore takes one more range, leaves one more refused request, and makes its reads twice.
+Every opening that sends a mark makes one more linearizable read. The file's format is the same. An earlier build of a client takes a pledge for a mark, and is not stopped by it.
+
+## Still open
+
+The ledger forgets which numbers a retired client has used. If the operator retires the number between steps 3 and 4, A sees no pledge. It can send no new payment, but it is told the outcome of B's payment for a name of its own.
+The expected failure is `test_a_retirement_does_not_hide_the_other_copys_pledge`.
+
+A second pledge, under a number that A can compute and look up, would help while the history holds it. That has not been tried. Refusing every retired logbook after a loss would undo [J2](bug-J2-retired-logbook-after-a-recovery.md).
