@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -17,6 +16,7 @@ use kestrel_types::{
     Seq,
 };
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use super::{
     limits,
@@ -370,11 +370,13 @@ fn file_field(path: &Path) -> Field {
     ("key_file", path.display().to_string())
 }
 
+/// The file appears whole or not at all, and never replaces another command's.
 fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
     path.parent().map_or(Ok(()), create_private_dir)?;
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{}", key.reveal())?;
-    file.sync_all()?;
+    let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+    writeln!(draft, "{}", key.reveal())?;
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(path)?;
     Ok(sync_parent(path)?)
 }
 

@@ -68,3 +68,28 @@ async fn a_key_that_the_ledger_has_taken_survives_a_power_cut() -> Result<()> {
                      --deadline-ms=120000";
     run_and_cut(&disk, &Vec::from_iter(arguments.split(' ')))
 }
+
+/// The first run may write no byte to any file, so it ends just as it writes the key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_died_while_it_wrote_a_key_can_be_repeated() -> Result<()> {
+    let cluster = Cluster::launch(Spec::with_accounts(1, &[(10, 1, 5)])).await?;
+    cluster.client(MemberId(1))?.header(None).await?;
+    let run = |limit: &str| {
+        let script = format!(
+            "ulimit -c 0; {limit} exec \"$0\" member keys add 1 --out=new.key --client=1 --seq=1 \
+             --profile=cluster.toml --deadline-ms=120000"
+        );
+        let mut shell = Command::new("sh");
+        anyhow::Ok(
+            shell
+                .args(["-c", &script])
+                .arg(kestrel_binary()?)
+                .current_dir(cluster.dir())
+                .output()?,
+        )
+    };
+    ensure!(!run("ulimit -f 0;")?.status.success(), "it was not stopped");
+    let repeat = run("")?;
+    assert!(repeat.status.success(), "M4: {}", String::from_utf8_lossy(&repeat.stderr));
+    Ok(())
+}
