@@ -85,10 +85,10 @@ function describe({ request, legs, currency }) {
 
 /** JSON, with invisible characters spelt out: some of them turn the text around them backwards. */
 const quote = (value) =>
-  JSON.stringify(value).replace(/\p{C}/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
+  JSON.stringify(value).replace(/[\p{C}\u2028\u2029]/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
 
 /** Still JSON, but with no character of a payer's that could hide or reorder the text around it. */
 function wholeText(receipt) {
   const escape = (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
-  return JSON.stringify(receipt, null, 2).replace(/[^\P{C}\n]/gu, (it) => it.split("").map(escape).join(""));
+  return JSON.stringify(receipt, null, 2).replace(/[^\P{C}\n]|[\u2028\u2029]/gu, (it) => it.split("").map(escape).join(""));
 }
