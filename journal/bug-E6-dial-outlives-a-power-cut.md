@@ -30,3 +30,6 @@ The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs o
 ## What remains
 
 The simulator does not model the kernel's keep-alives, so its client still waits. The Python client's repair works only on Linux, and not through an HTTP proxy.
+
+With a proxy, the connection that the machine has forgotten is the proxy's, so no option on the client's socket can help. Only an earlier second dial could, and that adds to a crowd of slow handshakes.
+The proxy's own TCP keep-alives would end the wait. The expected failure is `check/cases/python_dial_through_a_proxy_outlives_a_power_cut.py`, which waits 19.5 s. No other system was at hand to test on.
