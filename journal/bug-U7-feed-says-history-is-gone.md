@@ -14,4 +14,4 @@ It now says "no replica in touch keeps the history before height …". That came
 
 ## Test
 
-None checks the wording.
+`the_feed_command_speaks_only_for_the_replicas_in_touch` in `crates/cli/tests/backup.rs`.

@@ -14,4 +14,4 @@ A replica that was rebuilt under a retention, or that has a gap, can only hash t
 
 ## Test
 
-None, since only the guide changed.
+`the_log_says_whether_a_new_build_has_only_hashed_some_blocks` in `crates/cli/tests/operating/bad_release.rs`. It checks that the guide names those words, and that the log has them after a partial check and not after a whole one.

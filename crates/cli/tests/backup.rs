@@ -665,6 +665,23 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
     assert_eq!(audit["missing"], json!([[lost.previous(), lost]]));
 }
 
+/// It cannot know that the earlier blocks are gone, since a replica that is down may keep them.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_feed_command_speaks_only_for_the_replicas_in_touch() -> Result<()> {
+    let (old, _) = used_cluster().await?;
+    let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
+    let first = &command(&new, &old, "feed")?["first_height"];
+    let output = Command::new(kestrel_binary()?)
+        .args(["feed", "--deadline-ms=120000"])
+        .env("KESTREL_PROFILE", new.dir().join("cluster.toml"))
+        .env("KESTREL_KEY_FILE", old.dir().join("keys/member-1.key"))
+        .output()?;
+    let said = String::from_utf8(output.stdout)?;
+    let notice = format!("no replica in touch keeps the history before height {first}");
+    assert_eq!(said.lines().next().map(str::trim), Some(&notice[..]), "U7");
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_feed_command_starts_where_the_history_does() {
     let (old, _) = used_cluster().await.unwrap();

@@ -163,6 +163,39 @@ async fn a_later_release_notices_a_wrong_result_far_below_its_snapshot() {
     assert!(!serves, "W11: it serves on a result that it cannot reproduce");
 }
 
+/// The upgrade guide has the operator look for these words before it spares the other replicas.
+#[tokio::test]
+async fn the_log_says_whether_a_new_build_has_only_hashed_some_blocks() -> Result<()> {
+    let words = "only hashed";
+    let guide = include_str!("../../../../docs/operating.md");
+    assert!(guide.contains(&format!("does not say `{words}`")), "V7: the guide trusts any check");
+    for has_every_state in [true, false] {
+        let only = ReplicaId(0);
+        let cluster = Cluster::init(spec(1).set("storage.snapshot_interval_blocks=20"))?;
+        start_on(&cluster, &[only], Some(&build(&cluster, "leg")?))?;
+        cluster.ready().await?;
+        let (bank, disk) = (client(&cluster)?, RealDisk::new(cluster.data_dir(only))?);
+        for seq in 1..=30 {
+            _ = bank.submit(1, kestrel_types::Seq(seq), one_cent()).await?;
+        }
+        let saved = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| it.0 > 0) };
+        eventually(saved).await.context("it saves no snapshot")?;
+        cluster.terminate(only).await?;
+        if !has_every_state {
+            sh(&cluster.replica_dir(only), "rm genesis.snapshot; rm -f data/builds-snapshot*")?;
+        }
+        start_on(&cluster, &[only], None)?;
+        cluster.serving(only).await?;
+        logs(&cluster, only, &["checking what another build certified"]).await?;
+        if has_every_state {
+            assert!(!cluster.log(only).contains(words), "{}", cluster.log(only));
+        } else {
+            logs(&cluster, only, &[words]).await?;
+        }
+    }
+    Ok(())
+}
+
 /// A stopped replica that has run only a release that hashes linked transfers differently.
 async fn with_a_wrong_result_far_below_the_snapshot() -> Cluster {
     let only = ReplicaId(0);
