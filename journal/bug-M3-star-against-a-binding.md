@@ -36,7 +36,7 @@ The opening starts again after its pledge, and every opening looks for pledges a
 
 `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` in `crates/cli/tests/operating`, and `clients/python/tests/test_pledges.py`. Only Python has tests of openings that overtake each other.
 
-Random histories were run on the stand-in ledger, with timeouts, openings that overtake each other, any earlier log kept or restored, and `too old` at random. With two or three copies, 8 of 40,000 paid twice or shared a number before the fix, and none after it.
+Random histories were run on the stand-in ledger, with timeouts, openings that overtake each other, any earlier log kept or restored, and `too old` at random. With two or three copies, 8 of 40,000 paid twice or shared a number before the fix, and none of 400,000 after it.
 
 ## Cost
 
