@@ -302,7 +302,8 @@ async fn without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_record
     let (backup, unstamped) = (back_up_without_history(&old).await?, fs::read(&path)?);
 
     let first = restore(&old, backup.clone()).await?;
-    let change = LimitsChange { ranges_max: Some(1), ..LimitsChange::default() };
+    // Three are in use, and the pledge takes the fourth.
+    let change = LimitsChange { ranges_max: Some(4), ..LimitsChange::default() };
     administer(&first, Admin::SetLimits { member: BANK, change }).await?;
     let bank = first.client(BANK)?;
     let stamped = eventually(|| async { (fs::read(&path).ok()? != unstamped).then_some(()) });
@@ -711,6 +712,23 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
     writer.finish(&disk, &[Hole { unproven_from: lost.previous(), missing: lost..=lost }]).unwrap();
     let audit = kestrel(&cluster, &["audit"], &backup).await.unwrap();
     assert_eq!(audit["missing"], json!([[lost.previous(), lost]]));
+}
+
+/// It cannot know that the earlier blocks are gone, since a replica that is down may keep them.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_feed_command_speaks_only_for_the_replicas_in_touch() -> Result<()> {
+    let (old, _) = used_cluster().await?;
+    let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
+    let first = &command(&new, &old, "feed")?["first_height"];
+    let output = Command::new(kestrel_binary()?)
+        .args(["feed", "--deadline-ms=120000"])
+        .env("KESTREL_PROFILE", new.dir().join("cluster.toml"))
+        .env("KESTREL_KEY_FILE", old.dir().join("keys/member-1.key"))
+        .output()?;
+    let said = String::from_utf8(output.stdout)?;
+    let notice = format!("no replica in touch keeps the history before height {first}");
+    assert_eq!(said.lines().next().map(str::trim), Some(&notice[..]), "U7");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
