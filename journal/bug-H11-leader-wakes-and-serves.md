@@ -50,3 +50,18 @@ the deadline too. A real gateway has 32 MiB.
 We then tried giving that rule up, on the scenario of 6069132 with 300 dice. As it is, 33 runs failed. With two thirds of a gateway's memory for one member, 3 failed. None failed only when a member could take all of it, and so
 shut out every other. Both changes were undone. About half of the failures miss the deadline by a few batches. In the two that were traced, the same client's newer batches kept its share full, and its old ones,
 each tried about every 1.3 s, were refused by chance.
+
+Seed 35015605 is worse, and `a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time` expects its scenario to fail. One client has some 2,900 batches open when four of seven replicas are healed.
+Those are up to 80 ms apart, and the window holds 1 KiB. They answer a steady 83 batches a second, and 1,295 are left at the deadline. We tried these changes, and undid them all.
+
+| Change to the gateway | Runs that fail, of 40 in the scenario of 35015605 | Of 100 in that of 6069132 |
+|---|---|---|
+| None | 39 | 10 |
+| A member may take seven eighths of the memory | 37 | 0 |
+| A member may take all of it | 33 | 0 |
+| A batch is charged 64 bytes for its bookkeeping, and not 128 | 37 | 1 |
+| It is charged nothing for that | 39 | 0 |
+| It is charged nothing, and a member may take all | 39 | 0 |
+
+So no way of sharing a gateway's memory cures this scenario. The next bound is probably the window, which we did not trace. The changes help in the other scenario, but only by protecting members less from each other,
+or by counting less memory than a batch takes.

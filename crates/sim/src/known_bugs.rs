@@ -29,6 +29,20 @@ fn no_client_starves_under_tiny_bounds() {
     assert_eq!(starved, None, "H11: a client starves");
 }
 
+/// In this scenario one client is left with some 2,900 batches, behind gateways of 2 KiB and a window of
+/// 1 KiB. Nearly every run misses the deadline, even if that client may fill the gateways.
+#[test]
+#[should_panic(expected = "H11: a backlog outlasts the deadline")]
+fn a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time() {
+    let late = (0..12u64).into_par_iter().find_map_any(|dice| {
+        let mut world = World::new(35_015_605, Trace::new(false));
+        world.dice = Dice::new(dice);
+        let violation = world.run().err()?;
+        violation.evidence.contains("errands open").then_some((dice, violation))
+    });
+    assert_eq!(late, None, "H11: a backlog outlasts the deadline");
+}
+
 /// This one is fixed. In the scenario of seed 94 a window holds about a hundred transfers, and gateways
 /// once let in half a minute's worth of one member's retries.
 #[test]
