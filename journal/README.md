@@ -116,7 +116,7 @@ prototypes that came before the first commit.
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [A required core](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
-| [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and the timed scenarios take any seed. |
+| [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Signed blocks under a snapshot](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
 | [Copying history](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. |
@@ -134,6 +134,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [L2: After a failed sync of the history, the next reboot lost final blocks](bug-L2-failed-sync.md) | fixed |
 | [L3: Another disk's floor deleted the history](bug-L3-strangers-floor.md) | fixed |
 | [L4: Clocks that were ahead for some seconds deleted the history](bug-L4-wrong-clocks.md) | partly fixed |
+| [L4: the simulator's oracle rejected a retention that lags after a pause](bug-L4-retention-lags-after-a-pause.md) | fixed |
 | [L5: linearizable reads wrote history past every limit](bug-L5-reads-erase-history.md) | fixed |
 | [L6: A replica that was replaced while it still ran was believed again](bug-L6-replaced-replica.md) | fixed |
 | [L7: A log that was cut short passed for sound](bug-L7-log-cut-short.md) | fixed |
@@ -229,6 +230,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
+| [E6: the simulator's machines never reset a connection after a power cut](bug-E6-simulator-had-no-resets.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |

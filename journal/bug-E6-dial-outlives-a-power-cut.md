@@ -29,4 +29,4 @@ The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs o
 
 ## What remains
 
-The simulator does not model the kernel's keep-alives, so its client still waits. The Python client's repair works only on Linux, and not through an HTTP proxy.
+The simulator [models the reset](bug-E6-simulator-had-no-resets.md) only after a long pause. The Python client's repair works only on Linux, and not through an HTTP proxy.

@@ -300,7 +300,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
 | e0147e2: the simulator allowed `too old` in a gap above a replica's floor, if some replica had rightly given up its top and no running one held that | Only once [Y6](bug-Y6-gap-that-every-peer-let-expire.md) is fixed | **It was not; undone** with that fix in a6f9757, and the rule for `too old` is as it was at 47b0503. It had excused a gap that a replica without retention could fill once it was back, and a status read of a number that is held below the gap. A replica's own word that its gap had expired also let that stay open. Another fix for Y6 needs an oracle without these three holes |
-| `every_overload_drains_in_time_and_with_little_waste` is an ordinary test, and no longer searches overloads 40 to 1,599 for another seed that fails | No. The bug that its five seeds showed was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | **It was not.** Any failure of the five now counts, but the search had been part of the test. It is back as `the_rest_of_sixteen_hundred_overloads_recover`, which CI does not run. Most of it was **run**, and no seed failed: 40 to 399 on 02b7fa3, and 400 to 1,419 on c62f476. Seeds 1,420 to 1,599 were not run |
+| `every_overload_drains_in_time_and_with_little_waste` is an ordinary test, and no longer searches overloads 40 to 1,599 for another seed that fails | No. The bug that its five seeds showed was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | **It was not.** Any failure of the five now counts, but the search had been part of the test. It is back as `the_rest_of_sixteen_hundred_overloads_recover`, which CI did not run at first, and now does. Most of it was **run**, and no seed failed: 40 to 399 on 02b7fa3, and 400 to 1,419 on c62f476. Seeds 1,420 to 1,599 were not run |
 | `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead. `a_statement_with_no_start_leaves_out_nothing…` gives that statement 10 s, and first demands one that has a start | Yes. The API promises the earliest block that is retained, so only the wrong answer of [Z3](bug-Z3-short-statement.md) could meet that line | **Nearly; tightened.** The second test accepted any error, even `too old`. Now the client may only go on retrying. It was **run**, and passes |
 | `one_proof_does_not_let_a_neighbour_watch…` (K3) is an ordinary test, and makes three guesses where it made one | No. The masks gained a salt | **Nearly; tightened.** The old guess is among the three. But any change to the layout of the tree would have made every guess miss, and the test pass. It now first shows that the guess fits while the salt is known. It was **run**, and passes |
 | f7ec282: the simulator's deadline of 30 s grew with the backlog behind gateways of 2 KiB | Not shown | **It was not; undone** in 26c196f. `no_client_starves_under_tiny_bounds` is an expected failure as before |
@@ -381,3 +381,5 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Reviewed and run: as strict. All three fail without the check of B2, and also if a guess is taken after half of the retention |
 | `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
+| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later | Not yet reviewed. No limit moved, and runs without a long pause are unchanged. A client that never hangs up fails 67 of 500 `long-pause` seeds, where it failed 68 |
+| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and every other paused replica must still not lag |

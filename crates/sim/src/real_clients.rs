@@ -184,10 +184,14 @@ impl World {
                 &mut self.agenda,
             );
         }
+        // A long pause makes a client's time-out grow to 30 s. In all other runs it must do without resets.
+        if self.long_pause.is_some() {
+            self.real_clients.members.port(replica).reset_half_open(&mut self.agenda);
+        }
         self.release_held(replica);
     }
 
-    /// A machine that loses power tells its clients nothing.
+    /// A machine that loses power tells its clients nothing while it is down.
     pub(crate) fn close_port(&mut self, replica: ReplicaId, death: Death) {
         self.real_clients.members.port(replica).close(death == Death::Process, &mut self.agenda);
         self.real_clients.ports[replica.index()].status_due = Moment::ZERO;

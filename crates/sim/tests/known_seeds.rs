@@ -1,6 +1,6 @@
-//! Overloads that once failed. `kestrel-lab sim --overload` runs more seeds.
+//! Seeds that once failed. `kestrel-lab sim` runs more, with `--overload` or `--hardship long-pause`.
 
-use kestrel_sim::{Failure, timed::overload};
+use kestrel_sim::{Failure, Hardship, run_hard_seed, timed::overload};
 use rayon::prelude::*;
 
 fn failures(seeds: &[u64]) -> Vec<Failure> {
@@ -15,7 +15,7 @@ fn every_overload_drains_in_time_and_with_little_waste() {
 
 /// A change to the protocol changes what every seed does, so the seeds above alone prove no fix.
 #[test]
-#[ignore = "takes over an hour of CPU time"]
+#[ignore = "takes over an hour of CPU time; .ci/run runs it"]
 fn the_rest_of_sixteen_hundred_overloads_recover() {
     assert_eq!(failures(&Vec::from_iter(40..1600)), []);
 }
@@ -24,4 +24,17 @@ fn the_rest_of_sixteen_hundred_overloads_recover() {
 #[test]
 fn latency_returns_to_normal_after_a_leader_was_paused_in_an_overload() {
     assert_eq!(failures(&[605, 1531, 1539]), []);
+}
+
+/// The only replica pauses for 40 s, accepts the clients' fourth connections, and loses power before it
+/// has answered their first pings.
+#[test]
+fn a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause() {
+    assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_398, false).failures, []);
+}
+
+/// A pause of 90 s sets one replica's retention clock back, so the others refer readers to it.
+#[test]
+fn readers_are_referred_to_a_replica_whose_retention_lags_after_a_long_pause() {
+    assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_831, false).failures, []);
 }

@@ -5,7 +5,8 @@ mod rescue;
 
 use std::time::Duration;
 
-use kestrel_replica::Envelope;
+use kestrel_node::ArchiveWork;
+use kestrel_replica::{ArchiveJob, Envelope};
 use kestrel_types::{ReplicaId, codec, quorum};
 
 pub(crate) use self::rescue::Rescue;
@@ -133,6 +134,8 @@ impl World {
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
             if self.dice.chance(share) {
                 Lane::ALL.into_iter().for_each(|lane| process.stall(lane, until));
+                let is_reading = |it: &_| matches!(it, ArchiveWork::Job(ArchiveJob::AgeUntil(_)));
+                process.paused_with_a_reading = process.queues.archive.iter().any(is_reading);
             }
         }
         self.long_pause = Some(self.now()..until);

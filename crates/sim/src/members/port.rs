@@ -21,6 +21,8 @@ use crate::{
 
 /// The ids of members' calls start here, clear of those that a host makes itself.
 const FIRST_CALL: u64 = 1 << 60;
+/// The silence after which a client's kernel sends a TCP keep-alive, as `kestrel_client` sets it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct StreamId(pub(super) u64);
@@ -41,6 +43,8 @@ pub(crate) struct Port {
     ready: VecDeque<StreamId>,
     calls: BTreeMap<CallId, (StreamId, Taken)>,
     next_call: u64,
+    /// The connections that a power cut ended before their first response, and when it came.
+    half_open: Vec<(StreamId, Stream, Moment)>,
 }
 
 struct Stream {
@@ -53,6 +57,8 @@ struct Stream {
     /// Whether it is to get a response even if no batch has finished.
     has_news: bool,
     is_open: bool,
+    /// Whether any response has been sent on its connection.
+    has_responded: bool,
     /// It ends once all is read that can be. A real replica may notice sooner, but need not.
     is_cancelled: bool,
     is_ready: bool,
@@ -61,8 +67,8 @@ struct Stream {
 
 impl Port {
     pub(super) fn new(id: ReplicaId, costs: Costs) -> Self {
-        let (streams, ready, calls) = Default::default();
-        Self { id, costs, admission: None, streams, ready, calls, next_call: FIRST_CALL }
+        let (streams, ready, calls, half_open) = Default::default();
+        Self { id, costs, admission: None, streams, ready, calls, next_call: FIRST_CALL, half_open }
     }
 
     /// The replica runs, and has this to say of itself.
@@ -111,8 +117,24 @@ impl Port {
     /// connections.
     pub(crate) fn close<H: From<Step>>(&mut self, resets: bool, agenda: &mut Agenda<H>) {
         let gone = std::mem::replace(self, Self::new(self.id, self.costs));
-        for (id, stream) in gone.streams.into_iter().filter(|_| resets) {
-            self.tell((id, stream.client), agenda.now() + stream.delay, reset(), agenda);
+        self.half_open = gone.half_open;
+        for (id, stream) in gone.streams {
+            if resets {
+                self.tell((id, stream.client), agenda.now() + stream.delay, reset(), agenda);
+            } else if !stream.has_responded {
+                self.half_open.push((id, stream, agenda.now()));
+            }
+        }
+    }
+
+    /// The machine is back, and resets each half-open connection when its next packet comes. That is
+    /// a TCP keep-alive, or a retransmission, whose pauses double and so may be as long as the outage.
+    /// This waits for both. A connection that has had a response is left to the client's own time-out.
+    pub(crate) fn reset_half_open<H: From<Step>>(&mut self, agenda: &mut Agenda<H>) {
+        let now = agenda.now();
+        for (id, stream, cut_at) in std::mem::take(&mut self.half_open) {
+            let arrival = now + (now - cut_at) + PROBE_INTERVAL + 2 * stream.delay;
+            self.tell((id, stream.client), arrival, reset(), agenda);
         }
     }
 
@@ -157,12 +179,16 @@ impl Port {
                 agenda.at(done, Step(StepKind::ToGateway { gateway, stream: id, packet }).into());
             }
             Packet::Reopen { old } => {
-                let Some(&Stream { client, id: owner, delay, .. }) = self.streams.get(&old) else {
+                let Some(&Stream { client, id: owner, delay, has_responded, .. }) =
+                    self.streams.get(&old)
+                else {
                     return;
                 };
                 self.rouse(old, agenda, |stream| stream.is_cancelled = true);
-                self.streams
-                    .insert(id, Stream { is_open: true, ..Stream::new(client, owner, delay) });
+                self.streams.insert(
+                    id,
+                    Stream { is_open: true, has_responded, ..Stream::new(client, owner, delay) },
+                );
             }
             Packet::HandshakeDone => self.rouse(id, agenda, |_| {}),
             Packet::Message(message) => self.rouse(id, agenda, |it| it.unread.push_back(message)),
@@ -266,6 +292,7 @@ impl Port {
             cost += costs.member_message;
             events.push(Event::Response(stream.session.respond(now, admission, connections)));
             stream.session.end_turn();
+            stream.has_responded = true;
         }
         let arrival = cpu.charge(agenda.now(), Thread::Members, cost) + stream.delay;
         let (client, has_more) = (
@@ -327,6 +354,7 @@ impl Stream {
             finished: VecDeque::new(),
             has_news: false,
             is_open: false,
+            has_responded: false,
             is_cancelled: false,
             is_ready: false,
             keep_alive_at: None,
