@@ -9,15 +9,17 @@ fewer, and it did not run the transport at all.
 `SCENARIO_SEED` draws the members' traffic, the losses, and the moments at which the replicas start. Without the last, the scenarios that have
 no members would be the same on every seed. Seed 0 is the old schedule. `.ci/scenario-seeds FIRST LAST` runs a range of seeds and lists what fails.
 
-On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now 65 of the 66 scenarios pass on all twenty, and CI runs them so.
+On seeds 1 to 20, two `loss::` scenarios failed until [the transport was fixed](packet-loss.md#a-second-repeat). Now the scenarios pass on all twenty, and CI runs them so.
 
-**`overload::forty_seeds_recover` still fails on two of them**, and CI runs it on the default seed alone, while `crates/sim/tests/known_seeds.rs` expects those failures. Scenario seed `s` runs the forty overloads from `40 s`. Overloads 0 to 299 pass, where
-seven failed. Of 300 to 839 two fail, and they are open. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
+Scenario seed `s` would have `overload::forty_seeds_recover` run the forty overloads from `40 s`. CI runs that test on seed 0, and overloads 40 to 1,599 as `the_rest_of_sixteen_hundred_overloads_recover`,
+which takes about 100 minutes of CPU time. All of them pass. Their limits are in simulated time, so the machine's speed has no part in the verdict. `kestrel-lab sim --overload --from N --seeds 1` repeats one.
 
-| Overload | What is wrong |
+Seven of overloads 0 to 299 once failed. These two of 300 to 839 failed for longer, until [H11](bug-H11-leader-wakes-and-serves.md) was fixed.
+
+| Overload | What was wrong |
 |---|---|
-| 302 | Two cores, 900 members, costly messages and a leader that is cut off. Half of the transfers are ordered twice, and the backlog takes 9.3 s where 9.1 are allowed |
-| 605 | A leader that wakes from a pause says that it serves for half a second, although it is 2 s behind. The p99 is 142 ms two seconds later, against 119 |
+| 302 | Two cores, 900 members, costly messages and a leader that is cut off. Half of the transfers were ordered twice, and the backlog took 9.3 s where 9.1 are allowed |
+| 605 | A leader that woke from a pause said that it served for half a second, although it was 2 s behind. The p99 was 142 ms two seconds later, against 119 |
 
 Overload 253 was like 605, after a partition. A replica took the certificate that it had known before for the newest, and so thought itself up to date. It now waits for a majority's heartbeats.
 In a pause those lie unread, and ignoring the old ones did not help.
@@ -50,11 +52,21 @@ Neither test was changed.
 ## After the last changes to the leader's rules
 
 80,000 new seeds passed at 8904a52. Of 90,000 at 89eb2b2, one failed, which was [O3](bug-O3-wrong-reason-for-a-retry.md). At 46998e7, 1,000 seeds of each of the six hardships ran, and two of `long-pause` failed.
-Both fail at de2f076 too. Neither the oracle nor the system was changed for them.
+In both the simulator was wrong, and both now pass in `crates/sim/tests/known_seeds.rs`.
 
-- In 35000398 the only replica pauses for 40 s and then loses power. It serves the other callers at once, but those that use the real client's protocol get no answer. That fits
-  [E6](bug-E6-dial-outlives-a-power-cut.md), whose fix the simulator does not model. The dial itself was not traced.
-- In 35000831, after a pause of 90 s, one replica keeps 32 blocks more than the others, and they refer readers to it. Those answers are true. The oracle demands `too old`, since it allows a retention clock
-  to lag only on a replica that was restarted after the pause.
+- In 35000398 [a machine that had lost power never reset its clients' connections](bug-E6-simulator-had-no-resets.md), as a real one does.
+- In 35000831 [the oracle rejected true answers](bug-L4-retention-lags-after-a-pause.md) about a replica whose retention lagged after the pause.
 
 Of 40,000 ordinary seeds at 46998e7, one failed. In 35015605 gateways of 2 KiB answer a steady 80 batches a second, and a backlog outlasts the deadline, as in [H11](bug-H11-leader-wakes-and-serves.md#still-open).
+
+## What CI does not run
+
+CI runs all three tests that are marked `#[ignore]`, and skips no Python or browser test. The nine tests that step aside on a machine that lacks a privilege [fail there instead](bug-T8-tests-that-did-not-run.md).
+
+| Not run | Why |
+|---|---|
+| `overload::forty_seeds_recover` on scenario seeds 1 to 20 | It would repeat overloads 40 to 839, which CI runs anyway |
+| The two `no_run` examples, in `kestrel-client` and `kestrel_lab::cluster` | They need a cluster, so they are only compiled |
+| The libFuzzer binary in `fuzz/` | It needs a nightly toolchain, and has no end. The tests of `crates/fuzz` run its targets |
+| The RustSec advisories, unless a copy is at hand | Fetching them needs the internet. `.ci/audit --online` does it, and `deny.toml` gives the reasons for the two that it ignores |
+| The planted bugs, other than the model checker's | Each needs a build of its own. CI checks only that their patches apply |
