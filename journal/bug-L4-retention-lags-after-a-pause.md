@@ -25,4 +25,5 @@ The system is unchanged. Sending the monotonic time with each reading would remo
 
 ## Cost
 
-None.
+We ran that seed's scenario with 150 other dice. The old oracle rejects two runs of the sound system, and the new one none. With a planted retention clock that loses every pause, the old one rejects seven,
+and the new one six of those. The seventh is one of the two false alarms.

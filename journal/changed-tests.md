@@ -382,4 +382,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
 | After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later | Not yet reviewed. No limit moved, and runs without a long pause are unchanged. A client that never hangs up fails 67 of 500 `long-pause` seeds, where it failed 68 |
-| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and every other paused replica must still not lag |
+| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and no other paused replica may lag. A clock that loses every pause fails 6 of 150 runs, where it failed 7, one of which also failed without that bug |
