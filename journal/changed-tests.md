@@ -300,7 +300,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
 | e0147e2: the simulator allowed `too old` in a gap above a replica's floor, if some replica had rightly given up its top and no running one held that | Only once [Y6](bug-Y6-gap-that-every-peer-let-expire.md) is fixed | **It was not; undone** with that fix in a6f9757, and the rule for `too old` is as it was at 47b0503. It had excused a gap that a replica without retention could fill once it was back, and a status read of a number that is held below the gap. A replica's own word that its gap had expired also let that stay open. Another fix for Y6 needs an oracle without these three holes |
-| `every_overload_drains_in_time_and_with_little_waste` is an ordinary test, and no longer searches overloads 40 to 1,599 for another seed that fails | No. The bug that its five seeds showed was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | **It was not.** Any failure of the five now counts, but the search had been part of the test. It is back as `the_rest_of_sixteen_hundred_overloads_recover`, which CI does not run. Most of it was **run**, and no seed failed: 40 to 399 on 02b7fa3, and 400 to 1,419 on c62f476. Seeds 1,420 to 1,599 were not run |
+| `every_overload_drains_in_time_and_with_little_waste` is an ordinary test, and no longer searches overloads 40 to 1,599 for another seed that fails | No. The bug that its five seeds showed was fixed: see [H11](bug-H11-leader-wakes-and-serves.md) | **It was not.** Any failure of the five now counts, but the search had been part of the test. It is back as `the_rest_of_sixteen_hundred_overloads_recover`, which CI did not run at first, and now does. Most of it was **run**, and no seed failed: 40 to 399 on 02b7fa3, and 400 to 1,419 on c62f476. Seeds 1,420 to 1,599 were not run |
 | `under_load_a_payment_is_too_old…` no longer demands a statement with no start while the keepers are dead. `a_statement_with_no_start_leaves_out_nothing…` gives that statement 10 s, and first demands one that has a start | Yes. The API promises the earliest block that is retained, so only the wrong answer of [Z3](bug-Z3-short-statement.md) could meet that line | **Nearly; tightened.** The second test accepted any error, even `too old`. Now the client may only go on retrying. It was **run**, and passes |
 | `one_proof_does_not_let_a_neighbour_watch…` (K3) is an ordinary test, and makes three guesses where it made one | No. The masks gained a salt | **Nearly; tightened.** The old guess is among the three. But any change to the layout of the tree would have made every guess miss, and the test pass. It now first shows that the guess fits while the salt is known. It was **run**, and passes |
 | f7ec282: the simulator's deadline of 30 s grew with the backlog behind gateways of 2 KiB | Not shown | **It was not; undone** in 26c196f. `no_client_starves_under_tiny_bounds` is an expected failure as before |
@@ -390,3 +390,5 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 |---|---|---|
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
 | `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Not yet reviewed. No assertion moved |
+| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later | Not yet reviewed. No limit moved, and runs without a long pause are unchanged. A client that never hangs up fails 67 of 500 `long-pause` seeds, where it failed 68 |
+| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and no other paused replica may lag. A clock that loses every pause fails 6 of 150 runs, where it failed 7, one of which also failed without that bug |
