@@ -381,11 +381,29 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Reviewed and run: as strict. All three fail without the check of B2, and also if a guess is taken after half of the retention |
 | `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
-| `a_members_reads_take_little_of_the_execution_thread` spares one follower, and allows the others 0.1 cores more than that one takes. It allowed 0.2 in all | Yes. It counted the honest load, whose cost [depends on the machine](bug-T6-reads-on-the-execution-thread.md) | Not yet reviewed |
-| `statement_with_two_starts_is_too_old.py` also asks with a cursor, and with a time that is the later bound. Its first question names a last height | No. It needs a second payment for the cursor | Not yet reviewed |
+| `a_members_reads_take_little_of_the_execution_thread` spares one follower, and allows the others 0.1 cores more than that one takes. It allowed 0.2 in all | Yes. It counted the honest load, whose cost [depends on the machine](bug-T6-reads-on-the-execution-thread.md) | Reviewed and run: the old test was wrong. The new one is stricter where the honest load takes under 0.1 cores, and weaker above that. See [below](#the-review-of-t6s-test) |
+| `statement_with_two_starts_is_too_old.py` also asks with a cursor, and with a time that is the later bound. Its first question names a last height | No. It needs a second payment for the cursor | Reviewed and run: stricter. Both questions are too old without the fix, and the old script holds with it |
 
 ## Races that a crowded machine showed
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
-| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
+| `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | Reviewed: as strict, together with T10's test, which fails without the fix. No assertion, limit or payment changed, and only the set-up is repeated. The old test was partly right, since it found T10. But its last step needs a second certificate, which nothing promises |
+
+## The review of T6's test
+
+The same runs, on a crowded machine, were judged by both rules. The honest load took 0.03 to 0.09 cores.
+
+| A look is charged | The attacker's share | The old rule fails | The new rule fails |
+|---|---|---|---|
+| As it is now | 0.022 to 0.038 | 0 of 5 | 0 of 5 |
+| Without the 10 µs | 0.020 to 0.044 | 0 of 5 | 0 of 5 |
+| Five times, without the 10 µs | 0.056 to 0.071 | 0 of 5 | 0 of 5 |
+| Once, without the 10 µs | 0.124 to 0.137 | 1 of 5 | 5 of 5 |
+| Not at all | 0.133 to 0.176 | 4 of 5 | 5 of 5 |
+
+The old rule missed a defence that was gone, and the new one did not. But the old one once caught the third row, with a dearer honest load, and the new one cannot: its limit is twice the promised twentieth.
+The test of the 10 µs passes a weight of its own, so nothing now holds `LOOK_WEIGHT` to that promise. A unit test that `MEMBER_CORES / LOOK_WEIGHT` is at most 0.05 would, on any machine.
+
+The new rule also subtracts any work that reads make every replica do, such as a block for each. To be as strict there, the test should check that the attack's reads write nothing.
+Neither rule checks that the attacker was served at all. The new one no longer notices that execution as a whole has become dearer, which was never its claim.
