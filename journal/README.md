@@ -290,8 +290,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [A8: The console shows a reference unescaped in the whole receipt](bug-A8-console-passes-on-an-override.md) | fixed |
 | [K5: A wrong setting is called a failing disk](bug-K5-wrong-setting-is-called-a-failing-disk.md) | fixed |
 | [K6: A statement with two starts is called too old](bug-K6-statement-with-two-starts.md) | fixed |
-| [G4: A bank's single payments keep it from reading](bug-G4-payments-starve-reads.md) | open |
-| [G5: A stray file in `/dev/shm` stops `status` and `recover`](bug-G5-stray-file-stops-recover.md) | open |
+| [G4: A bank's single payments keep it from reading](bug-G4-payments-starve-reads.md) | fixed |
+| [G5: A stray file in `/dev/shm` stops `status` and `recover`](bug-G5-stray-file-stops-recover.md) | fixed |
 | [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](bug-C1-new-file-leaves-no-mark.md) | fixed |
 | [C2: A logbook called a payment retired that had been made](bug-C2-binding-called-retired.md) | fixed |
 | [C3: A payment that was kept without its mark passed for a copy's own](bug-C3-payment-without-its-mark.md) | fixed |

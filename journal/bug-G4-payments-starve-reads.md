@@ -17,10 +17,10 @@ The machine was crowded. On a faster one, one thread should pass the edge too. T
 `Service::settle` checks each call's key by a look at the state, and every look is charged to the member's budget for reads. Since T6 that is at least 100 µs, so 5,000 calls a second take all of it.
 A payment waits only for the other budget, so nothing slows the calls, and the debt grows without bound. A stream is charged once, and is not affected.
 
-## Still open
+## Fix
 
-No fix has been tried. The smallest is not to charge the budget for reads for that look, since the call has paid from the budget for transfers.
+The check of a key for a payment, or for opening a stream, is no longer charged to the budget for reads. The budget for transfers already limits those calls. The charge never slowed them.
 
 ## Test
 
-`check/cases/single_payments_starve_their_banks_reads.py`, which is expected to fail. It slows the replica's clock, so that a slow machine reaches the rate too. It holds without T6's charge.
+`check/cases/single_payments_starve_their_banks_reads.py`. It slows the replica's clock, so that a slow machine reaches the rate too.

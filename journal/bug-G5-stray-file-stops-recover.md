@@ -9,12 +9,12 @@ A review of the fix for [K5](bug-K5-wrong-setting-is-called-a-failing-disk.md) m
 
 Both commands load copies of the replicas' settings. Since K5, `Config::check` looks at the paths in them, on whichever machine it runs.
 
-## Still open
+## Fix
 
-No fix has been tried. The smallest is to leave `witness_dir` out of that check, since a start refuses such a file by name in `open_witness_dir`.
+That check leaves out `witness_dir`, since a start refuses such a file by name in `open_witness_dir`. It now also refuses a `data_dir` that is a device, which the review saw give 74.
 
-Two mistakes of K5's kind also remain. A `data_dir` that is a device gives 74, and one port on both `[::]` and `127.0.0.1` gives 75.
+One port on both `[::]` and `127.0.0.1` still gives 75, with the key's name. Whether those two clash depends on the system's settings, so only the start can tell.
 
 ## Test
 
-`check/cases/file_in_shared_memory_stops_recover.py`, which is expected to fail.
+`check/cases/file_in_shared_memory_stops_recover.py`.

@@ -15,7 +15,7 @@ systemd restarts the replica after both codes. No file is changed.
 
 ## Fix
 
-`Config::check` refuses all three by name. It also refuses a `witness_dir` that is a file, a directory below a file, and a port that one key takes on all addresses and another on one.
+`Config::check` refuses all three by name. It also refuses a `data_dir` below a file, and a port that one key takes on all addresses and another on one.
 
 ## Test
 

@@ -411,3 +411,5 @@ The test of the 10 µs passes a weight of its own, so nothing now holds `LOOK_WE
 
 The new rule also subtracts any work that reads make every replica do, such as a block for each. To be as strict there, the test should check that the attack's reads write nothing.
 Neither rule checks that the attacker was served at all. The new one no longer notices that execution as a whole has become dearer, which was never its claim.
+
+All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is over 0.05, `reads_with_a_token_add_no_blocks` makes the attack's read on an idle replica, and the test demands that the attacker was served.

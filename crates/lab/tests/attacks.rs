@@ -160,6 +160,7 @@ fn a_members_reads_take_little_of_the_execution_thread() {
     // What the honest load takes depends on the machine. The spared replica executes the same blocks.
     let honest = attack["spared_thread_cores"]["execution"].as_f64().unwrap();
     assert!(cores(&attack, "execution") - honest < 0.1, "{attack:#}");
+    assert!(attack["effort"]["calls_served"].as_u64().unwrap() > 0);
 }
 
 #[test]

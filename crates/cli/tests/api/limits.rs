@@ -206,3 +206,19 @@ async fn a_suspended_members_reads_add_next_to_no_blocks_and_stay_linearizable()
     cluster.network().heal();
     assert_eq!(reader.balance(10).await, 1021);
 }
+
+/// The attack `client-reads` makes these, and its test would not see work that every replica shares.
+#[tokio::test]
+async fn reads_with_a_token_add_no_blocks() {
+    const READS: i64 = 500;
+    let cluster = launch(1).await;
+    let reader = Caller::new(&cluster, 0, 1);
+    let height = async || number(&reader.get("/v1/clients/0?token=0").await.ok()["height"]);
+    let (began, before) = (Instant::now(), height().await);
+    for _ in 0..READS {
+        height().await;
+    }
+    // An idle replica adds a few by itself.
+    let (added, allowed) = (height().await - before, began.elapsed().as_secs() as i64 + 10);
+    assert!(added <= allowed, "{READS} reads added {added} blocks");
+}

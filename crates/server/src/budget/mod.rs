@@ -44,7 +44,7 @@ pub(crate) use self::{
 use crate::mailbox::Budget;
 
 /// A member's share of each settling thread, and of one core for its reads.
-const MEMBER_CORES: f64 = 0.5;
+pub(crate) const MEMBER_CORES: f64 = 0.5;
 /// About the longest that one member can keep a settling thread from the others.
 const SETTLING_BURST: Duration = Duration::from_millis(5);
 /// Reads have threads of their own, so a burst of them holds up no transfer.

@@ -255,10 +255,9 @@ impl Config {
         if self.genesis.is_dir() {
             return fail("genesis", "it is a directory".into(), "name the genesis file");
         }
-        for (key, path) in [("data_dir", &self.data_dir), ("witness_dir", &self.witness_dir())] {
-            if let Some(file) = path.ancestors().find(|it| it.is_file()) {
-                return fail(key, format!("{} is a file", file.display()), "name a directory");
-            }
+        if let Some(other) = self.data_dir.ancestors().find(|it| it.exists() && !it.is_dir()) {
+            let problem = format!("{} is not a directory", other.display());
+            return fail("data_dir", problem, "name one");
         }
         let Listen { peers, clients, admin } = self.listen;
         for (key, one, other) in [

@@ -14,6 +14,7 @@ use kestrel_types::{Finality, Height, MemberId, MemberKey};
 use tokio::time::sleep;
 
 use super::{Service, lookout::Revocation, turned_away};
+use crate::budget::MEMBER_CORES;
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -22,6 +23,7 @@ const KEY_CHECK_AGE_MAX: Duration = Duration::from_secs(10);
 /// Blocks wait while the execution worker looks at the state, so its time counts this many times in
 /// a member's budget for reads. That leaves one member a twentieth of the worker.
 const LOOK_WEIGHT: u32 = 10;
+const _: () = assert!(MEMBER_CORES / LOOK_WEIGHT as f64 <= 0.05);
 
 /// A read that waits for the heartbeats fails once no block has become final for this long, as one
 /// that waits for a barrier does, and in any case after the second figure.
@@ -93,13 +95,15 @@ impl Service {
     /// Checks `key` against the newest final state here, however old that is.
     pub(super) async fn authenticate_locally(&self, key: &MemberKey) -> Result<Caller, Problem> {
         self.screen_locally(key).await?;
-        self.inspect(key, |view| Ok(view.caller)).await
+        self.inspect(key, LOOK_WEIGHT, |view| Ok(view.caller)).await
     }
 
     /// Checks `key`. A replica that lags never calls a good key bad.
+    ///
+    /// It is free to the budget for reads. Transfers do not wait for that, so its debt would have no bound.
     pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<Caller, Problem> {
         self.screen(key).await?;
-        self.inspect(key, |view| Ok(view.caller)).await
+        self.inspect(key, 0, |view| Ok(view.caller)).await
     }
 
     /// Turns strangers away before they can take up anything that members need. A key that is
@@ -143,7 +147,7 @@ impl Service {
                 }
             }
         }
-        self.inspect(key, look).await
+        self.inspect(key, LOOK_WEIGHT, look).await
     }
 
     /// Waits until the final state and the history include all that was acknowledged before now, and
@@ -211,6 +215,7 @@ impl Service {
     async fn inspect<T: Send + 'static>(
         &self,
         key: &MemberKey,
+        weight: u32,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         // The replica may have been closed, and recovered, while the call waited.
@@ -219,7 +224,7 @@ impl Service {
         let turn = budget.looks.charge(0).await;
         let seen = self.gateway.inspect(move |state, finality| {
             let _turn = turn;
-            budget.reading.spend_weighted(LOOK_WEIGHT, || {
+            budget.reading.spend_weighted(weight, || {
                 let caller = Caller(state.authenticate(&presented)?.member);
                 Some(look(View { caller, state, finality }))
             })
