@@ -26,10 +26,16 @@ The check at first ended at the first block that was gone. So under a retention 
 A replica now copies some of its snapshots, fetched ones too, to `builds-snapshot-HEIGHT`. It keeps four at most, spread over the heights that it retains. Where a block is gone, the check goes on from the next
 of those, or from the older snapshot. Retention does not wait for them, and a copy that fails is left to the next snapshot.
 
+That still left the blocks between the floor and the next state unchecked, up to the oldest quarter of the history. So a running replica now *spares* the segments that retention takes: it renames each file of blocks to
+`builds-blocks-FIRST-LAST`, and keeps those, with the last state below the floor, until retention has passed the next state. The check executes from that state through the spared files into the history.
+These files are no part of the history, so its floor, its size, its answers and the retention clock are as before. Had retention itself waited for the next state, all of those would have changed.
+Blocks are spared only while the disk has 2 GiB free and a quarter of the history's size besides. A start that applies retention spares nothing, and removes all that was spared, so it frees a full disk as before.
+
 ## Test
 
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
 Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `a_wrong_verdict_…` and `the_check_goes_on_above_a_gap_and_above_a_damaged_state` in `crates/node/tests/workers`.
+For the spared blocks, see `a_wrong_verdict_is_noticed_in_the_oldest_block_wherever_retention_stands` and the four tests after it.
 
 ## Cost
 
@@ -38,16 +44,21 @@ It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a sec
 The data directory holds five more snapshots, and a sixth while it is copied. Under a retention, a whole snapshot is written four times in each retention period, and the first start of a build
 now executes most of the history that it used only to hash.
 
+Under a retention, a disk that has the room also holds one more state, and spared blocks of up to about a third of the history's size, or more while retention first sets in. With `retention_mib` at 4 and real processes, they took from 0.1 to 1.4 MiB.
+So a block stays on the disk that much longer than it is served, and the check executes it too. A quota that the file system's free space does not show must allow for that, and `KestrelDiskFilling` may fire sooner. An older release leaves these files where they are.
+
 ## Still open
 
-A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly goes unnoticed in two places, where only `kestrel audit` finds it:
+A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly still goes unnoticed in these places, where only `kestrel audit` finds it:
 
-- In a block that is gone. No start can do better.
-- In a block that is kept, between one that is gone and the next state. Under a steady load and retention that is up to about the oldest quarter of the heights, and two fifths while retention first sets in. It can be nearly all
-  just after the retention was cut sharply, and on a disk that was just rebuilt. To close it, retention would have to wait for the next state, which breaks `retention_mib`, or execute each block again before it
-  deletes it, which doubles the work of execution. Neither would help above a gap, or on a rebuilt disk.
+- In a block that is gone.
+- In a kept block between a gap and the next state, or below the snapshot that a rebuilt replica fetched. No start can do better, since the disk holds no state that leads to that block, and a later state does not
+  tell the values that were overwritten. The expected failure is `a_wrong_verdict_is_noticed_between_a_gap_and_the_next_state`.
+- In a kept block below the first state, if the blocks under it could not be spared. That is so if the disk was short of room, if a start applied retention, as after the setting was lowered, or if a spared file was damaged
+  or lost in a crash. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. Such a disk can keep neither those blocks nor a new state,
+  and to spare them there leaves the replica unable to start. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
 
-The expected failure is `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left`.
+To refuse every start that cannot execute all kept blocks would stop each upgrade of a rebuilt replica, and to delete those blocks would lose history.
 
 Two checks are possible and are left to `kestrel audit`, since each would execute the whole history: that of verdicts from before the last build began, which that build did reproduce, and that of verdicts
 in the blocks that a rebuilt replica fetches, whose hashes it does check.

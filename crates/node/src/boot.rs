@@ -23,8 +23,8 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryReader, Keeper, Life, Lineage, Log, LogContents, Logged,
-    Nonce, Owner, Salt,
+    Disk, FOREIGN_DATA, History, HistoryOptions, HistoryReader, Keeper, Life, Lineage, Log,
+    LogContents, Logged, Nonce, Owner, Salt,
     history::Extent,
     left_out,
     snapshot::{self, SnapshotFile},
@@ -104,8 +104,9 @@ pub fn boot<D: Disk>(
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
     // It does not go by a snapshot from the future, which wrong clocks may have left.
     let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
-    let mut history = History::open_at(disk.clone(), options.history, keeper, as_of.as_ref())?;
-    waypoints::remove_below(&disk, history.reader().extent().oldest.previous())?;
+    let sparing = HistoryOptions { spares_blocks: options.build.is_some(), ..options.history };
+    let mut history = History::open_at(disk.clone(), sparing, keeper, as_of.as_ref())?;
+    waypoints::remove_passed(&disk, &history.reader())?;
     let (mut log, mut contents) =
         Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
 

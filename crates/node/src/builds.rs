@@ -4,12 +4,17 @@
 //! results that it cannot reproduce, and then no release could check the whole history. The file `builds`
 //! lists those that have run here, the oldest first, each with the height of the snapshot that it
 //! started from. `builds-snapshot` holds the state at which the last of them began, unless that was the genesis.
+//! The blocks that retention has taken since the last such state are [`Spared`], if the disk has room.
 //! Where a block above that state is gone, the check goes on from the next of the [`waypoints`] and snapshots.
 
 use std::{io, thread};
 
 use kestrel_ledger::{Ledger, Options};
-use kestrel_store::{Disk, History, HistoryReader, history::StoredBlock, snapshot};
+use kestrel_store::{
+    Disk, History, HistoryReader,
+    history::{Spared, StoredBlock},
+    snapshot,
+};
 use kestrel_types::{Header, Height, RulesSet};
 
 use crate::{
@@ -73,20 +78,22 @@ impl Builds {
         // A replica that has a snapshot does not need its genesis in order to start.
         if let Some(mut ledger) = saved.map_or_else(|| present(genesis()), |it| Ok(Some(it)))? {
             base = ledger.final_header().height.min(snapshot);
-            wrong = execute(&mut ledger, reader, snapshot)?;
+            wrong = execute(&mut ledger, (disk, reader), snapshot)?;
             reached = ledger.final_header().height;
         }
+        let passed = reached..reader.extent().oldest.previous();
         let (mut reached, mut skipped) = (reached.max(first.previous()), Vec::new());
         for (height, name) in later_states(disk)? {
             if wrong.is_none()
-                && (reached..snapshot).contains(&height)
+                && ((reached..snapshot).contains(&height)
+                    || reached <= passed.end && passed.contains(&height))
                 && !history.lacks(height.next())
                 && let Some(mut ledger) = load(&name)?
                 && ledger.final_header().height == height
             {
                 skipped.push((reached.next(), height));
-                wrong = execute(&mut ledger, reader, snapshot)?;
-                reached = ledger.final_header().height;
+                wrong = execute(&mut ledger, (disk, reader), snapshot)?;
+                reached = reached.max(ledger.final_header().height);
             }
         }
         skipped.push((reached.next(), snapshot));
@@ -141,6 +148,11 @@ impl Builds {
     }
 }
 
+/// The height of the snapshot from which the last build started.
+pub(crate) fn last_began(disk: &impl Disk) -> Height {
+    Builds::read(disk, String::new()).earlier.last().map_or(Height(0), |(_, height)| *height)
+}
+
 /// The heights and names of the waypoints and the snapshots, lowest first.
 fn later_states(disk: &impl Disk) -> io::Result<Vec<(Height, String)>> {
     let waypoints = waypoints::heights(disk)?.into_iter().map(|it| (it, waypoints::name(it)));
@@ -164,15 +176,34 @@ fn keep_state(disk: &impl Disk, execution: &mut ExecutionWorker) -> io::Result<(
         .inspect_err(|_| _ = disk.remove(&format!("{SNAPSHOT}.draft")))
 }
 
-/// Executes the history up to `last`, as far as it is one chain. Returns any header that comes out otherwise.
+/// Executes the spared blocks and the history up to `last`, as far as they are one chain. Returns any header that
+/// comes out otherwise.
 fn execute<D: Disk>(
     ledger: &mut Ledger,
-    history: &HistoryReader<D>,
+    (disk, history): (&D, &HistoryReader<D>),
     last: Height,
 ) -> Result<Option<Header>, Fatal> {
-    let mut parent = ledger.final_header().hash();
+    for file in Spared::all(disk)? {
+        let wanted = ledger.final_header().height.next()..history.extent().oldest;
+        if (file.first..=file.last).contains(&wanted.start) && !wanted.is_empty() {
+            let blocks = file.read(disk)?.into_iter();
+            let wrong =
+                execute_chain(ledger, blocks.filter(|it| wanted.contains(&it.header.height)))?;
+            if wrong.is_some() {
+                return Ok(wrong);
+            }
+        }
+    }
     let stored = history.stored(ledger.final_header().height.next().0..=last.0);
-    let mut chain = stored.map_while(Result::ok).take_while(|block| {
+    execute_chain(ledger, stored.map_while(Result::ok))
+}
+
+fn execute_chain(
+    ledger: &mut Ledger,
+    blocks: impl Iterator<Item = StoredBlock>,
+) -> Result<Option<Header>, Fatal> {
+    let mut parent = ledger.final_header().hash();
+    let mut chain = blocks.take_while(|block| {
         block.header.parent == std::mem::replace(&mut parent, block.header.hash())
     });
     loop {

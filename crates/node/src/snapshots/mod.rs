@@ -21,7 +21,7 @@ pub(crate) use file::{Flaw, restore};
 pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Route, SnapshotJob};
-use kestrel_store::{Disk, HistoryReader, snapshot::Anchor};
+use kestrel_store::{Disk, HistoryReader, history::Spared, snapshot::Anchor};
 use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
@@ -31,6 +31,9 @@ pub(crate) use store::SnapshotStore;
 use waypoints::Copying;
 
 use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker};
+
+/// Spared files fall due by the thousand, and a sync of the log may have to wait behind the removal of each.
+const REMOVAL_PAUSE: Duration = Duration::from_millis(20);
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +89,8 @@ pub struct SnapshotWorker<D: Disk> {
     history: Option<HistoryReader<D>>,
     /// The next of them, and when it goes on.
     copying: Option<(Copying<D>, Duration)>,
+    /// The spared files that are to be removed, and when the next one is.
+    unneeded: (Vec<Spared>, Duration),
     shredder: Shredder<D::File>,
     /// What was last reported as [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
@@ -114,6 +119,7 @@ impl<D: Disk> SnapshotWorker<D> {
             rest_until: Duration::ZERO,
             history: options.build.map(|_| history),
             copying: None,
+            unneeded: Default::default(),
             shredder: Shredder::new(),
             lent: None,
             fetch: None,
@@ -175,7 +181,10 @@ impl<D: Disk> SnapshotWorker<D> {
     fn thin_waypoints(&mut self) -> io::Result<Option<(Vec<Height>, Height)>> {
         let Some(history) = &self.history else { return Ok(None) };
         let floor = history.extent().oldest.previous();
+        let base = waypoints::base(self.store.disk(), history, floor)?;
+        self.unneeded.0 = waypoints::unneeded(self.store.disk(), base)?.0;
         let mut kept = waypoints::heights(self.store.disk())?;
+        kept.retain(|it| !(base..floor).contains(it));
         // One from further on was copied in, or has outlived its snapshots. It is left alone, and does not count.
         let newest = self.store.newest().map(|it| it.height());
         kept.retain(|it| Some(*it) <= newest);
@@ -209,6 +218,16 @@ impl<D: Disk> SnapshotWorker<D> {
             }
         }
         Ok(self.copying.as_ref().map(|(_, due)| *due))
+    }
+
+    /// Removes a spared file if it is time, and says when it is time again.
+    fn remove_unneeded(&mut self, now: Duration) -> io::Result<Option<Duration>> {
+        let (files, due) = &mut self.unneeded;
+        if let Some(file) = files.pop_if(|_| now >= *due) {
+            self.store.disk().remove(&file.name())?;
+            *due = now + REMOVAL_PAUSE;
+        }
+        Ok((!files.is_empty()).then_some(*due))
     }
 
     fn receive(
@@ -311,9 +330,15 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);
         let saving_due = self.saving.is_some().then_some(self.rest_until);
         let copying_due = self.copy_waypoint(now)?;
-        Ok([fetch_due, saving_due, copying_due, self.shredder.work(now)?]
-            .into_iter()
-            .flatten()
-            .min())
+        Ok([
+            fetch_due,
+            saving_due,
+            copying_due,
+            self.remove_unneeded(now)?,
+            self.shredder.work(now)?,
+        ]
+        .into_iter()
+        .flatten()
+        .min())
     }
 }

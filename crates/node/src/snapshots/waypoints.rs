@@ -1,15 +1,19 @@
 //! Copies of earlier snapshots, from which [another build](crate::builds) can execute the history again.
 //!
 //! A state is of use only while every block above it is kept. So a few are spread over the heights that are
-//! kept, and retention or a gap takes no more from the check than the blocks up to the next of them.
+//! kept, and a gap takes no more from the check than the blocks up to the next of them. Retention takes nothing
+//! while the disk has room: the last state that it has passed stays, and the blocks since then are [`Spared`].
 
 use std::{io, sync::Arc};
 
 use kestrel_store::{
-    Disk,
+    Disk, HistoryReader,
+    history::Spared,
     snapshot::{Draft, SnapshotFile},
 };
 use kestrel_types::Height;
+
+use crate::builds;
 
 const PREFIX: &str = "builds-snapshot-";
 pub(super) const COPYING: &str = "builds-snapshot-copying.draft";
@@ -30,9 +34,39 @@ pub(crate) fn heights(disk: &impl Disk) -> io::Result<Vec<Height>> {
     Ok(heights)
 }
 
-/// Frees at once those that retention has passed, which works on a full disk.
-pub(crate) fn remove_below(disk: &impl Disk, floor: Height) -> io::Result<()> {
-    heights(disk)?.into_iter().filter(|it| *it < floor).try_for_each(|it| disk.remove(&name(it)))
+/// The height from which the blocks above `floor` can be reached: that of the last state at or below it, or
+/// `floor` itself if there is no room for such a state.
+pub(super) fn base<D: Disk>(
+    disk: &D,
+    history: &HistoryReader<D>,
+    floor: Height,
+) -> io::Result<Height> {
+    if !history.may_spare() {
+        return Ok(floor);
+    }
+    let states = heights(disk)?.into_iter().chain([builds::last_began(disk)]);
+    Ok(states.filter(|it| *it <= floor).max().unwrap_or(floor))
+}
+
+/// The spared files that do not lead on from `base`, and the height that the others reach.
+pub(super) fn unneeded(disk: &impl Disk, base: Height) -> io::Result<(Vec<Spared>, Height)> {
+    let (mut files, mut reached) = (Spared::all(disk)?, base);
+    files.retain(|it| {
+        let leads_on = it.first.previous() <= reached && reached < it.last;
+        reached = if leads_on { it.last } else { reached };
+        !leads_on
+    });
+    Ok((files, reached))
+}
+
+/// Frees at once all that retention has passed and no check can use, which works on a full disk.
+pub(crate) fn remove_passed<D: Disk>(disk: &D, history: &HistoryReader<D>) -> io::Result<()> {
+    let floor = history.extent().oldest.previous();
+    let base = base(disk, history, floor)?;
+    let base = if unneeded(disk, base)?.1 < floor { floor } else { base };
+    let states = heights(disk)?.into_iter().filter(|it| *it < base).map(name);
+    let blocks = unneeded(disk, base)?.0.into_iter().map(Spared::name);
+    states.chain(blocks).try_for_each(|it| disk.remove(&it))
 }
 
 /// Whether the snapshot at `newest` is to be copied. The history is kept above `floor`.

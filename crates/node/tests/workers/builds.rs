@@ -1,7 +1,10 @@
 //! Files that a build with another encoding, another checksum or other verdicts has written.
 
+use std::ops::RangeInclusive;
+
 use kestrel_node::{Fatal, SnapshotWork, Worker, load_snapshot, save_snapshot};
-use kestrel_store::{Disk, History, frame, snapshot};
+use kestrel_replica::{ArchiveJob, Command, Tick};
+use kestrel_store::{Disk, History, frame, history::Spared, snapshot};
 use kestrel_types::*;
 
 use crate::rig::*;
@@ -175,11 +178,179 @@ fn the_check_goes_on_above_a_gap_and_above_a_damaged_state() {
 
 /// The last state before block 27 was at 20, and retention has taken the blocks from there to 24.
 #[test]
-#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
 fn a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left() {
-    let host = released(Effect::OverBound);
+    let mut host = released(Effect::OverBound);
+    host.options.history.spares_blocks = true;
     let mut history = History::open(host.disk.clone(), host.options.history).unwrap();
     history.give_up_through(Height(24)).unwrap();
+    let is_refused = on(&host, || "2".into()).try_boot().is_err();
+    assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
+}
+
+/// Release 1 keeps about 25 blocks, in segments of four.
+fn retaining() -> Host {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 4;
+    let sample = host.fork();
+    let mut rig = sample.trusted();
+    run(&mut rig, 1..=24).unwrap();
+    host.options.history.retention.bytes_max = Some(rig.node.history.extent().bytes);
+    host.trusted();
+    host
+}
+
+/// Settles these blocks, and lets retention keep up. They end with a certificate.
+fn run(rig: &mut Rig, heights: RangeInclusive<u64>) -> Result<(), Fatal> {
+    for first in heights.clone().step_by(3) {
+        rig.settle(first..=(first + 2).min(*heights.end()))?;
+        for _ in 0..8 {
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Archive(ArchiveJob::Tick(tick)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives the oldest block that is kept a wrong verdict, rightly hashed, and says whether release 2 stops at it.
+fn notices_a_wrong_verdict_in_the_oldest_block(host: &Host) -> bool {
+    let host = on(&host.fork(), || "2".into());
+    let open = || History::open(host.disk.clone(), host.options.history).unwrap();
+    let oldest = open().reader().extent().oldest;
+    let name = host.files("history-0").into_iter().find(|it| it.ends_with(".blocks")).unwrap();
+    host.disk.remove(&name).unwrap();
+    let mut executed = (*chain(oldest.0).executed).clone();
+    executed.effects[0] = Effect::OverBound;
+    executed.header.requests_root = executed.request_tree().root();
+    let mut history = open();
+    assert!(history.lacks(oldest));
+    history.append(&FinalBlock { executed: executed.into(), certificate: None }).unwrap();
+    history.sync().unwrap();
+    match host.try_boot() {
+        Ok(_) => false,
+        Err(Fatal::Diverged(why)) if why.contains(&format!("block {oldest} ")) => true,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn spared_blocks(host: &Host) -> u64 {
+    Spared::all(&host.disk).unwrap().iter().map(|it| it.last.above(it.first) + 1).sum()
+}
+
+#[test]
+fn a_wrong_verdict_is_noticed_in_the_oldest_block_wherever_retention_stands() {
+    for is_restarted in [false, true] {
+        let host = retaining();
+        let mut rig = host.boot();
+        for newest in (3..=99).step_by(3) {
+            run(&mut rig, newest - 2..=newest).unwrap();
+            if is_restarted {
+                drop(rig);
+                rig = host.boot();
+            }
+            on(&host.fork(), || "2".into()).boot();
+            assert!(
+                newest < 30 || notices_a_wrong_verdict_in_the_oldest_block(&host),
+                "W11: it serves on a verdict that it cannot reproduce, at {newest}"
+            );
+            let (bytes, retention) =
+                (rig.node.history.extent().bytes, host.options.history.retention);
+            assert!(Some(bytes) <= retention.bytes_max);
+            assert!(spared_blocks(&host) <= 2 * INTERVAL + 4 && waypoints(&host).len() <= 5);
+        }
+        assert!(rig.node.history.extent().oldest > Height(70));
+    }
+}
+
+/// The floor is at 48. The state at 30 and the first of the spared files are due to go with the next snapshot.
+fn sparing() -> Host {
+    let host = retaining();
+    run(&mut host.boot(), 1..=69).unwrap();
+    assert_eq!((spared_blocks(&host), waypoints(&host)), (20, vec![30, 40, 50, 60]));
+    host
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_spares_nothing() {
+    let (running, starting) = (sparing(), sparing());
+    let mut rig = running.boot();
+    for host in [&running, &starting] {
+        host.disk.limit_capacity(1 << 30);
+    }
+    run(&mut rig, 70..=72).unwrap();
+    starting.boot();
+    for host in [&running, &starting] {
+        assert_eq!((spared_blocks(host), waypoints(host)[0]), (0, 50));
+    }
+}
+
+/// A quota may be reached although the file system has room.
+#[test]
+fn a_start_that_applies_a_retention_frees_the_spared_blocks_too() {
+    let mut host = sparing();
+    let bytes = host.boot().node.history.extent().bytes;
+    host.options.history.retention.bytes_max = Some(bytes - 1);
+    assert_eq!(host.boot().node.history.extent().oldest, Height(53));
+    assert_eq!((spared_blocks(&host), waypoints(&host)), (0, vec![60]));
+}
+
+#[test]
+fn a_spared_file_that_is_damaged_or_gone_stops_no_release_and_a_read_error_excuses_nothing() {
+    let sound = sparing();
+    sound.boot();
+    assert_eq!(spared_blocks(&sound), 8);
+    for name in sound.files("builds-blocks-") {
+        let [damaged, gone, unreadable] = [(); 3].map(|()| on(&sound.fork(), || "2".into()));
+        damaged.disk.flip_bit(&name, 8 * 500);
+        damaged.boot();
+        gone.disk.remove(&name).unwrap();
+        gone.boot();
+        unreadable.disk.fail_reads_of(&name, 0..512);
+        assert!(matches!(unreadable.try_boot(), Err(Fatal::Disk(_))));
+        unreadable.disk.fail_reads_of(&name, 0..0);
+        assert!(notices_a_wrong_verdict_in_the_oldest_block(&unreadable));
+    }
+}
+
+#[test]
+fn a_crash_while_blocks_are_spared_loses_no_block_and_stops_no_release() {
+    let base = sparing();
+    for nth in 0.. {
+        let mut host = base.fork();
+        let mut rig = host.boot();
+        host.disk.fail_after(nth);
+        if run(&mut rig, 70..=78).is_ok() {
+            return assert!(nth > 20);
+        }
+        drop(rig);
+        host.lose_power(nth);
+        let history = on(&host, || "2".into()).boot().node.history;
+        let extent = history.extent();
+        assert!(extent.oldest <= Height(57) && extent.newest >= Height(69), "{nth}: {extent:?}");
+        assert_eq!(history.gaps(), [], "{nth}");
+    }
+}
+
+/// The start must delete the blocks before it can write anything.
+#[test]
+#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
+fn a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk() {
+    let mut host = released(Effect::OverBound);
+    host.disk.limit_capacity(host.disk.used_bytes());
+    host.options.history.retention.bytes_max = Some(1);
+    host.boot();
+    host.disk.heal();
+    let is_refused = on(&host, || "2".into()).try_boot().is_err();
+    assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
+}
+
+/// The last state before block 27 was at 20, and the blocks from there to 24 are lost.
+#[test]
+#[should_panic(expected = "W11: it serves on a verdict that it cannot reproduce")]
+fn a_wrong_verdict_is_noticed_between_a_gap_and_the_next_state() {
+    let host = released(Effect::OverBound);
+    let mut names = host.files("history-0");
+    names.retain(|it| it.ends_with(".blocks"));
+    host.disk.remove(&names[2]).unwrap();
     let is_refused = on(&host, || "2".into()).try_boot().is_err();
     assert!(is_refused, "W11: it serves on a verdict that it cannot reproduce");
 }

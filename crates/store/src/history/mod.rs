@@ -17,6 +17,7 @@
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
+//! builds-blocks-A-B    see `spared`                blocks that are past retention
 //! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
 //! ```
 //!
@@ -46,6 +47,7 @@ mod scrub;
 mod segment;
 mod shared;
 mod skip;
+mod spared;
 mod statement;
 mod stored;
 mod table;
@@ -67,6 +69,7 @@ pub use manifest::Keeper;
 pub use piece::Attempt;
 pub use reader::HistoryReader;
 pub use segment::Salt;
+pub use spared::Spared;
 pub use statement::{Movement, Statement, StatementEntry, StatementQuery};
 pub use stored::StoredBlock;
 pub use writer::History;
@@ -105,6 +108,8 @@ pub struct HistoryOptions {
     pub retention: Retention,
     /// Retention by size takes no segment that would leave less than this.
     pub kept_bytes_min: u64,
+    /// Whether the blocks that are given up are [`Spared`], unless a start does that. The caller removes those files.
+    pub spares_blocks: bool,
 }
 
 impl Default for HistoryOptions {
@@ -120,6 +125,7 @@ impl Default for HistoryOptions {
             scrub_bytes_per_second: 16 << 20,
             retention: Retention::default(),
             kept_bytes_min: 0,
+            spares_blocks: false,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use kestrel_types::{Header, Height, Timestamp};
 
 use super::{
-    History, HistoryOptions, Retention,
+    History, HistoryOptions, Retention, Spared,
     catalog::{Catalog, Segment},
     files::Serial,
     segment::Summary,
@@ -52,7 +52,8 @@ impl<D: Disk> History<D> {
         height.map_or(Ok(()), |height| self.give_up_through(height))
     }
 
-    /// Gives up at once all that was past retention when this snapshot was taken.
+    /// Gives up at once all that was past retention when this snapshot was taken. That is the way out of a
+    /// full disk, so nothing is spared.
     pub(super) fn expire_all(&mut self, snapshot: &Header) -> io::Result<()> {
         let (options, mut catalog) = (&self.shared.options, self.shared.catalog.write());
         let (mut serials, before) = (Vec::new(), catalog.floor);
@@ -61,7 +62,7 @@ impl<D: Disk> History<D> {
         }
         let is_raised = catalog.floor > before;
         drop(catalog);
-        if is_raised { self.delete_below_floor(serials) } else { Ok(()) }
+        if is_raised { self.delete_below_floor(serials, &[]) } else { Ok(()) }
     }
 
     /// Puts this height and all below it past retention, for good. It must end a segment or lie in
@@ -70,13 +71,22 @@ impl<D: Disk> History<D> {
         if height <= self.shared.catalog.read().floor {
             return Ok(());
         }
-        let serials = self.shared.catalog.write().give_up_through(height);
-        self.delete_below_floor(serials)
+        let (may_spare, mut catalog) = (self.reader().may_spare(), self.shared.catalog.write());
+        let segments = catalog.segments_from(Height(0)).map(|it| it.summary);
+        let spared = Vec::from_iter(segments.take_while(|it| may_spare && it.last <= height));
+        let serials = catalog.give_up_through(height);
+        drop(catalog);
+        self.delete_below_floor(serials, &spared)
     }
 
-    fn delete_below_floor(&mut self, serials: Vec<Serial>) -> io::Result<()> {
+    fn delete_below_floor(&mut self, serials: Vec<Serial>, spared: &[Summary]) -> io::Result<()> {
         let (disk, floor) = (self.shared.disk.clone(), self.shared.catalog.read().floor);
         self.manifest.rename_floor(&disk, floor)?;
+        for &Summary { serial, first, last, .. } in spared {
+            if let Err(error) = disk.rename(&serial.blocks_file(), &Spared { first, last }.name()) {
+                tracing::warn!(%error, "could not spare a segment, so another build may check less");
+            }
+        }
         for serial in serials {
             self.forget_unsealed(serial);
             self.remove_files(serial)?;
