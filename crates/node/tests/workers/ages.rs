@@ -493,6 +493,49 @@ fn a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index() {
     assert_eq!(held(disk, 99), Some((71, 99, 0)), "I8: the start needs space before it frees any");
 }
 
+/// The oldest and the newest height and the blocks missing between them, after a start with a limit of a fifth.
+fn held_after_a_limit(disk: SimDisk, bytes: u64) -> Option<(u64, u64, u64)> {
+    let mut options = Host::new(0).options.history;
+    (options.retention.bytes_max, options.kept_bytes_min) = (Some(bytes / 5), bytes / 5);
+    options.segment_blocks_max = 5;
+    let history = History::open_at(disk, options, Default::default(), Some(&header(99)));
+    let extent = history.ok()?.reader().extent();
+    Some((extent.oldest.0, extent.newest.0, extent.missing_blocks))
+}
+
+#[test]
+fn a_limit_on_size_frees_a_full_disk_that_has_lost_every_index() {
+    let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
+    options.segment_blocks_max = 10;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    history.sync().unwrap();
+    let indexes = disk.list().unwrap().into_iter().filter(|it| it.ends_with(".index"));
+    indexes.for_each(|name| disk.remove(&name).unwrap());
+    let bytes = disk.used_bytes();
+    disk.limit_capacity(bytes);
+    let held = held_after_a_limit(disk, bytes);
+    assert_eq!(held, Some((71, 99, 0)), "I8: the start needs space before it frees any");
+}
+
+/// The first segment may go only once the second counts. Most of that follows a damaged block, and must be moved.
+#[test]
+#[should_panic(expected = "I8: the start needs space before it frees any")]
+fn a_limit_on_size_frees_a_full_disk_whose_newest_segment_is_damaged() {
+    let (disk, mut options) = (SimDisk::new(), Host::new(0).options.history);
+    options.segment_blocks_max = 60;
+    let mut history = History::open(disk.clone(), options).unwrap();
+    (1..=99).for_each(|height| history.append(chain(height)).unwrap());
+    while history.seal_slice().unwrap() {}
+    history.sync().unwrap();
+    disk.flip_bit("history-0000000001.blocks", 8 * 1000);
+    let bytes = disk.used_bytes();
+    assert_eq!(held_after_a_limit(disk.copy(), bytes).map(|it| it.0 > 60), Some(true));
+    disk.limit_capacity(bytes);
+    let held = held_after_a_limit(disk, bytes);
+    assert!(held.is_some(), "I8: the start needs space before it frees any");
+}
+
 /// Whatever the layout and whichever read fails, the clock begins at the first true time or not yet.
 #[test]
 fn a_clock_begins_at_no_later_block_for_a_failed_read_or_a_gap() {
