@@ -695,6 +695,15 @@ fn a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so() {
     archives[0].assert_whole();
 }
 
+/// `kestrel status` says healthy only if no block counts as missing, and no whole backup can span this gap.
+#[test]
+fn a_gap_that_stops_a_whole_backup_counts_as_missing_although_a_retry_is_too_old() {
+    let archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
+    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
+    assert!(archives[0].reader.stored(1..=99).any(|it| it.is_err()));
+    assert_eq!(archives[0].reader.extent().missing_blocks, 57, "R9: the replica seems whole");
+}
+
 /// The peers' floors were heard at different times. The number is in the gap, and not below the floor.
 #[test]
 fn a_retry_from_an_expired_gap_is_not_sent_after_an_older_block() {
