@@ -193,7 +193,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [I6: A rebuilt replica fetches far more than its retention](bug-I6-rebuild-fetches-past-retention.md) | fixed |
 | [F5: A key's mark outlasts its revocation](bug-F5-mark-outlasts-a-revocation.md) | fixed |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](bug-I7-clock-begins-at-a-segments-end.md) | fixed |
-| [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | fixed |
+| [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | partly fixed |
 | [I9: A guess that was taken above the floor passes for a sound clock after damage](bug-I9-taken-guess-loses-its-beginning.md) | fixed |
 | [I10: A peer's retention clock with the greatest height stopped a replica](bug-I10-peers-clock-overflows.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |

@@ -16,10 +16,19 @@ if many indexes were lost. What retention takes, and when it judges that, has no
 
 Applying retention after each salvaged segment was tried too. It frees nothing if the oldest segment may go only once the next one counts.
 
+If more segments than that have lost their indexes and the disk has no room for one, the start opens the history a second time, and lets all of them wait. It does so only if a retention is set.
+
 ## Test
 
 `a_limit_on_size_frees_a_full_disk_although_most_of_the_history_has_no_index` and `a_start_on_a_full_disk_counts_every_segment_before_it_writes_an_index` in `crates/node/tests/workers/ages.rs`.
+Beside them is `a_limit_on_size_frees_a_full_disk_that_has_lost_every_index`.
 
 ## Cost
 
-A start may hold three more indexes in memory. It still needs free space before retention if more segments than that have lost their indexes, or if it must move the blocks that follow a damaged one.
+A start may hold three more indexes in memory. One that would otherwise fail for want of space reads the unindexed segments twice, and holds all their indexes in memory, with no bound.
+
+## Still open
+
+The blocks that follow a damaged one must be moved to another file, and count in the size only then. So a start needs that much free space, 32 MiB at most for each damaged file, unless retention can free it by the segments that are sound.
+A lower `retention_mib` can help if at least two sound segments have an index. To salvage the damaged files last would not help when the oldest segment may go only once they count, and to drop those blocks could lose their last copy.
+The expected failure is `a_limit_on_size_frees_a_full_disk_whose_newest_segment_is_damaged`.

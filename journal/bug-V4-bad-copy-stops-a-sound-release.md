@@ -16,6 +16,9 @@ leaves exactly the disk of that test: sound checksums, a whole chain of headers,
 Only a peer's different copy tells the two apart, and a start has no peers. A hash of the raw bytes in each header would do too, but changes every receipt and verifier. To have the running build hash its blocks
 as it rereads them was rejected, since a faulty build would then set sound blocks aside everywhere.
 
+The plainest fix was built and undone: a start took a block that does not match its own header for a bad copy, and went on. The test below then passed, but three tests in `crates/cli/tests/operating/bad_release.rs` failed,
+one of them with "it serves on a result that it cannot reproduce". That trades a refusal for a wrong answer.
+
 ## Test
 
 `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade` in `crates/node/tests/workers/builds.rs`, which is expected to fail.

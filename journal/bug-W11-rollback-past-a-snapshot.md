@@ -55,8 +55,8 @@ A verdict can be checked only by executing its block, which takes an earlier sta
 - In a kept block between a gap and the next state, or below the snapshot that a rebuilt replica fetched. No start can do better, since the disk holds no state that leads to that block, and a later state does not
   tell the values that were overwritten. The expected failure is `a_wrong_verdict_is_noticed_between_a_gap_and_the_next_state`.
 - In a kept block below the first state, if the blocks under it could not be spared. That is so if the disk was short of room, if a start applied retention, as after the setting was lowered, or if a spared file was damaged
-  or lost in a crash. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. Such a disk can keep neither those blocks nor a new state,
-  and to spare them there leaves the replica unable to start. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
+  or lost in a crash. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. To spare the blocks there would keep the space that must be freed.
+  One fix has not been tried: the start could execute those blocks before it deletes them, and save the state afterwards. That would keep a replica with a full disk down for hours, and the state may not fit. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
 
 To refuse every start that cannot execute all kept blocks would stop each upgrade of a rebuilt replica, and to delete those blocks would lose history.
 
