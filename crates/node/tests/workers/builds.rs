@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use kestrel_node::{Fatal, SnapshotWork, Worker, load_snapshot, save_snapshot};
+use kestrel_node::{Fatal, Schedule, SnapshotWork, Worker, load_snapshot, save_snapshot};
 use kestrel_replica::{ArchiveJob, Command, Tick};
 use kestrel_store::{Disk, History, frame, history::Spared, snapshot};
 use kestrel_types::*;
@@ -554,4 +554,57 @@ fn a_copy_is_given_up_if_the_disk_fills_under_it() {
         }
     }
     assert!(has_begun && host.files("builds-snapshot-").is_empty());
+}
+
+/// The blocks slowly get smaller, so a limit on size keeps ever more of them. So does a limit on age while they
+/// come ever faster.
+#[test]
+#[should_panic(expected = "J10: the spared blocks outgrow the history")]
+fn spared_blocks_stay_smaller_than_the_history_while_it_spans_ever_more_heights() {
+    let (mut next, client) = (0, ClientId { member: MemberId(1), number: 0 });
+    let blocks = Vec::from_iter((1..=900).map(|height| {
+        let operation = Operation::Transfer(Transfer::new(AccountId(1), AccountId(2), Amount(1)));
+        let seqs = next..next + 60_000 / (height + 100);
+        next = seqs.end;
+        let requests = seqs.map(|seq| Request { seq: Seq(seq), operation: operation.clone() });
+        block_of(2, height, [Batch { client, key: KeyId(0), requests: requests.collect() }])
+    }));
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.schedule = Schedule::every_blocks(1);
+    host.options.snapshots = Default::default();
+    host.options.history.segment_blocks_max = 1;
+    host.options.history.retention.bytes_max = Some(500_000);
+    let mut rig = host.trusted();
+    for executed in genesis().execute(&blocks) {
+        let certificate = Some(certify(&executed.header));
+        rig.settle_blocks([&FinalBlock { executed, certificate }]).unwrap();
+        let tick = Tick { now: rig.now, peers: Vec::new() };
+        rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+    }
+    let extent = rig.node.history.extent();
+    let (kept, spared) = (extent.newest.above(extent.oldest), spared_blocks(&host));
+    assert!(kept < 450, "retention has hardly begun: {kept}");
+    assert!(spared <= kept, "J10: the spared blocks outgrow the history: {spared} against {kept}");
+}
+
+/// Something else has filled the disk. The start must move the blocks that follow a damaged one, and the spared
+/// files take far more space than that.
+#[test]
+#[should_panic(expected = "J11: the start needs space before it removes the spared files")]
+fn a_start_on_a_full_disk_removes_the_spared_files_before_it_needs_space() {
+    let host = sparing();
+    let name = host.files("history-0").into_iter().rfind(|it| it.ends_with(".index")).unwrap();
+    host.disk.flip_bit(&name.replace(".index", ".blocks"), 8 * 100);
+    host.disk.remove(&name).unwrap();
+    let by_hand = host.fork();
+    for host in [&host, &by_hand] {
+        host.disk.limit_capacity(host.disk.used_bytes());
+    }
+    by_hand.files("builds-blocks-").iter().for_each(|it| by_hand.disk.remove(it).unwrap());
+    by_hand.boot();
+    let error = host.try_boot().err();
+    assert!(
+        error.is_none(),
+        "J11: the start needs space before it removes the spared files: {error:?}"
+    );
 }
