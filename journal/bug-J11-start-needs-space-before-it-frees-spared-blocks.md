@@ -1,0 +1,18 @@
+# J11: A start on a full disk needs space before it removes the spared blocks
+
+## How it showed
+
+On a simulated disk that something else had filled, with a damaged file of history, the start failed for want of space. It succeeded once the files `builds-blocks-*` had been deleted by hand.
+The runbook forbids that, and offers a lower retention, which gives up history for good.
+
+## Cause
+
+A start removes the spared files only after it has opened the history. Opening takes space if it must move the blocks that follow a damaged one, or write an index.
+
+## Fix
+
+None yet. It is enough to remove them before the history is opened, if the disk has less than the reserve of 2 GiB free. The same start would remove them later anyway.
+
+## Test
+
+`a_start_on_a_full_disk_removes_the_spared_files_before_it_needs_space` in `crates/node/tests/workers/builds.rs`, which is expected to fail.
