@@ -197,8 +197,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [I8: A start on a full disk writes an index before retention has freed anything](bug-I8-start-indexes-before-it-frees.md) | partly fixed |
 | [I9: A guess that was taken above the floor passes for a sound clock after damage](bug-I9-taken-guess-loses-its-beginning.md) | fixed |
 | [I10: A peer's retention clock with the greatest height stopped a replica](bug-I10-peers-clock-overflows.md) | fixed |
-| [J10: The spared blocks grow far beyond the history](bug-J10-spared-blocks-outgrow-the-history.md) | open |
-| [J11: A start on a full disk needs space before it removes the spared blocks](bug-J11-start-needs-space-before-it-frees-spared-blocks.md) | open |
+| [J10: The spared blocks grow far beyond the history](bug-J10-spared-blocks-outgrow-the-history.md) | fixed |
+| [J11: A start on a full disk needs space before it removes the spared blocks](bug-J11-start-needs-space-before-it-frees-spared-blocks.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |

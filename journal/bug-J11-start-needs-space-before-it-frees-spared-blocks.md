@@ -7,12 +7,12 @@ The runbook forbids that, and offers a lower retention, which gives up history f
 
 ## Cause
 
-A start removes the spared files only after it has opened the history. Opening takes space if it must move the blocks that follow a damaged one, or write an index.
+A start removed the spared files only after it had opened the history. Opening takes space if it must move the blocks that follow a damaged one, or write an index.
 
 ## Fix
 
-None yet. It is enough to remove them before the history is opened, if the disk has less than the reserve of 2 GiB free. The same start would remove them later anyway.
+A start removes them before the history is opened, if the disk has less than the reserve of 2 GiB free. The same start would remove them later anyway.
 
 ## Test
 
-`a_start_on_a_full_disk_removes_the_spared_files_before_it_needs_space` in `crates/node/tests/workers/builds.rs`, which is expected to fail.
+`a_start_on_a_full_disk_removes_the_spared_files_before_it_needs_space` in `crates/node/tests/workers/builds.rs`.

@@ -44,7 +44,7 @@ It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a sec
 The data directory holds five more snapshots, and a sixth while it is copied. Under a retention, a whole snapshot is written four times in each retention period, and the first start of a build
 now executes most of the history that it used only to hash.
 
-Under a retention, a disk that has the room also holds one more state, and spared blocks of up to about a third of the history's size, or more while retention first sets in. With `retention_mib` at 4 and real processes, they took from 0.1 to 1.4 MiB.
+Under a retention, a disk that has the room also holds one more state, and up to about half as many spared blocks as kept ones ([J10](bug-J10-spared-blocks-outgrow-the-history.md)), or more while retention first sets in. With `retention_mib` at 4 and real processes, they took from 0.1 to 1.4 MiB.
 So a block stays on the disk that much longer than it is served, and the check executes it too. A quota that the file system's free space does not show must allow for that, and `KestrelDiskFilling` may fire sooner. An older release leaves these files where they are.
 
 ## Still open
@@ -55,7 +55,7 @@ A verdict can be checked only by executing its block, which takes an earlier sta
 - In a kept block between a gap and the next state, or below the snapshot that a rebuilt replica fetched. No start can do better, since the disk holds no state that leads to that block, and a later state does not
   tell the values that were overwritten. The expected failure is `a_wrong_verdict_is_noticed_between_a_gap_and_the_next_state`.
 - In a kept block below the first state, if the blocks under it could not be spared. That is so if the disk was short of room, if a start applied retention, as after the setting was lowered, or if a spared file was damaged
-  or lost in a crash. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. To spare the blocks there would keep the space that must be freed.
+  or lost in a crash. With tiny segments, a review saw that in 1 of 34 checks after clean stops, and in 11 of 47 after kills. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. To spare the blocks there would keep the space that must be freed.
   One fix has not been tried: the start could execute those blocks before it deletes them, and save the state afterwards. That would keep a replica with a full disk down for hours, and the state may not fit. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
 
 To refuse every start that cannot execute all kept blocks would stop each upgrade of a rebuilt replica, and to delete those blocks would lose history.

@@ -184,11 +184,11 @@ impl<D: Disk> SnapshotWorker<D> {
         let base = waypoints::base(self.store.disk(), history, floor)?;
         self.unneeded.0 = waypoints::unneeded(self.store.disk(), base)?.0;
         let mut kept = waypoints::heights(self.store.disk())?;
-        kept.retain(|it| !(base..floor).contains(it));
+        kept.retain(|it| !(base..=floor).contains(it));
         // One from further on was copied in, or has outlived its snapshots. It is left alone, and does not count.
         let newest = self.store.newest().map(|it| it.height());
         kept.retain(|it| Some(*it) <= newest);
-        for height in waypoints::surplus(&kept, floor) {
+        for height in waypoints::surplus(&kept, base) {
             self.discard(&waypoints::name(height))?;
             kept.retain(|it| *it != height);
         }

@@ -559,7 +559,6 @@ fn a_copy_is_given_up_if_the_disk_fills_under_it() {
 /// The blocks slowly get smaller, so a limit on size keeps ever more of them. So does a limit on age while they
 /// come ever faster.
 #[test]
-#[should_panic(expected = "J10: the spared blocks outgrow the history")]
 fn spared_blocks_stay_smaller_than_the_history_while_it_spans_ever_more_heights() {
     let (mut next, client) = (0, ClientId { member: MemberId(1), number: 0 });
     let blocks = Vec::from_iter((1..=900).map(|height| {
@@ -590,7 +589,6 @@ fn spared_blocks_stay_smaller_than_the_history_while_it_spans_ever_more_heights(
 /// Something else has filled the disk. The start must move the blocks that follow a damaged one, and the spared
 /// files take far more space than that.
 #[test]
-#[should_panic(expected = "J11: the start needs space before it removes the spared files")]
 fn a_start_on_a_full_disk_removes_the_spared_files_before_it_needs_space() {
     let host = sparing();
     let name = host.files("history-0").into_iter().rfind(|it| it.ends_with(".index")).unwrap();

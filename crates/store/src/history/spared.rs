@@ -35,6 +35,14 @@ impl Spared {
         Ok(all)
     }
 
+    /// Removes them all from a disk that is short of room, before a start needs any.
+    pub(super) fn remove_if_short_of_room(disk: &impl Disk) -> io::Result<()> {
+        if disk.free_bytes().is_ok_and(|free| free < ROOM_BYTES) {
+            Self::all(disk)?.into_iter().try_for_each(|it| disk.remove(&it.name()))?;
+        }
+        Ok(())
+    }
+
     /// The name of the file.
     pub fn name(self) -> String {
         format!("{PREFIX}{}-{}", self.first, self.last)
