@@ -4,6 +4,7 @@ mod ages;
 mod archive;
 mod boot;
 mod builds;
+mod early_stamps;
 mod execution;
 mod fetch;
 mod forged;

@@ -1,6 +1,9 @@
 //! Which heights the history holds, and in which segments.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use kestrel_types::{Executed, Header, Height, Timestamp};
 
@@ -85,6 +88,8 @@ pub(super) struct Catalog {
     pub(super) kept_in_reach: Height,
     /// Retention counts ages up to this time at most, if it is given.
     pub(super) age_until: Option<Timestamp>,
+    /// The latest time at which a block can have been made, for those held blocks that retention has read.
+    pub(super) made_by: BTreeMap<Height, Timestamp>,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -177,6 +182,8 @@ impl Catalog {
         let Some(segment) = position.and_then(|it| self.segments.remove(it)) else { return false };
         self.held_blocks -= segment.summary.blocks();
         self.segment_bytes -= segment.bytes();
+        let heights = segment.summary.first..=segment.summary.last;
+        self.made_by.extract_if(heights, |_, _| true).for_each(drop);
         true
     }
 

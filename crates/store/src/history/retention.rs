@@ -1,4 +1,7 @@
 //! Giving up the oldest history.
+//!
+//! A block's time may be far too early, if the replicas could not tell whose clock was right. Its `holds_from`
+//! cannot. So a block is past retention by age only once that time is too, in it or in any later block.
 
 use std::io;
 
@@ -12,11 +15,27 @@ use super::{
 };
 use crate::Disk;
 
+/// One step of retention reads no more blocks than this, since appending waits for it.
+const READS_MAX: usize = 8;
+
 /// Blocks before this time are too old to keep.
 fn cutoff(catalog: &Catalog, retention: Retention, tip: &Header) -> Timestamp {
     let now = catalog.age_until.map_or(tip.time, |limit| limit.min(tip.time));
     let age_max_us = retention.age_max.and_then(|age| u64::try_from(age.as_micros()).ok());
     Timestamp(age_max_us.map_or(0, |age| now.0.saturating_sub(age)))
+}
+
+/// The highest block that is known to have been made before `cutoff`. All below it were made earlier still.
+fn old_through(catalog: &Catalog, cutoff: Timestamp) -> Height {
+    catalog.made_by.iter().rfind(|it| *it.1 < cutoff).map_or(Height(0), |it| *it.0)
+}
+
+/// The next end of a segment, above this height, that is stamped before `cutoff` and has not been read.
+fn next_to_date(catalog: &Catalog, above: Height, cutoff: Timestamp) -> Option<Height> {
+    let summaries = catalog.segments_from(above).map(|it| it.summary);
+    let ends = summaries.flat_map(|it| [(it.first, it.first_time), (it.last, it.last_time)]);
+    let mut heights = ends.take_while(|it| it.1 < cutoff).map(|it| it.0);
+    heights.find(|it| *it > above && !catalog.made_by.contains_key(it))
 }
 
 /// The end of the oldest segment, or of the gap before it, if that is past retention as of `tip`.
@@ -28,16 +47,17 @@ fn expired(
     snapshot: Height,
 ) -> Option<Height> {
     let oldest = catalog.segments_from(Height(0)).next()?;
-    let Summary { first, last, first_time, last_time, .. } = oldest.summary;
+    let Summary { first, last, .. } = oldest.summary;
     let (cutoff, bytes) = (cutoff(catalog, options.retention, tip), catalog.extent().bytes);
+    let old = old_through(catalog, cutoff);
     // A segment may be far larger than the setting makes them: one from before it, or one of a large block.
     let too_large = options.retention.bytes_max.is_some_and(|max| bytes > max)
         && bytes - oldest.bytes() - catalog.skips.bytes_through(last) >= options.kept_bytes_min;
-    if (too_large || last_time < cutoff) && last < tip.height && last <= snapshot {
+    if (too_large || last <= old) && last < tip.height && last <= snapshot {
         Some(last)
     } else {
         let gap = Some(first.previous()).filter(|end| *end > catalog.floor && *end <= snapshot);
-        gap.filter(|_| too_large || first_time < cutoff)
+        gap.filter(|_| too_large || first <= old)
     }
 }
 
@@ -46,21 +66,50 @@ impl<D: Disk> History<D> {
     /// `snapshot`.
     pub fn expire(&mut self, snapshot: Height) -> io::Result<()> {
         self.end_wait(snapshot)?;
+        let tip = self.shared.catalog.read().tip;
+        tip.iter().for_each(|tip| self.date_blocks(tip, READS_MAX));
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
         let height = catalog.tip.and_then(|tip| expired(&catalog, options, &tip, snapshot));
         drop(catalog);
         height.map_or(Ok(()), |height| self.give_up_through(height))
     }
 
+    /// Reads when the blocks at the ends of segments were made, until one shows that the oldest segment is past
+    /// retention as of `tip`. A block that cannot be read shows nothing, and a later one stands in for it.
+    fn date_blocks(&self, tip: &Header, reads_max: usize) {
+        let (reader, catalog) = (self.reader(), self.shared.catalog.read());
+        let Some(end) = catalog.segments_from(Height(0)).next().map(|it| it.summary.last) else {
+            return;
+        };
+        let (cutoff, mut above) = (cutoff(&catalog, self.shared.options.retention, tip), Height(0));
+        if end <= old_through(&catalog, cutoff) {
+            return;
+        }
+        drop(catalog);
+        for _ in 0..reads_max {
+            let next = next_to_date(&self.shared.catalog.read(), above, cutoff);
+            let Some(height) = next else { return };
+            above = height;
+            let Ok(stored) = reader.visit().stored(height) else { continue };
+            let made_by =
+                stored.block().open(stored.header.rules).holds_from.max(stored.header.time);
+            self.shared.catalog.write().made_by.insert(height, made_by);
+            if height >= end && made_by < cutoff {
+                return;
+            }
+        }
+    }
+
     /// Gives up at once all that was past retention when this snapshot was taken.
     pub(super) fn expire_all(&mut self, snapshot: &Header) -> io::Result<()> {
-        let (options, mut catalog) = (&self.shared.options, self.shared.catalog.write());
-        let (mut serials, before) = (Vec::new(), catalog.floor);
-        while let Some(height) = expired(&catalog, options, snapshot, snapshot.height) {
+        let (mut serials, mut is_raised) = (Vec::new(), false);
+        loop {
+            self.date_blocks(snapshot, usize::MAX);
+            let (options, mut catalog) = (&self.shared.options, self.shared.catalog.write());
+            let Some(height) = expired(&catalog, options, snapshot, snapshot.height) else { break };
             serials.extend(catalog.give_up_through(height));
+            is_raised = true;
         }
-        let is_raised = catalog.floor > before;
-        drop(catalog);
         if is_raised { self.delete_below_floor(serials) } else { Ok(()) }
     }
 
@@ -96,10 +145,14 @@ impl<D: Disk> History<D> {
             (catalog.extent().bytes, oldest.max(options.segment_bytes_max.into()));
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
         let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
+        let old = old_through(&catalog, cutoff);
         for segment in catalog.segments_from(Height(0)) {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
                 && bytes - segment.bytes() >= options.kept_bytes_min;
-            if !too_large && segment.summary.first_time >= cutoff {
+            let Summary { first, first_time, .. } = segment.summary;
+            let is_young =
+                first_time >= cutoff || first > old && catalog.made_by.contains_key(&first);
+            if !too_large && is_young {
                 break;
             }
             bytes -= segment.bytes();

@@ -1,0 +1,171 @@
+//! Retention by age, of blocks that are stamped earlier than they were made (Q6).
+//!
+//! Blocks 1 to 10 are made in the first ten seconds. None follows until second 1,011. From then on each second has
+//! one, but those up to 30 are stamped as if there had been no pause. Retention is twenty seconds.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
+use kestrel_types::{Block, BlockId, BlockTime, FinalBlock, Height, Term, Timestamp};
+
+use crate::rig::*;
+
+const PAUSE: u64 = 1000;
+const YEAR: u64 = 365 * 86_400;
+
+fn at(second: u64) -> Timestamp {
+    Timestamp((YEAR + second) * 1_000_000)
+}
+
+fn made(height: u64) -> u64 {
+    if height <= 10 { height } else { PAUSE + height }
+}
+
+fn options(segment_blocks_max: u32) -> HistoryOptions {
+    let mut options = HistoryOptions { segment_blocks_max, ..Default::default() };
+    options.retention.age_max = Some(Duration::from_secs(20));
+    options
+}
+
+struct Chain(Vec<FinalBlock>);
+
+impl Chain {
+    /// The blocks that are stamped early have a `holds_from` so many seconds beyond their time.
+    fn new(doubt: u64) -> Self {
+        let blocks = Vec::from_iter((1..=99).map(|height| {
+            let (time, doubt) =
+                if (11..=30).contains(&height) { (height, doubt) } else { (made(height), 0) };
+            let time = BlockTime { time: at(time), holds_from: at(time + doubt) };
+            let id = BlockId { term: Term(2), height: Height(height) };
+            Block { id, bytes: Block::pack(time, &[0; 32], &[]) }
+        }));
+        let executed = genesis().execute(&blocks).into_iter();
+        Self(executed.map(|executed| FinalBlock { executed, certificate: None }).collect())
+    }
+
+    fn block(&self, height: u64) -> &FinalBlock {
+        &self.0[height as usize - 1]
+    }
+
+    /// A history that has run through the pause with a right clock.
+    fn idle(&self, disk: &SimDisk, segment_blocks: u32) -> History<SimDisk> {
+        let mut history = History::open(disk.clone(), options(segment_blocks)).unwrap();
+        (1..=10).for_each(|height| history.append(self.block(height)).unwrap());
+        history.sync().unwrap();
+        for second in [0, PAUSE + 10] {
+            assert_eq!(age(&mut history, second), 1);
+        }
+        history
+    }
+
+    /// Appends these blocks when they are made, and returns the oldest height that is then kept.
+    fn run(&self, history: &mut History<SimDisk>, heights: RangeInclusive<u64>) -> u64 {
+        let oldest = heights.map(|height| {
+            history.append(self.block(height)).unwrap();
+            age(history, made(height))
+        });
+        oldest.max().unwrap()
+    }
+
+    fn restart(&self, disk: &SimDisk, snapshot: u64) -> History<SimDisk> {
+        let snapshot = self.block(snapshot).executed.header;
+        let mut history =
+            History::open_at(disk.clone(), options(1), Default::default(), Some(&snapshot))
+                .unwrap();
+        history.skip_to(snapshot);
+        history
+    }
+}
+
+/// Runs retention at this second under a right clock, and returns the oldest height.
+fn age(history: &mut History<SimDisk>, second: u64) -> u64 {
+    history.advance_clock(at(second), Duration::from_secs(second)).unwrap();
+    (0..40).for_each(|_| history.expire(Height(99)).unwrap());
+    oldest(history)
+}
+
+fn oldest(history: &History<SimDisk>) -> u64 {
+    history.reader().extent().oldest.0
+}
+
+#[test]
+fn a_replica_that_never_restarted_keeps_each_block_for_the_retention_and_no_longer() {
+    for segment_blocks in [1, 4, 7] {
+        let chain = Chain::new(PAUSE);
+        let mut history = chain.idle(&SimDisk::new(), segment_blocks);
+        assert!(chain.run(&mut history, 11..=30) <= 11);
+        for height in 31..=99 {
+            let (oldest, due) = (chain.run(&mut history, height..=height), height - 20);
+            assert!(oldest <= due, "Q6: block {} is gone at block {height}", oldest - 1);
+            assert!(oldest + u64::from(segment_blocks) > due, "block {oldest} is kept too long");
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_was_cut_off_keeps_the_blocks_that_it_catches_up_on_and_offers_them() {
+    let chain = Chain::new(PAUSE);
+    let mut history = chain.idle(&SimDisk::new(), 1);
+    (11..=35).for_each(|height| history.append(chain.block(height)).unwrap());
+    assert_eq!(age(&mut history, made(35)), 15, "Q6");
+    assert_eq!(history.keeps_from(), Height(15));
+    assert_eq!(chain.run(&mut history, 36..=60), 40);
+}
+
+/// It is restarted before the blocks are made, and again on a full disk once the time is right.
+#[test]
+fn a_start_takes_no_block_by_its_early_stamp() {
+    let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
+    drop(chain.idle(&disk, 1));
+    let mut history = chain.restart(&disk, 10);
+    (11..=99).for_each(|height| history.append(chain.block(height)).unwrap());
+    while history.seal_slice().unwrap() {}
+    history.sync().unwrap();
+    let full = disk.copy();
+    full.limit_capacity(full.used_bytes());
+    assert_eq!(oldest(&chain.restart(&full, 35)), 11, "Q6");
+
+    let mut history = chain.restart(&disk, 35);
+    assert_eq!([made(10), made(35)].map(|it| age(&mut history, it)), [11, 15], "Q6");
+}
+
+/// The blocks come newest first, so it must neither delete them nor give up the gap below them.
+#[test]
+fn a_rebuilt_replica_fetches_every_block_that_is_young_and_few_more() {
+    for segment_blocks in [1, 4] {
+        let chain = Chain::new(PAUSE);
+        let mut peer = chain.idle(&SimDisk::new(), 1);
+        chain.run(&mut peer, 11..=35);
+        let mut rebuilt = History::open(SimDisk::new(), options(segment_blocks)).unwrap();
+        rebuilt.adopt_clock(peer.clock().unwrap());
+        for height in (1..=35).rev() {
+            rebuilt.append(chain.block(height)).unwrap();
+            age(&mut rebuilt, made(35));
+        }
+        assert!((14..=15).contains(&oldest(&rebuilt)), "Q6: it keeps from {}", oldest(&rebuilt));
+        assert_eq!(rebuilt.reader().gaps(), []);
+    }
+}
+
+/// One clock of the bare majority was a year ahead. The first block without that doubt shows how old the others are.
+#[test]
+fn a_bound_that_is_far_ahead_keeps_blocks_only_until_a_later_one_is_past_retention() {
+    let (chain, disk) = (Chain::new(YEAR), SimDisk::new());
+    let mut history = chain.idle(&disk, 1);
+    assert_eq!(chain.run(&mut history, 11..=51), 11);
+    assert_eq!(chain.run(&mut history, 52..=52), 32);
+}
+
+#[test]
+fn a_block_that_cannot_be_read_is_not_taken_for_old_and_does_not_stop_retention() {
+    for (now, expected) in [(35, 15), (60, 40)] {
+        let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
+        let mut history = chain.idle(&disk, 1);
+        (11..=now).for_each(|height| history.append(chain.block(height)).unwrap());
+        let mut files = disk.list().unwrap();
+        files.retain(|it| it.ends_with(".blocks"));
+        files.sort();
+        [12, 15, 16].iter().for_each(|height| disk.fail_reads_of(&files[height - 1], 0..10_000));
+        assert_eq!(age(&mut history, made(now)), expected);
+    }
+}
