@@ -80,7 +80,7 @@ impl Chain {
 /// Runs retention at this second under a right clock, and returns the oldest height.
 fn age(history: &mut History<SimDisk>, second: u64) -> u64 {
     history.advance_clock(at(second), Duration::from_secs(second)).unwrap();
-    (0..40).for_each(|_| history.expire(Height(99)).unwrap());
+    (0..99).for_each(|_| history.expire(Height(99)).unwrap());
     oldest(history)
 }
 
@@ -167,5 +167,26 @@ fn a_block_that_cannot_be_read_is_not_taken_for_old_and_does_not_stop_retention(
         files.sort();
         [12, 15, 16].iter().for_each(|height| disk.fail_reads_of(&files[height - 1], 0..10_000));
         assert_eq!(age(&mut history, made(now)), expected);
+    }
+}
+
+/// Most clocks are behind, so `holds_from` is early too. This replica's is one of them, and is set right at block 31.
+/// Its retention clock then runs at twice the true rate, so block 30 lasts for half of the retention.
+#[test]
+fn a_majority_of_clocks_that_is_behind_takes_no_block_before_half_of_the_retention() {
+    for restarts in [false, true] {
+        let (chain, disk) = (Chain::new(0), SimDisk::new());
+        let mut history = chain.idle(&disk, 1);
+        for height in 11..=30 {
+            history.append(chain.block(height)).unwrap();
+            history.advance_clock(at(height), Duration::from_secs(made(height))).unwrap();
+        }
+        if restarts {
+            history.sync().unwrap();
+            history = chain.restart(&disk, 30);
+        }
+        assert!(chain.run(&mut history, 31..=40) <= 30, "Q6: block 30 is gone within ten seconds");
+        chain.run(&mut history, 41..=99);
+        assert_eq!(age(&mut history, made(99) + PAUSE), 79);
     }
 }

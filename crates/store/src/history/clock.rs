@@ -1,7 +1,8 @@
 //! The time by which retention counts ages.
 //!
 //! A deletion cannot be undone, and a start cannot tell clocks that are ahead from a long blackout. So this
-//! clock is kept on the disk, and goes on only by the monotonic time that a process has seen.
+//! clock is kept on the disk, and goes on only by the monotonic time that a process has seen. It goes back
+//! if it is ahead of both the wall clock and the newest block.
 //!
 //! ```text
 //! history-clock     frame("KSTL-CLK", version, Salt, Timestamp), frame(began_above)
@@ -141,6 +142,11 @@ impl<D: Disk> History<D> {
             && (clock.time.is_none() || oldest >= TRUE_TIME_MIN)
         {
             (clock.time, clock.began_above) = (Some(oldest), catalog.floor);
+        }
+        // If this wall clock is behind, most may be. The next blocks are then stamped before the retention clock.
+        let limit = catalog.tip.map(|it| it.time.max(wall)).filter(|it| *it >= TRUE_TIME_MIN);
+        if limit.is_some() && limit < clock.time {
+            (clock.time, clock.save_at) = (limit, Some(Timestamp(0)));
         }
         let Some(before) = clock.time else {
             catalog.age_until = Some(Timestamp(0));
