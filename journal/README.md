@@ -230,7 +230,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
-| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | open |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |

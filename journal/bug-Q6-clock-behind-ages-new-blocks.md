@@ -15,11 +15,23 @@ Each segment that ends in such a block then goes that much too early. The cluste
 
 ## Fix
 
-None yet. One that was tried sets the retention clock back to the newest block's time at its first step after a start, and saves it at once. The case then holds, and so do the tests of the history and of the workers.
+Both rules can only make retention take a block later than it did.
 
-By reading, that is only a partial fix. The clock makes up the difference at twice the true rate, so those blocks can still go after half of the retention, less half of the time for which the fault lasted before they were made.
-A replica that was cut off, and not restarted, still deletes its own copies at once. To take no block early, retention would have to go by an upper bound on when the block was made, such as its `holds_from`.
+- **A block's age now counts from its `holds_from`**, which is no earlier than the true time while a minority of the clocks is wrong. It is part of the block, so a replica that was cut off, restarted or rebuilt
+  comes to the same answer. Retention reads it from the first and last block of a segment, once their stamps are past retention. The same rule decides when a gap is given up, and what a replica offers its peers.
+  A later block's `holds_from` counts for all blocks below it. So neither a block that cannot be read nor one clock that was far ahead stops retention.
+- **The retention clock goes back if it is ahead of both the wall clock and the newest block.** That is for a majority of clocks that is behind, when `holds_from` is early too. Those replicas then keep a block for at least half of
+  the retention, as they do under clocks that are ahead. One whose own clock is right may still delete its copies early in that case.
+
+Setting the clock back at each start was tried first. It gave only half of the retention, and nothing to a replica that had not restarted.
 
 ## Test
 
-`clock_that_is_behind_erases_new_history.py` in `check/cases` is expected to fail. It lets the days pass by moving each replica's monotonic clock.
+`clock_that_is_behind_erases_new_history.py` in `check/cases`, which lets the days pass by moving each replica's monotonic clock, and all of `crates/node/tests/workers/early_stamps.rs`.
+
+## Cost
+
+No format or message has changed. Blocks are kept about 0.4 s longer, and retention reads two blocks of each segment.
+
+While a bare majority that has restarted has a clock that is far ahead, `holds_from` is far ahead too, and nothing tells that from this bug. The blocks of that time then stay until `retention_days` after the doubt has ended,
+or after the time that the wrong clock showed if that is sooner. A replica whose wall clock steps back while no block is ordered keeps more than its setting, for as long again as the cluster had been idle at most. `retention_mib` is not affected.

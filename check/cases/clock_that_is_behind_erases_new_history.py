@@ -4,8 +4,8 @@ back, one with a clock that is behind, and settle payments. Then the third comes
 Promised (docs/backup.md): "no start ages a block, whatever the clocks say". docs/guarantees.md lets a minority of wrong
 clocks cost no more than that holds expire late.
 
-What happens: the ledger's time goes on from the last block, so the payments are stamped three days early. Once the time
-is right again, every replica deletes them under `retention_days = 1`, although they are seconds old.
+What happened: the ledger's time goes on from the last block, so the payments were stamped three days early. Once the time
+was right again, every replica deleted them under `retention_days = 1`, although they were seconds old.
 """
 
 import functools
@@ -55,7 +55,16 @@ def run_for_days(i):
     cluster.stop(i)
 
 
+def fill(client):
+    """More than one segment, and a snapshot above it."""
+    transfer = {"from": "102", "to": "202", "amount": "1", "reference": "x" * 64}
+    for n in range(40):
+        requests = [{"seq": str(n * 512 + k), "transfer": transfer} for k in range(512)]
+        assert "answers" in cluster.api(0, "/v1/batches", {"client": client, "requests": requests})
+
+
 old = cluster.pay(0, 1, 1)
+fill(client="8")
 assert wait_for(lambda: receipts(old) == ["receipt"] * 3)
 cluster.stop(*ALL, how=signal.SIGTERM)
 for i in ALL:
@@ -67,10 +76,7 @@ assert cluster.ready(0, 1)
 paid_at = time.time()
 payment = cluster.pay(0, 2, 777)
 assert payment["verdict"] == "settled"
-transfer = {"from": "102", "to": "202", "amount": "1", "reference": "x" * 64}
-for n in range(40):  # More than one segment, and a snapshot above it.
-    requests = [{"seq": str(n * 512 + k), "transfer": transfer} for k in range(512)]
-    assert "answers" in cluster.api(0, "/v1/batches", {"client": "9", "requests": requests})
+fill(client="9")
 stamp = int(cluster.api(0, f"/v1/header?height={payment['height']}")["header"]["time_us"]) / 1e6
 print(f"the payment is stamped {(paid_at - stamp) / DAY:.1f} days early")
 
@@ -81,12 +87,17 @@ cluster.start(1)
 assert cluster.ready(*ALL)
 
 
-def is_gone():
+def has_retention_run():
+    """Replica 1 may keep more for a while, since its clock was behind."""
     cluster.balance(0)  # This orders a block.
-    return receipts(payment) == ["too_old"] * 3
+    return "receipt" not in receipts(old)[::2]
 
 
-is_lost = wait_for(is_gone)
+assert wait_for(has_retention_run), "the payment that is three days old is still kept"
+for _ in range(15):  # Retention takes one segment in each tick, and a few lie between the two payments.
+    cluster.balance(0)
+    time.sleep(0.2)
+is_lost = not wait_for(lambda: receipts(payment) == ["receipt"] * 3)
 print(f"its receipt at each replica, {time.time() - paid_at:.0f} s after it was paid:", receipts(payment))
-print("BUG: outcomes and receipts are gone from every replica" if is_lost else "holds")
+print("BUG: outcomes and receipts that are seconds old are gone" if is_lost else "holds")
 sys.exit(is_lost)
