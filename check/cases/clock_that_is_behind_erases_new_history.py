@@ -4,8 +4,8 @@ back, one with a clock that is behind, and settle payments. Then the third comes
 Promised (docs/backup.md): "no start ages a block, whatever the clocks say". docs/guarantees.md lets a minority of wrong
 clocks cost no more than that holds expire late.
 
-What happened: the ledger's time goes on from the last block, so the payments were stamped three days early. Once the time
-was right again, every replica deleted them under `retention_days = 1`, although they were seconds old.
+What happened: the ledger's time went on from the last block, so the payments were stamped three days early. Once the
+time was right again, every replica deleted them under `retention_days = 1`, although they were seconds old.
 """
 
 import functools
