@@ -1,0 +1,25 @@
+# C13: An opening that spans a recovery writes a star under the old stamp
+
+## How it showed
+
+1. Two copies of a logbook each send a binding under the same number. A's reaches only a deposed leader. B's is final, and B pays an invoice. A backup is made.
+2. A starts to open, and reads the timeline and the used numbers.
+3. A recovery keeps the deposed leader's log. A's lookup of the binding is answered only now, so A finds its own, and writes its star.
+4. The backup is restored without its history. A believes its star, leaves its [pledge](bug-M3-star-against-a-binding.md), and pays the invoice again.
+
+The Python client paid twice on the stand-in ledger, and on three real replicas, where the two logs of step 1 were made from copies of the replicas' directories.
+The Rust client has the same code, which was only read. The bug is older than the pledge.
+
+## Cause
+
+A lookup names no timeline, and the opening does not check that it was answered in the timeline of the first read. No mark is due in that one, so it sends nothing that the fence would refuse.
+The star is thus written under a stamp whose sum belongs to a log with B's binding. The opening after the recovery finds the star already there, and so keeps that sum as the earlier one.
+
+## Fix
+
+None yet. An opening that has found a binding should ask for the timeline again, before it writes a stamp or a star, and start again if that has changed. That costs one more linearizable read.
+With that change in a copy of the Python client, A was refused in step 4, both on the stand-in ledger and on the real replicas.
+
+## Test
+
+The expected failure is `test_a_binding_from_after_a_recovery_gets_no_star_from_before_it` in `clients/python/tests/test_overtaken_opening.py`.
