@@ -217,7 +217,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [K4: Balance proofs held up everybody's transfers](bug-K4-proofs-hold-up-transfers.md) | fixed |
 | [M1: A replica that had moved was never believed while its old process ran](bug-M1-twin-is-never-believed.md) | fixed |
 | [M2: A lost copy of the timeline was not written again](bug-M2-lost-copy-of-the-timeline.md) | fixed |
-| [M3: One copy of a logbook went by its star and another by its binding, and both paid](bug-M3-star-against-a-binding.md) | partly fixed |
+| [M3: One copy of a logbook went by its star and another by its binding, and both paid](bug-M3-star-against-a-binding.md) | fixed |
 | [M4: A command that died while it wrote a new key left an empty key file](bug-M4-empty-key-file.md) | fixed |
 | [M5: The console showed a reference's line and paragraph separators as they were](bug-M5-console-passes-on-a-line-separator.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](bug-X3-honest-cursors-refused.md) | fixed |

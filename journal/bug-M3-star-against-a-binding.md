@@ -43,9 +43,23 @@ Random histories were run on the stand-in ledger, with timeouts, openings that o
 A logbook whose last binding is past retention at its first opening after a recovery or a restore takes one more range, leaves one more refused request, and makes its reads twice.
 Every opening that sends a mark makes one more linearizable read. The file's format is the same. An earlier build of a client takes a pledge for a mark, and is not stopped by it.
 
-## Still open
+## A retirement hid the pledge
 
-The ledger forgets which numbers a retired client has used. If the operator retires the number between steps 3 and 4, A sees no pledge. It can send no new payment, but it is told the outcome of B's payment for a name of its own.
-The expected failure is `test_a_retirement_does_not_hide_the_other_copys_pledge`.
+The ledger forgets which numbers a retired client has used. If the operator retired the number between steps 3 and 4, A saw no pledge. It could send no new payment, but it was told the outcome of B's payment for a name of its own.
+It could also be told `Conflict`, or `Retired` for a name that B had paid under another number, which is a licence to pay it again.
 
-A second pledge, under a number that A can compute and look up, would help while the history holds it. That has not been tried. Refusing every retired logbook after a loss would undo [J2](bug-J2-retired-logbook-after-a-recovery.md).
+**Fix.** A pledge is a refused request, so the member's feed still shows it. It stands before B's payment. It also stands after A's last binding, since A binds nothing more once it can see a pledge of B's.
+So a retired logbook reads the feed from its last binding up to a decision before it passes that on. For `Conflict` and `Retired` it reads up to the height at which it learned of the retirement.
+A pledge of a group that the file lacks is an error. So is a feed that cannot be read, or a recovery during the reading. A file that was made in the present timeline needs none of this.
+
+| Option that lost | |
+|---|---|
+| A second pledge, under a number that A can look up | Once any history is past retention, a retired client's unused numbers are `too old`. So is a pledge at a replica that has dropped it, and A cannot tell the two apart. A feed has no gaps. |
+| Answering only for groups that have a star | A may have a star too, from after a mark that a recovery lost. |
+| Refusing every retired logbook after a loss | It would undo [J2](bug-J2-retired-logbook-after-a-recovery.md). |
+
+**Test.** `test_a_retirement_does_not_hide_the_other_copys_pledge` and those after it in `test_pledges.py`. For Rust, on three real replicas, the end of the test above, and `a_sole_logbook_that_is_retired_after_a_recovery_gets_its_answers`.
+
+**Cost.** Only a retired logbook that is older than the last recovery or restore pays anything. It reads that part of the feed once for each opening, and makes one linearizable read for each page.
+That is usually a few blocks. For `Conflict`, `Retired` or a payment that was sent long after the last binding it can be much of the member's feed, and a call can then outlast the client's deadline, which holds for each read.
+If that part of the feed is no longer whole, an honest logbook gets the feed's error in place of those answers. Decisions from before its last binding need no feed.

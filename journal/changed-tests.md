@@ -390,3 +390,10 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 |---|---|---|
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
 | `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Not yet reviewed. No assertion moved |
+
+## A retirement that hid a pledge
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Not yet reviewed. No assertion moved |
+| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Not yet reviewed. The earlier assertions are as they were |

@@ -7,18 +7,46 @@ copy's from a deposed leader's log. Some replicas call that one too old, and oth
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from test_forgetting import PAY, two_holders
 from test_marks import RetiringLedger, idle_past_retention, opens, time_out
 
-from kestrel import Logbook, LogbookError, Recorded, TooOld, Transfer, Unknown
+from kestrel import (
+    FeedEntry,
+    Logbook,
+    LogbookError,
+    Place,
+    Recorded,
+    Retired,
+    TooOld,
+    Transfer,
+    Unknown,
+)
 from kestrel.logbook import BINDINGS, Line, _mark_of, _pledge_of
+from kestrel.v1.ledger_pb2 import GetClientResponse
 
 
 class UnevenLedger(RetiringLedger):
-    is_too_old = False
+    is_too_old, pages = False, 0
+
+    def feed(self, cursor: Place | None = None) -> SimpleNamespace:
+        """Each page holds one request."""
+        tag = self.timeline << 20
+
+        def page() -> list[FeedEntry]:
+            self.pages += 1
+            assert feed.cursor.position == tag, "the cursor names another timeline"
+            seq, operation = list(self.requests.items())[feed.cursor.height]
+            if not operation or (self.is_too_old and seq == BINDINGS + 1):
+                raise TooOld
+            decision, feed.cursor = self._decision(seq), Place(feed.cursor.height + 1, tag)
+            return [FeedEntry(decision.place, 0, Recorded(7, seq, operation, decision), [])]
+
+        feed = SimpleNamespace(cursor=cursor or Place(len(self.requests), tag), next=page)
+        return feed
 
     def status(self, client: int, seq: int, freshness: str) -> Recorded | None:
         if self.is_too_old and seq == BINDINGS + 1:
@@ -123,10 +151,100 @@ def test_a_pledge_is_that_of_the_rust_client() -> None:
     assert _pledge_of(Line(1, "fedcba9876543210", 0)) == 0x0009_FDB9_7530_ECA9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M3: a retirement hides the pledge")
 def test_a_retirement_does_not_hide_the_other_copys_pledge(tmp_path: Path) -> None:
     copies = Copies(tmp_path)
     copies.standby_pays()
     copies.ledger.is_retired = True
     copies.active_pays()
     assert copies.settled == ["invoice"], "two names are told the outcome of one payment"
+
+
+class CurrentLedger(UnevenLedger):
+    """It tells a retired client number the height and the timeline, as replicas do now."""
+
+    def _used(self, client: int) -> GetClientResponse:
+        if not self.is_retired:
+            return super()._used(client)
+        height = len(self.requests) - 1
+        return GetClientResponse(retired=True, height=height, timeline=self.timeline)
+
+
+def retired_after_a_pledge(home: Path) -> Any:
+    """The standby has paid `invoice` as number 1. In the other file that name has number 2."""
+    ledger, active, standby = two_holders(home, CurrentLedger)
+    with active, standby:
+        active._number_of("other")
+        active._number_of("invoice")
+        kept = ledger.requests | {BINDINGS + 1: Transfer(0, 0, 0, active._binding(1))}
+        active._number_of("unbound")
+        standby.submit("invoice", PAY)
+    ledger.recover(kept)
+    with ledger.saying(is_too_old=True), Logbook(ledger, 7, home / "standby") as standby:
+        assert standby.submit("invoice", PAY).settled
+    ledger.is_retired = True
+    return ledger
+
+
+@pytest.mark.parametrize("recoveries", [0, 1])
+@pytest.mark.parametrize(
+    ("name", "operation"),
+    [("other", PAY), ("other", Transfer(101, 201, 6)), ("invoice", PAY), ("unbound", PAY)],
+    ids=["settled", "conflict", "retired", "retired-unbound"],
+)
+def test_a_retired_copy_is_told_nothing_behind_the_others_pledge(
+    tmp_path: Path, name: str, operation: Transfer, recoveries: int
+) -> None:
+    ledger = retired_after_a_pledge(tmp_path)
+    for _ in range(recoveries):
+        ledger.recover(ledger.requests)
+    with Logbook(ledger, 7, tmp_path / "active") as active:
+        for _ in range(2):
+            with pytest.raises(LogbookError, match="old copy"):
+                active.submit(name, operation)
+
+
+def test_a_retired_copy_is_told_nothing_if_the_feed_is_too_old(tmp_path: Path) -> None:
+    ledger = retired_after_a_pledge(tmp_path)
+    with Logbook(ledger, 7, tmp_path / "active") as active, ledger.saying(is_too_old=True):
+        with pytest.raises(TooOld):
+            active.submit("other", PAY)
+
+
+def test_a_recovery_does_not_hide_the_pledge_from_the_feed(tmp_path: Path) -> None:
+    ledger = retired_after_a_pledge(tmp_path)
+    feed = ledger.feed
+
+    def recover_first(cursor: Place | None = None) -> Any:
+        if not cursor:
+            others = {seq: PAY for seq in range(10, 20)}
+            ledger.recover(dict(list(ledger.requests.items())[:3]) | others)
+        return feed(cursor)
+
+    ledger.feed = recover_first
+    with Logbook(ledger, 7, tmp_path / "active") as active:
+        with pytest.raises(LogbookError, match="a recovery came"):
+            active.submit("other", PAY)
+
+
+@pytest.mark.parametrize("recoveries", [0, 1, 2])
+def test_a_retired_sole_holder_gets_its_answers(tmp_path: Path, recoveries: int) -> None:
+    """After a recovery it pays behind a pledge of its own."""
+    ledger: Any = CurrentLedger()
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        for name in "abc":
+            logbook._number_of(name)
+        first = logbook.submit("a", PAY)
+        for _ in range(recoveries):
+            ledger.recover(ledger.requests)
+        with ledger.saying(is_too_old=True):
+            second = logbook.submit("b", PAY)
+    ledger.is_retired = True
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        pages = []
+        for _ in range(2):
+            assert [logbook.submit(name, PAY) for name in "ab"] == [first, second]
+            with pytest.raises(Retired):
+                logbook.submit("c", PAY)
+            pages.append(ledger.pages)
+    assert pages[0] == pages[1], "the feed is read twice"
+    assert bool(pages[0]) == bool(recoveries)

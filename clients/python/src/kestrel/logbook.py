@@ -39,6 +39,10 @@ pledge, a number that is made from its link, and starts again. A file that lacks
 pledge is refused. An opening looks for pledges again after its mark, so of two that run at once,
 one sees the other's pledge or mark.
 
+A retired client number is shown no pledges. If there has been a recovery or a restore since the
+file was made, the logbook therefore looks for them in the feed, from its last binding up to each
+answer.
+
 A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
 that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
 payment without its binding. Only a file with a star over that payment opens then, and it keeps the
@@ -62,7 +66,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Conflict, Invalid, LogbookError, Retired, TooOld
-from .model import Decision, Operation, Recorded, Transfer, whole
+from .model import Decision, Operation, Place, Recorded, Transfer, whole
 from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
@@ -87,6 +91,7 @@ RETIRED_UNBOUND = (
     "binding. The payment may have been made: look for it in the feed before you pay it under "
     "another number"
 )
+OVERTAKEN = "a recovery came while the logbook checked this answer: send the payment again"
 
 
 class Line(NamedTuple):
@@ -115,6 +120,8 @@ class Known(NamedTuple):
     height: int = 0
     # The sum of the marks in the stamp then.
     marks: int = 0
+    # Whether the retirement may hide a copy's pledge.
+    may_hide_pledges: bool = False
 
     def with_request(self, recorded: Recorded) -> Self:
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
@@ -134,6 +141,10 @@ def _mark_of(cluster: bytes, timeline: int) -> int:
 def _pledge_of(group: Line) -> int:
     """Odd, which tells it from a mark."""
     return MARKS + 2 * int(group.link[:12], 16) + 1
+
+
+def _is_pledge(seq: int) -> bool:
+    return MARKS <= seq < BINDINGS and seq % 2 == 1
 
 
 def _stamp(id: str, home: int, earlier: int, marks: int) -> bytes:
@@ -166,6 +177,8 @@ class Logbook:
         # The last group takes more names until its binding is first sent.
         self._is_group_open = False
         self._known = Known(openings=0)
+        # For one value of `Known.openings`, the height below which the feed has been checked.
+        self._feed_checked = (0, 0)
         # Where the next line goes. Whatever follows is torn.
         self._length = 0
         # The stamp. A file that has just been made has no home until the ledger has named one.
@@ -273,6 +286,7 @@ class Logbook:
             paid=paid,
             is_retired=reply.retired,
             height=reply.height,
+            may_hide_pledges=reply.retired and self._home != here,
         )
         known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
         # With no anchor, only a star shows that these groups are bound.
@@ -311,11 +325,36 @@ class Logbook:
 
     def _check_pledges(self, reply: GetClientResponse) -> set[int]:
         """The ledger's pledges. Raises if one is of a group that the file lacks."""
-        pledges = {it.first for it in reply.used if MARKS <= it.first < BINDINGS and it.first % 2}
+        pledges = {it.first for it in reply.used if _is_pledge(it.first)}
+        self._require_own(pledges)
+        return pledges
+
+    def _require_own(self, pledges: set[int]) -> None:
         with self._lock:
             if pledges and pledges.difference(map(_pledge_of, self._groups)):
                 raise self._behind()
-        return pledges
+
+    def _check_feed(self, known: Known, below: int) -> None:
+        """Raises if a copy may have paid below this height, behind a pledge that is now hidden.
+
+        Such a pledge follows the anchor, since this file's groups are bound no further after it.
+        """
+        if not known.may_hide_pledges:
+            return
+        if not known.anchor:
+            raise TooOld
+        openings, checked = self._feed_checked
+        start = max(known.anchor.decision.place.height, checked * (openings == known.openings))
+        if start >= below:
+            return
+        # The cursor of now is at the start of a block, so its index only names the timeline.
+        feed = self._client.feed(Place(start, self._client.feed().cursor.position))
+        while feed.cursor.height < below:
+            sent = [it.sent for it in feed.next() if it.sent and it.sent.client == self._number]
+            self._require_own({it.seq for it in sent if _is_pledge(it.seq)})
+            if not self._is_kept(known):
+                raise LogbookError(OVERTAKEN)
+            self._feed_checked = known.openings, feed.cursor.height
 
     def _restamp(self, home: int, earlier: int, marks: int, bound: int) -> None:
         """The new stamp vouches for all stars, so those above `bound` must be gone before it."""
@@ -518,6 +557,7 @@ class Logbook:
                 try:
                     after = self._bind_next(after)
                 except Retired:
+                    self._check_feed(before, before.height)
                     # That was said of the binding. This raises it again if it is true of `seq`.
                     self._client.status(self._number, seq, "linearizable")
                     raise LogbookError(RETIRED_UNBOUND) from None
@@ -605,9 +645,13 @@ class Logbook:
             except Invalid as error:
                 # A payment is also invalid if its timeline has ended.
                 answer = error
+            except (Conflict, Retired):
+                self._check_feed(known, known.height)
+                raise
             sent_after, known = known, self._confirm(seq)
             # Otherwise the recovery may have lost this answer too.
             if known.openings == sent_after.openings:
                 if isinstance(answer, Invalid):
                     raise answer
+                self._check_feed(known, answer.place.height)
                 return answer

@@ -772,6 +772,7 @@ async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     for (copy, name) in [("standby", "invoice"), ("active", "other")] {
         drop(Logbook::open(&bank, 7, path(copy)).await?.number(name, one_cent())?);
     }
+    drop(Logbook::open(&bank, 7, path("active")).await?.number("invoice", one_cent())?);
     // The reference of a binding holds the hash of the id and the first line.
     let text = fs::read_to_string(path("active"))?;
     let id = text.split(' ').nth(8).expect("the heading has an id");
@@ -814,5 +815,46 @@ async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     }
     assert_eq!(received(&cluster, keeper).await?, before + 1, "M3: the invoice is paid twice");
     assert!(is_refused);
+
+    // A retirement hides the pledge from the opening. The standby's payment has the number of "other".
+    // Here "invoice" has an unused number, and `Retired` would be a licence to pay it again.
+    let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
+    assert_eq!(administer(&cluster, 1, retire).await?.outcome, Outcome::Settled);
+    let mut active = Logbook::open(&far, 7, path("active")).await?;
+    let another = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(2)));
+    for (name, operation) in [("other", one_cent()), ("other", another), ("invoice", one_cent())] {
+        let told = active.number(name, operation)?.send().await;
+        assert_eq!(
+            told,
+            Err(LogbookError::Behind.into()),
+            "M3: {name} is told of a copy's payment"
+        );
+    }
+    Ok(())
+}
+
+/// Its last binding is from after a recovery, so the feed takes only a cursor that names the timeline.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sole_logbook_that_is_retired_after_a_recovery_gets_its_answers() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (bank, path) = (client(&cluster)?, cluster.dir().join("logbook"));
+    let mut logbook = Logbook::open(&bank, 7, &path).await?;
+    assert_eq!(pay_invoice(&mut logbook, "before").await, Ok(Outcome::Settled));
+    leave_the_survivor_behind(&cluster).await?;
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+    drop(logbook.number("bound", one_cent())?);
+    assert_eq!(pay_invoice(&mut logbook, "after").await, Ok(Outcome::Settled));
+    drop(logbook.number("unbound", one_cent())?);
+    drop(logbook);
+    let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
+    assert_eq!(administer(&cluster, 1, retire).await?.outcome, Outcome::Settled);
+
+    let mut logbook = Logbook::open(&bank, 7, &path).await?;
+    for name in ["before", "after"] {
+        assert_eq!(pay_invoice(&mut logbook, name).await, Ok(Outcome::Settled));
+    }
+    for name in ["bound", "unbound"] {
+        assert_eq!(pay_invoice(&mut logbook, name).await, Err(Error::Retired));
+    }
     Ok(())
 }

@@ -25,6 +25,9 @@
 //! a number that is made from its link, and starts again. A file that lacks the group of a pledge is refused.
 //! An opening looks for pledges again after its mark, so of two that run at once, one sees the other's pledge or mark.
 //!
+//! A retired client number is shown no pledges. If there has been a recovery or a restore since the file
+//! was made, the logbook therefore looks for them in the feed, from its last binding up to each answer.
+//!
 //! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
 //! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
 //! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
@@ -36,12 +39,14 @@
 use std::{collections::BTreeSet, fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
 use kestrel_api::pb;
-use kestrel_types::{ClusterId, Operation, Seq};
+use kestrel_types::{ClusterId, Height, Operation, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{CHECK_DIGITS, LogbookError, Names, link};
-use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark};
+use crate::{
+    Client, Cursor, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark,
+};
 
 const CLAIM: Seq = Seq(0);
 
@@ -59,6 +64,9 @@ const RETIRED_UNBOUND: &str = "the operator has retired the logbook's client num
     has lost this name's binding. The payment may have been made: look for it in the feed before you \
     pay it under another number";
 
+const OVERTAKEN: &str =
+    "a recovery came while the logbook checked this answer: send the payment again";
+
 pub(super) const STAR: char = '*';
 
 /// Even, so that no two marks share a range. A restore makes a new cluster.
@@ -70,6 +78,10 @@ fn mark_of(cluster: ClusterId, timeline: u64) -> u64 {
 /// Odd, which tells it from a mark.
 fn pledge_of(link: &str) -> u64 {
     MARKS + 2 * u64::from_str_radix(&link[..12], 16).expect("a link is a hash in hex") + 1
+}
+
+fn is_pledge(number: &u64) -> bool {
+    (MARKS..BINDINGS).contains(number) && number % 2 == 1
 }
 
 /// The end of the heading.
@@ -277,6 +289,8 @@ struct Known {
     is_retired: bool,
     /// The height at which the file was checked.
     height: u64,
+    /// If the retirement may hide a copy's pledge, the height below which the feed has been checked.
+    feed_checked: Option<u64>,
 }
 
 impl Known {
@@ -311,16 +325,28 @@ impl Task {
             // All that wait share one look at the anchor. And they share a failure, or each would wait
             // for a deadline in turn, but a name that is bound does not depend on later bindings.
             let (mut is_confirmed, mut looking, mut binding) = (false, Ok(()), Ok(()));
+            let mut reading = Ok(());
             for payment in waiting.drain(..) {
                 let result = if self.covers(payment.seq) { &mut looking } else { &mut binding };
                 while result.is_ok() && !(is_confirmed && self.covers(payment.seq)) {
                     *result = self.advance(payment.seq).await.map(|kept| is_confirmed = kept);
                 }
                 match (result.clone(), payment.answer.clone()) {
-                    (Err(Error::Retired), _) => self.look_up_unbound(payment),
+                    (Err(Error::Retired), _) => {
+                        match self.check_feed(self.known.height, &mut reading).await {
+                            Ok(()) => self.look_up_unbound(payment),
+                            Err(error) => _ = payment.done.send(Err(error)),
+                        }
+                    }
                     (Err(error), _) => _ = payment.done.send(Err(error)),
                     (_, Some((answer, openings))) if openings == self.openings => {
-                        _ = payment.done.send(answer);
+                        let below = match &answer {
+                            Ok(decision) => decision.place.height.0,
+                            Err(Error::Conflict | Error::Retired) => self.known.height,
+                            Err(_) => 0,
+                        };
+                        let checked = self.check_feed(below, &mut reading).await;
+                        _ = payment.done.send(checked.and(answer));
                     }
                     // It has no answer, or one that a recovery may have lost.
                     _ => self.send(payment),
@@ -337,13 +363,19 @@ impl Task {
         let origin = self.known.fence(self.number);
         let answer = self.client.submit_from(origin, payment.seq, payment.operation.clone());
         let (queue, openings) = (payment.binder.0.clone(), self.openings);
+        let may_hide_pledges = self.known.feed_checked.is_some();
         tokio::spawn(async move {
-            match answer.await {
+            let answer = answer.await;
+            let needs_check = match answer {
                 // A payment is also invalid if its timeline has ended.
-                it @ (Ok(_) | Err(Error::Invalid(_))) => {
-                    _ = queue.send(Payment { answer: Some((it, openings)), ..payment })
-                }
-                Err(error) => _ = payment.done.send(Err(error)),
+                Ok(_) | Err(Error::Invalid(_)) => true,
+                Err(Error::Conflict | Error::Retired) => may_hide_pledges,
+                Err(_) => false,
+            };
+            if needs_check {
+                _ = queue.send(Payment { answer: Some((answer, openings)), ..payment });
+            } else {
+                _ = payment.done.send(answer);
             }
         });
     }
@@ -443,8 +475,9 @@ impl Task {
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
             let paid = self.check_payments(last, last_used, sums)?;
-            let mut known =
-                Known { timeline, is_retired, height, ..self.check_bindings(last, sums).await? };
+            let feed_checked = (is_retired && home != here).then_some(0);
+            let bound = self.check_bindings(last, sums).await?;
+            let mut known = Known { timeline, is_retired, height, feed_checked, ..bound };
             // With no anchor, only a star shows that these groups are bound.
             if due != 0 && known.bound > 0 && known.anchor.is_none() {
                 let pledge = pledge_of(&self.groups.lock().ends[known.bound as usize - 1].link);
@@ -488,11 +521,53 @@ impl Task {
 
     /// The ledger's pledges. Fails if one is of a group that the file lacks.
     fn check_pledges(&self, used: &pb::GetClientResponse) -> Result<BTreeSet<u64>, LogbookError> {
-        let is_pledge = |it: &u64| (MARKS..BINDINGS).contains(it) && it % 2 == 1;
         let pledges = BTreeSet::from_iter(used.used.iter().map(|it| it.first).filter(is_pledge));
-        let mut foreign = pledges.clone();
-        self.groups.lock().ends.iter().for_each(|it| _ = foreign.remove(&pledge_of(&it.link)));
-        if foreign.is_empty() { Ok(pledges) } else { Err(LogbookError::Behind) }
+        self.require_own(pledges.clone())?;
+        Ok(pledges)
+    }
+
+    fn require_own(&self, mut pledges: BTreeSet<u64>) -> Result<(), LogbookError> {
+        if !pledges.is_empty() {
+            self.groups.lock().ends.iter().for_each(|it| _ = pledges.remove(&pledge_of(&it.link)));
+        }
+        if pledges.is_empty() { Ok(()) } else { Err(LogbookError::Behind) }
+    }
+
+    /// Fails if a copy may have paid below this height, behind a pledge that is now hidden. Such a pledge
+    /// follows the anchor, since this file's groups are bound no further after it.
+    ///
+    /// Those that wait together share one failure of `reading`.
+    async fn check_feed(
+        &mut self,
+        below: u64,
+        reading: &mut Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(checked) = self.known.feed_checked else { return Ok(()) };
+        let (_, anchor) = self.known.anchor.as_ref().ok_or(Error::TooOld)?;
+        let start = checked.max(anchor.decision.place.height.0);
+        if start >= below {
+            return Ok(());
+        }
+        if reading.is_ok() {
+            *reading = self.read_feed(start, below).await;
+        }
+        reading.clone()
+    }
+
+    async fn read_feed(&mut self, start: u64, below: u64) -> Result<(), Error> {
+        // The cursor of now is at the start of a block, so its index only names the timeline.
+        let now = self.client.feed_from_now().await?.cursor();
+        let mut feed = self.client.feed(Cursor { height: Height(start), ..now });
+        while feed.cursor().height.0 < below {
+            let sent = feed.next().await?.into_iter().filter_map(|it| it.sent);
+            let numbers = sent.filter(|it| it.client == self.number).map(|it| it.request.seq.0);
+            self.require_own(numbers.filter(is_pledge).collect())?;
+            if !self.is_kept(&self.known).await? {
+                return Err(Error::Logbook(OVERTAKEN.into()));
+            }
+            self.known.feed_checked = Some(feed.cursor().height.0);
+        }
+        Ok(())
     }
 
     async fn claim(&self, known: &mut Known) -> Result<(), LogbookError> {
