@@ -12,14 +12,14 @@ The Rust client has the same code, which was only read. The bug is older than th
 
 ## Cause
 
-A lookup names no timeline, and the opening does not check that it was answered in the timeline of the first read. No mark is due in that one, so it sends nothing that the fence would refuse.
+A lookup names no timeline, and the opening did not check that it was answered in the timeline of the first read. No mark is due in that one, so it sends nothing that the fence would refuse.
 The star is thus written under a stamp whose sum belongs to a log with B's binding. The opening after the recovery finds the star already there, and so keeps that sum as the earlier one.
 
 ## Fix
 
-None yet. An opening that has found a binding should ask for the timeline again, before it writes a stamp or a star, and start again if that has changed. That costs one more linearizable read.
-With that change in a copy of the Python client, A was refused in step 4, both on the stand-in ledger and on the real replicas.
+In both clients, an opening that has found a binding asks for the timeline again before it writes a stamp or a star, and starts again if that has changed. That costs one more linearizable read.
+The Python client then refuses A in step 4, both on the stand-in ledger and on the real replicas.
 
 ## Test
 
-The expected failure is `test_a_binding_from_after_a_recovery_gets_no_star_from_before_it` in `clients/python/tests/test_overtaken_opening.py`.
+`test_a_binding_from_after_a_recovery_gets_no_star_from_before_it` in `clients/python/tests/test_overtaken_opening.py`.

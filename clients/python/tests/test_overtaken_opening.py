@@ -4,14 +4,12 @@ import contextlib
 from pathlib import Path
 from typing import Any
 
-import pytest
 from test_forgetting import PAY, LedgerWithTimelines, two_holders
 
 from kestrel import Logbook, LogbookError, Transfer
 from kestrel.logbook import BINDINGS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C13: a star of the wrong timeline")
 def test_a_binding_from_after_a_recovery_gets_no_star_from_before_it(tmp_path: Path) -> None:
     """The standby's binding is final. The active copy's has reached only a deposed leader."""
     ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)

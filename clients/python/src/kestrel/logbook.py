@@ -289,6 +289,9 @@ class Logbook:
             may_hide_pledges=reply.retired and self._home != here,
         )
         known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
+        # A lookup names no timeline, so the binding may be from after a recovery.
+        if known.anchor and timeline is not None and not self._is_kept(known):
+            return self._open(before)
         # With no anchor, only a star shows that these groups are bound.
         if due and known.bound and not known.anchor:
             pledge = _pledge_of(self._groups[known.bound - 1])

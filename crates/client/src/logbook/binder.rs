@@ -478,6 +478,10 @@ impl Task {
             let feed_checked = (is_retired && home != here).then_some(0);
             let bound = self.check_bindings(last, sums).await?;
             let mut known = Known { timeline, is_retired, height, feed_checked, ..bound };
+            // A lookup names no timeline, so the binding may be from after a recovery.
+            if known.anchor.is_some() && timeline.is_some() && !self.is_kept(&known).await? {
+                continue;
+            }
             // With no anchor, only a star shows that these groups are bound.
             if due != 0 && known.bound > 0 && known.anchor.is_none() {
                 let pledge = pledge_of(&self.groups.lock().ends[known.bound as usize - 1].link);
