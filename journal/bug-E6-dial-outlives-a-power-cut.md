@@ -30,3 +30,4 @@ The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs o
 ## What remains
 
 The simulator [models the reset](bug-E6-simulator-had-no-resets.md) only after a long pause. The Python client's repair works only on Linux, and not through an HTTP proxy.
+It also misses [a dial that opens at once](bug-E6-first-ping-outlives-a-power-cut.md).

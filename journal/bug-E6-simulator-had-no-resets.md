@@ -15,15 +15,15 @@ The simulator modelled neither, so it was the model that was wrong.
 ## Fix
 
 A machine that is back now resets the connections on which it had sent no response. The reset comes no sooner than a real one would: after as long again as the outage lasted, and 2 s more.
-It comes only in runs that have had a long pause. Everywhere else, the client must still recover by its own time-out.
+It comes only in runs that have had a pause of over 15 s. Everywhere else, the client must still recover by its own time-out.
 
 We did not make the client shorten its time-out as soon as a stream opens. A gateway that is slow to answer first pings would then get a new crowd of handshakes every 5 s.
 
 ## Test
 
 `a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause`, in `crates/sim/tests/known_seeds.rs`. The simulator has no sockets, so it cannot show that the real client turns keep-alives on.
-`check/cases/dial_outlives_a_power_cut.py` does.
+`check/cases/dial_outlives_a_power_cut.py` does. The Python client [does not always](bug-E6-first-ping-outlives-a-power-cut.md).
 
 ## Cost
 
-With a client that never hangs up, 68 of `long-pause` seeds 0 to 499 failed before, and 67 of those still do. Runs without a long pause are unchanged.
+With a client that never hangs up, 34 of `long-pause` seeds 0 to 249 failed before, and all of those still do. Runs without such a pause are unchanged.

@@ -15,7 +15,8 @@ So the replica kept more than its setting for as long as it had been paused, jus
 
 ## Fix
 
-The oracle also allows it to a process that had a reading in its archive's queue when the long pause began, and only for as long again as the pause lasted. `docs/backup.md` now names the pause.
+The oracle also allows it to a process that had a reading in its archive's queue when the long pause began, if that pause outlasted the oracle's patience of 15 s, and only for as long again as it lasted.
+The run goes on until then, and the old demand applies from there. `docs/backup.md` now names the pause.
 
 The system is unchanged. Sending the monotonic time with each reading would remove the lag. But the same interval counts the wait for a missing oldest block, and a stalled archive would then count time in which it had asked no peer.
 
@@ -25,5 +26,13 @@ The system is unchanged. Sending the monotonic time with each reading would remo
 
 ## Cost
 
-We ran that seed's scenario with 150 other dice. The old oracle rejects two runs of the sound system, and the new one none. With a planted retention clock that loses every pause, the old one rejects seven,
-and the new one six of those. The seventh is one of the two false alarms.
+We ran that seed's scenario with 400 other dice, and stalled one archive just before the pause so that it held a reading.
+
+| Retention clock | Runs that the old oracle rejects | The new one |
+|---|---|---|
+| Sound | 24 | 0 |
+| Stops for good once it lags | 140 | 145 |
+| Loses every pause | 10 | 6 |
+| Runs on at the true rate once it lags | 23 | 0 |
+
+Neither oracle tells the last of these from the sound clock.

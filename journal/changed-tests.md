@@ -381,5 +381,5 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Three tests of B2 give the rebuilt replica a retention of 70 s, where it had 10 s | Yes. Their guess had run for 31 s, so the blocks were truly past retention ([I6](bug-I6-rebuild-fetches-past-retention.md)) | Reviewed and run: as strict. All three fail without the check of B2, and also if a guess is taken after half of the retention |
 | `a_new_key_is_not_the_one_whose_revocation_was_lost` writes the cluster and the timeline into its mark | It follows [C11](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | Reviewed by reading: no assertion moved |
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
-| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later | Not yet reviewed. No limit moved, and runs without a long pause are unchanged. A client that never hangs up fails 67 of 500 `long-pause` seeds, where it failed 68 |
-| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and no other paused replica may lag. A clock that loses every pause fails 6 of 150 runs, where it failed 7, one of which also failed without that bug |
+| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes, for the Rust client, which is the one that it runs. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later: the real client dialled again within 3 s in all of 12 cuts. **The Python client [does stall there](bug-E6-first-ping-outlives-a-power-cut.md)** | **Nearly; tightened.** Resets came after pauses of 5 and 12 s too, which need none. They now come only after a pause that outlasts the oracle's patience of 15 s. On `long-pause` seeds 0 to 249, a client that never hangs up fails 34 with the old model, 33 with the first new one, and the same 34 now |
+| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md). Promise 4 says `too old` "unless another replica may keep more", and `docs/backup.md` already had the clock count only while the replica runs, so naming the pause weakens no promise. Two sentences that left the lag out, even after a restart, now name it | **It was not; tightened.** The run ended while the lag was still allowed, so nothing checked that it ends. Of 400 runs with a stalled archive, a clock that stops for good once it lags failed 140 with the old oracle, and 18 with the first new one. The lag is now allowed only after a pause of over 15 s, and the run goes on until it must be over. Those 140 fail again, and 5 more. The sound system fails none, where it failed 24 |

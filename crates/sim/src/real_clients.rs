@@ -184,8 +184,8 @@ impl World {
                 &mut self.agenda,
             );
         }
-        // A long pause makes a client's time-out grow to 30 s. In all other runs it must do without resets.
-        if self.long_pause.is_some() {
+        // Such a pause makes a client's time-out grow to 30 s. In all other runs it must do without resets.
+        if self.pause_beyond_patience().is_some() {
             self.real_clients.members.port(replica).reset_half_open(&mut self.agenda);
         }
         self.release_held(replica);

@@ -83,8 +83,7 @@ impl World {
 
     /// Whether a replica rightly keeps more than its retention by age asks, since its clock is behind
     /// the ledger's time. So is retention's own clock after a start from a block that was cut before a
-    /// long pause, or if its first reading of the wall clock after the pause is from before it. It then
-    /// takes as long as that pause to catch up.
+    /// long pause, and it takes as long as that pause to catch up.
     fn is_retention_held_back(&self, replica: ReplicaId) -> bool {
         let Machine { wall, process, .. } = &self.machines[replica.index()];
         let newest = self.chain.header(self.chain.height()).map(|it| it.time);
@@ -92,12 +91,20 @@ impl World {
             && Some(wall.read(self.true_time())) < newest;
         let catches_up =
             self.long_pause.as_ref().zip(process.as_ref()).is_some_and(|(pause, it)| {
-                let is_restarted = pause.start < it.started;
-                let since = if is_restarted { it.started } else { pause.end };
-                (is_restarted || it.paused_with_a_reading)
-                    && self.now() < since + (pause.end - pause.start)
+                pause.start < it.started && self.now() - it.started < pause.end - pause.start
             });
         self.scenario.retention(replica).age_max.is_some() && (is_behind || catches_up)
+            || self.lags_for_an_old_reading(replica)
+    }
+
+    /// A retention clock also lags if its first reading of the wall clock after a pause is from before it.
+    pub(crate) fn lags_for_an_old_reading(&self, replica: ReplicaId) -> bool {
+        let process = self.machines[replica.index()].process.as_ref();
+        self.scenario.retention(replica).age_max.is_some()
+            && process.is_some_and(|it| it.paused_with_a_reading)
+            && self
+                .pause_beyond_patience()
+                .is_some_and(|it| self.now() < it.end + (it.end - it.start))
     }
 
     fn keeps_everything(&self, replica: ReplicaId) -> bool {
