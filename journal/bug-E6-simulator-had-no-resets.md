@@ -27,3 +27,8 @@ We did not make the client shorten its time-out as soon as a stream opens. A gat
 ## Cost
 
 With a client that never hangs up, 34 of `long-pause` seeds 0 to 249 failed before, and all of those still do. Runs without such a pause are unchanged.
+
+## What remains
+
+We ran 543 other `long-pause` seeds with one archive stalled just before the pause, which ordinary runs do not do. In one, 1646, the only replica's clients made no progress for 15 s after a pause of 90 s,
+with the resets and without them. It was not traced. That seed passes without the stall.
