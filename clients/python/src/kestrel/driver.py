@@ -19,7 +19,7 @@ from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import End, Outbox
 from .profile import Profile
-from .route import Action, Replica, Route, Stream
+from .route import HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 
@@ -292,7 +292,11 @@ class Driver:
         while True:
             time.sleep(PROBE_INTERVAL_S)
             with self._lock:
-                if self._links.get(replica.id) is not link or replica.stream is not Stream.OPENING:
+                # The time-out stays long until the first pong.
+                is_slow = (
+                    replica.stream is Stream.OPENING or replica.hang_up_after_s > HANG_UP_MIN_S
+                )
+                if self._links.get(replica.id) is not link or not is_slow:
                     return
             probe_connections_to(address)
 
