@@ -415,4 +415,5 @@ Neither rule checks that the attacker was served at all. The new one no longer n
 All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is over 0.05, `reads_with_a_token_add_no_blocks` makes the attack's read on an idle replica, and the test demands that the attacker was served.
 | `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left` is no longer expected to fail, and opens the history with `spares_blocks`, as a start does | It follows [W11](bug-W11-rollback-past-a-snapshot.md) | Reviewed and run: as strict. It fails if nothing is spared, the refusal names block 27, and a sound block 27 passes. Two new expected failures show the cases in which nothing can be spared |
 | `a_members_reads_take_little_of_the_execution_thread` spares one follower, and allows the others 0.1 cores more than that one takes. It allowed 0.2 in all | Yes. It counted the honest load, whose cost [depends on the machine](bug-T6-reads-on-the-execution-thread.md) | Not yet reviewed |
-| `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Not yet reviewed |
+| `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Reviewed and run: stricter in what it demands. It failed 6 of 6 runs with the fix undone, on a crowded machine. It would miss a deletion that came over 3 s late, which the tests in `early_stamps.rs` would not |
+| `each_mistake_names_its_key_and_its_mend` no longer loads a `witness_dir` below a file, and loads a `data_dir` below a device | Yes. That check was [G5](bug-G5-stray-file-stops-recover.md) | Reviewed: a real start still refuses such a `witness_dir` by name, with 78. That was run by hand, and the change put no test in its place |

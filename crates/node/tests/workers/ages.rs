@@ -628,3 +628,48 @@ fn a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage() {
     let oldest = oldest_at_a_peer_of(&History::open(disk, options).unwrap());
     assert_eq!(oldest, 1, "I9: a peer deletes blocks that are seconds old");
 }
+
+/// Four files that no copy can mend, since none of their pages can be read.
+#[test]
+#[should_panic(expected = "Q7: unreadable segments stop retention by age")]
+fn retention_passes_four_segments_that_cannot_be_read() {
+    let mut host = Host { wall: A_YEAR_AHEAD, ..Host::new(0) };
+    host.options.history.segment_blocks_max = 4;
+    host.trusted().settle(1..=99).unwrap();
+    host.options.history.retention.age_max = Some(Duration::from_secs(10));
+    let oldest_without = |files| {
+        let host = host.fork();
+        let (mut rig, mut names) = (host.boot(), host.files("history-0"));
+        names.retain(|it| it.ends_with(".blocks"));
+        names.sort();
+        names[..files].iter().for_each(|name| host.disk.fail_reads_of(name, 0..u64::MAX));
+        for now in (0..3000).map(|tenths| Duration::from_millis(100 * tenths)) {
+            rig.now = now;
+            let tick = Tick { now, peers: Vec::new() };
+            for job in [ArchiveJob::AgeUntil(host.wall), ArchiveJob::Tick(tick)] {
+                rig.command(Command::Archive(job)).unwrap();
+            }
+        }
+        rig.node.history.extent().oldest.0
+    };
+    assert_eq!([0, 3].map(oldest_without), [89, 89]);
+    assert_eq!(oldest_without(4), 89, "Q7: unreadable segments stop retention by age");
+}
+
+/// The start itself deletes the file with the bad sector, so the check of the other build does not need it.
+#[test]
+#[should_panic(expected = "Q8: a file that retention has deleted stops an upgrade")]
+fn a_bad_sector_in_a_segment_that_the_start_deletes_does_not_stop_an_upgrade() {
+    let mut host = crate::builds::on(&Host { wall: A_YEAR_AHEAD, ..Host::new(0) }, || "1".into());
+    host.options.history.segment_blocks_max = 4;
+    host.trusted().settle(1..=99).unwrap();
+    assert_eq!(oldest_after(&host, 30), 1);
+    host.options.history.retention.age_max = Some(Duration::from_secs(10));
+    let host = crate::builds::on(&host, || "2".into());
+    assert_eq!(oldest_after(&host.fork(), 0), 49);
+
+    host.disk.fail_reads_of("history-0000000000.blocks", 0..512);
+    let error = host.try_boot().err();
+    assert_eq!(oldest_after(&host, 0), 49);
+    assert!(error.is_none(), "Q8: a file that retention has deleted stops an upgrade: {error:?}");
+}

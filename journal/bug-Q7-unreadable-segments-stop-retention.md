@@ -1,0 +1,19 @@
+# Q7: Four unreadable segments stop retention by age
+
+## How it showed
+
+On a simulated disk, no page of the four oldest files of blocks could be read. A running replica that keeps ten seconds had deleted nothing after five minutes. With three such files it kept to its setting,
+as it does with four if the fix for [Q6](bug-Q6-clock-behind-ages-new-blocks.md) is undone. The history then grows until the disk is full, unless `retention_mib` is set. By reading, a restart gets past those files.
+
+## Cause
+
+`date_blocks` makes eight reads in each step, and begins at the oldest segment every time. A read that fails counts among the eight, and is not remembered. So it never reaches the block that would stand in for those.
+A file with only some bad pages is replaced after ten seconds, but not one whose pages all fail, or that cannot be opened.
+
+## Still open
+
+No fix has been tried. The smallest is not to count a read that fails. To keep the step short, it could pass over the segments that are already noted as unreadable.
+
+## Test
+
+`retention_passes_four_segments_that_cannot_be_read` in `crates/node/tests/workers/ages.rs`, which is expected to fail.
