@@ -426,3 +426,5 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 | `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Not yet reviewed. The earlier assertions are as they were |
 | After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes, for the Rust client, which is the one that it runs. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later: the real client dialled again within 3 s in all of 12 cuts. **The Python client [does stall there](bug-E6-first-ping-outlives-a-power-cut.md)** | **Nearly; tightened.** Resets came after pauses of 5 and 12 s too, which need none. They now come only after a pause that outlasts the oracle's patience of 15 s. On `long-pause` seeds 0 to 249, a client that never hangs up fails 34 with the old model, 33 with the first new one, and the same 34 now |
 | The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md). Promise 4 says `too old` "unless another replica may keep more", and `docs/backup.md` already had the clock count only while the replica runs, so naming the pause weakens no promise. Two sentences that left the lag out, even after a restart, now name it | **It was not; tightened.** The run ended while the lag was still allowed, so nothing checked that it ends. Of 400 runs with a stalled archive, a clock that stops for good once it lags failed 140 with the old oracle, and 18 with the first new one. The lag is now allowed only after a pause of over 15 s, and the run goes on until it must be over. Those 140 fail again, and 5 more. The sound system fails none, where it failed 24 |
+| `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Reviewed and run: stricter in what it demands. It failed 6 of 6 runs with the fix undone, on a crowded machine. It would miss a deletion that came over 3 s late, which the tests in `early_stamps.rs` would not |
+| `each_mistake_names_its_key_and_its_mend` no longer loads a `witness_dir` below a file, and loads a `data_dir` below a device | Yes. That check was [G5](bug-G5-stray-file-stops-recover.md) | Reviewed: a real start still refuses such a `witness_dir` by name, with 78. That was run by hand, and the change put no test in its place |
