@@ -239,9 +239,9 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](bug-E6-first-ping-outlives-a-power-cut.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
 | [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | fixed |
-| [Q7: Four unreadable segments stop retention by age](bug-Q7-unreadable-segments-stop-retention.md) | open |
-| [Q8: A bad sector in a file that the start has deleted stops an upgrade once](bug-Q8-deleted-file-stops-an-upgrade.md) | open |
-| [Q9: Batches that are refused use the execution thread](bug-Q9-refused-batches-use-execution.md) | open |
+| [Q7: Four unreadable segments stop retention by age](bug-Q7-unreadable-segments-stop-retention.md) | fixed |
+| [Q8: A bad sector in a file that the start has deleted stops an upgrade once](bug-Q8-deleted-file-stops-an-upgrade.md) | fixed |
+| [Q9: Batches that are refused use the execution thread](bug-Q9-refused-batches-use-execution.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |

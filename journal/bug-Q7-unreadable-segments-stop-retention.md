@@ -10,10 +10,10 @@ as it does with four if the fix for [Q6](bug-Q6-clock-behind-ages-new-blocks.md)
 `date_blocks` makes eight reads in each step, and begins at the oldest segment every time. A read that fails counts among the eight, and is not remembered. So it never reaches the block that would stand in for those.
 A file with only some bad pages is replaced after ten seconds, but not one whose pages all fail, or that cannot be opened.
 
-## Still open
+## Fix
 
-No fix has been tried. The smallest is not to count a read that fails. To keep the step short, it could pass over the segments that are already noted as unreadable.
+A read that fails is noted as one that shows nothing, so the next step goes on above it. If the error passes, that segment still waits for a later one to be past retention.
 
 ## Test
 
-`retention_passes_four_segments_that_cannot_be_read` in `crates/node/tests/workers/ages.rs`, which is expected to fail.
+`retention_passes_four_segments_that_cannot_be_read` in `crates/node/tests/workers/ages.rs`.

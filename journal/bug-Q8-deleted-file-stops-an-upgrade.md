@@ -9,10 +9,10 @@ The next start succeeded. If the fix for [Q6](bug-Q6-clock-behind-ages-new-block
 
 Retention now reads a segment before it deletes it. A read that fails notes the file as unreadable, and deleting the file leaves that note. `Builds::check` takes any such note for a block that it could not check.
 
-## Still open
+## Fix
 
-No fix has been tried. The smallest is for `delete_below_floor` to remove each serial from `Shared::unreadable`.
+Retention removes that note with the segment.
 
 ## Test
 
-`a_bad_sector_in_a_segment_that_the_start_deletes_does_not_stop_an_upgrade` in `crates/node/tests/workers/ages.rs`, which is expected to fail.
+`a_bad_sector_in_a_segment_that_the_start_deletes_does_not_stop_an_upgrade` in `crates/node/tests/workers/ages.rs`.

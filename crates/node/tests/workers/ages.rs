@@ -631,7 +631,6 @@ fn a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage() {
 
 /// Four files that no copy can mend, since none of their pages can be read.
 #[test]
-#[should_panic(expected = "Q7: unreadable segments stop retention by age")]
 fn retention_passes_four_segments_that_cannot_be_read() {
     let mut host = Host { wall: A_YEAR_AHEAD, ..Host::new(0) };
     host.options.history.segment_blocks_max = 4;
@@ -658,7 +657,6 @@ fn retention_passes_four_segments_that_cannot_be_read() {
 
 /// The start itself deletes the file with the bad sector, so the check of the other build does not need it.
 #[test]
-#[should_panic(expected = "Q8: a file that retention has deleted stops an upgrade")]
 fn a_bad_sector_in_a_segment_that_the_start_deletes_does_not_stop_an_upgrade() {
     let mut host = crate::builds::on(&Host { wall: A_YEAR_AHEAD, ..Host::new(0) }, || "1".into());
     host.options.history.segment_blocks_max = 4;

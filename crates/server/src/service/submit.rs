@@ -93,7 +93,12 @@ impl Service {
     ) -> Result<Vec<Answer>, Problem> {
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = batch(key.identity, client, requests);
-        self.authenticate(key).await?;
+        // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
+        if batch.is_ok() {
+            self.authenticate(key).await?;
+        } else {
+            self.screen(key).await?;
+        }
         // The replica may have been closed while the key was checked.
         self.gateway.gate().admit(key.identity)?;
         let submitted = self.gateway.submit(&batch?);

@@ -90,9 +90,10 @@ impl<D: Disk> History<D> {
             let next = next_to_date(&self.shared.catalog.read(), above, cutoff);
             let Some(height) = next else { return };
             above = height;
-            let Ok(stored) = reader.visit().stored(height) else { continue };
-            let made_by =
-                stored.block().open(stored.header.rules).holds_from.max(stored.header.time);
+            // A failure is noted too, or it would use up a read in every step.
+            let made_by = reader.visit().stored(height).map_or(Timestamp(u64::MAX), |stored| {
+                stored.block().open(stored.header.rules).holds_from.max(stored.header.time)
+            });
             self.shared.catalog.write().made_by.insert(height, made_by);
             if height >= end && made_by < cutoff {
                 return;
@@ -139,6 +140,7 @@ impl<D: Disk> History<D> {
         for serial in serials {
             self.forget_unsealed(serial);
             self.remove_files(serial)?;
+            self.shared.unreadable.lock().remove(&serial);
         }
         self.manifest.write(&disk, floor)
     }
