@@ -27,6 +27,7 @@ when it was written, since the honest load then took 0.07.
 | After it | 0.025 to 0.045 |
 | With looks not charged at all, which fails the test | 0.175 to 0.213 |
 
+On a quiet machine, four runs measured 0.060 to 0.069 before the fix and 0.051 to 0.058 after it, with the measurement's error. The honest load took 0.10 to 0.13.
 Charging the measured time of the reply did not help, since most of the cost is in going to sleep and waking.
 
 ## Test
