@@ -22,3 +22,8 @@ once, and only with the advice to run it again. It must then succeed, and lose n
 ## Cost
 
 None.
+
+## The same race in a case
+
+`joiner_honours_the_key_of_an_earlier_closing.py` also started two empty replicas beside a survivor that might lead. Replica 0 nearly always does, so this was found by reading. With the survivor made the leader,
+one run of 12 ended with "0 of 3 replicas have been told". The case now waits as `lose_disks` does, and passed 60 such runs of 60.

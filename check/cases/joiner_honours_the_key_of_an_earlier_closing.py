@@ -9,6 +9,7 @@ closing, as in any copy of a directory that `kestrel restore` wrote. If that key
 
 import shutil
 import sys
+import time
 
 from cluster import Cluster
 
@@ -20,6 +21,9 @@ def lose_two_disks():
     cluster.stop(0, 1)
     for i in 0, 1:
         shutil.rmtree(cluster.data(i))
+    # A survivor that still leads would lengthen its log, and `recover` would ask to be run again.
+    while 2 in cluster.running and cluster.status()["replicas"][2]["leader"] == 2:
+        time.sleep(0.1)
     cluster.start(*{0, 1, 2} - set(cluster.running))
 
 
