@@ -1,6 +1,8 @@
 //! What the runbooks and the errors advise, as a table. Each row is followed while members pay: on
 //! one replica and then on all seven at once, in a crash loop, interrupted, and twice over.
 
+use std::time::Instant;
+
 use anyhow::Context;
 use futures_util::future::try_join_all;
 
@@ -159,6 +161,18 @@ impl Drill {
     }
 }
 
+/// On a busy machine a while of paying makes few blocks, and snapshots are saved in the background.
+async fn pay_until_each_has_a_snapshot(cluster: &Cluster, ids: &[ReplicaId]) -> Result<i64> {
+    let (began, mut paid) = (Instant::now(), 0);
+    for &id in ids {
+        while sh(&cluster.data_dir(id), "ls snapshot-0*").is_err() {
+            ensure!(began.elapsed() < PATIENCE, "replica {id} saves no snapshot");
+            paid += pay_a_while(cluster).await?;
+        }
+    }
+    Ok(paid)
+}
+
 async fn drill(rows: &[Row], snapshot_interval_blocks: u64, is_loaded: bool) -> Result<()> {
     let interval = format!("storage.snapshot_interval_blocks={snapshot_interval_blocks}");
     let (cluster, other) = (Cluster::launch(spec(7).set(&interval)).await?, launch(1).await?);
@@ -171,6 +185,9 @@ async fn drill(rows: &[Row], snapshot_interval_blocks: u64, is_loaded: bool) -> 
     for (nth, row) in rows.iter().enumerate() {
         for ids in [&[all[nth % all.len()]], &all[..]] {
             paid += pay_a_while(cluster).await?;
+            if matches!(row.mishap, Shell(script) if script.contains("data/snapshot-")) {
+                paid += pay_until_each_has_a_snapshot(cluster, ids).await?;
+            }
             let load = if is_loaded { Some(Load::start(cluster).await?) } else { None };
             drill.follow(row, ids).await.with_context(|| format!("row {nth} on {ids:?}"))?;
             if let Some(load) = load {
