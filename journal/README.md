@@ -304,6 +304,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [T8: nine tests could say `ok` without running](bug-T8-tests-that-did-not-run.md) | fixed |
 | [T9: Schemathesis failed inside Python itself](bug-T9-schemathesis-threads.md) | fixed |
 | [T10: a backup with holes gives up blocks that another replica can prove](bug-T10-backup-takes-one-replicas-certificates.md) | open |
+| [T11: two tests gave a replica a fixed time to refuse its files](bug-T11-slow-refusal.md) | fixed |
+| [T12: a test damaged a snapshot that was not there yet](bug-T12-no-snapshot-to-damage.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
 
 Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.

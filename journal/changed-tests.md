@@ -387,3 +387,6 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
+| `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` wait, after their pause, until each replica has answered or ended | Yes. They took [a slow refusal](bug-T11-slow-refusal.md) for a crash | An exit must now have the code 78. It may come later than the pause, but only from a replica that does not answer by then. Not yet reviewed |
+| `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | No assertion or fault changed, and the extra payments must survive too. Not yet reviewed |
+| `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | No assertion changed. Not yet reviewed |

@@ -1,5 +1,6 @@
 //! Mistakes around `kestrel restore` that involve the old cluster's disks, or a second first start.
 
+use futures_util::future::try_join_all;
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Seq};
 use tokio::time::timeout;
@@ -57,7 +58,8 @@ async fn the_old_clusters_history_does_not_replace_that_of_the_restored_one() ->
     new.ids().try_for_each(|id| add_old_history(&old, &new, id))?;
     new.start_all()?;
     sleep(SETTLING).await;
-    if new.ids().all(|id| new.crashed(id).is_some()) {
+    let refusals = try_join_all(new.ids().map(|id| has_refused_its_files(&new, id))).await?;
+    if !refusals.contains(&false) {
         return Ok(());
     }
     let period = Period { limit: Some(1000), ..Period::default() };

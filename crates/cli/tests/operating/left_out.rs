@@ -114,7 +114,7 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
     sh(&cluster.replica_dir(FIRST), "cp data.lost/history-*.blocks data")?;
     cluster.start(FIRST)?;
     sleep(SETTLING).await;
-    if cluster.crashed(FIRST).is_some() {
+    if has_refused_its_files(&cluster, FIRST).await? {
         return Ok(());
     }
     cluster.whole().await?;

@@ -180,6 +180,15 @@ async fn refuses(cluster: &Cluster, id: ReplicaId, codes: &[i32]) -> Result<Stri
     Ok(last_words)
 }
 
+/// Waits until a replica that was started answers or ends. If it ends, it must have refused its files.
+async fn has_refused_its_files(cluster: &Cluster, id: ReplicaId) -> Result<bool> {
+    let fate =
+        || async { cluster.status(id).await.map(|_| None).or(cluster.crashed(id).map(Some)) };
+    let Some(ended) = eventually(fate).await.expect("it answers or ends") else { return Ok(false) };
+    ensure!(ended.code() == Some(78), "replica {id} ended with {ended}\n{}", cluster.log(id));
+    Ok(true)
+}
+
 /// The hash of each file of a directory whose name has one of these beginnings.
 fn fingerprints(dir: &Path, prefixes: &[&str]) -> Result<BTreeMap<String, blake3::Hash>> {
     let mut hashes = BTreeMap::new();
