@@ -390,3 +390,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` wait, after their pause, until each replica has answered or ended | Yes. They took [a slow refusal](bug-T11-slow-refusal.md) for a crash | An exit must now have the code 78. It may come later than the pause, but only from a replica that does not answer by then. Not yet reviewed |
 | `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | No assertion or fault changed, and the extra payments must survive too. Not yet reviewed |
 | `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | No assertion changed. Not yet reviewed |
+| The tests in `crates/server/src/peers/tests.rs` take only ports that are free for UDP too | Yes. [A replica might have no paths](bug-T13-port-taken-for-udp.md) | No assertion changed. Not yet reviewed |

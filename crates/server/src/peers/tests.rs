@@ -26,7 +26,11 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let listeners = (0..3).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
+        // A port that is free for TCP may be taken for UDP, and its replica would then have no paths.
+        let is_free =
+            |it: &TcpListener| std::net::UdpSocket::bind(it.local_addr().unwrap()).is_ok();
+        let listeners = listeners.filter(is_free).take(3).collect();
         Self { authority: Authority::generate(CLUSTER).unwrap(), listeners }
     }
 
