@@ -620,6 +620,21 @@ mod leftovers {
         Ok(line)
     }
 
+    /// Whether the count of refusals for a budget of memory moves on from `last`. A replica publishes it
+    /// only every five seconds, which is longer than a connection takes to be refused.
+    async fn more_are_refused(cluster: &Cluster, last: &mut String) -> Result<bool> {
+        const COUNT: &str = r#"kestrel_refused_total{reason="over_memory_budget"}"#;
+        for _ in 0..100 {
+            let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
+            let now = metrics.lines().filter(|it| it.starts_with(COUNT)).collect();
+            if std::mem::replace(last, now) != *last {
+                return Ok(true);
+            }
+            sleep(Duration::from_millis(150)).await;
+        }
+        Ok(false)
+    }
+
     /// `h2`'s table of frames keeps its largest size for as long as the connection lasts.
     #[tokio::test(flavor = "multi_thread")]
     async fn an_idle_connection_is_charged_for_the_most_frames_that_it_has_queued() -> Result<()> {
@@ -636,16 +651,16 @@ mod leftovers {
             }
             let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
             let read = member.balance(kestrel_types::AccountId(10), None).await;
-            let now = metrics.lines().filter(|it| it.contains("over_memory_budget")).collect();
-            if std::mem::replace(&mut refusals, now) == refusals {
+            if metrics.contains("holds_too_much_memory")
+                || read.is_err_and(|refusal| refusal.message().contains("all the memory"))
+            {
+                return Ok(());
+            }
+            if failures_in_a_row > 0 && !more_are_refused(&cluster, &mut refusals).await? {
                 failures_in_a_row = 0;
             }
             // The idle connections may leave room for a read, and yet none for another like them.
-            let is_kept_out = failures_in_a_row >= 5 && !idle.is_empty();
-            if metrics.contains("holds_too_much_memory")
-                || is_kept_out
-                || read.is_err_and(|refusal| refusal.message().contains("all the memory"))
-            {
+            if failures_in_a_row >= 5 && !idle.is_empty() {
                 return Ok(());
             }
             let grown = resident_mib(&cluster).saturating_sub(before);
