@@ -391,3 +391,4 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | No assertion or fault changed, and the extra payments must survive too. Not yet reviewed |
 | `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | No assertion changed. Not yet reviewed |
 | The tests in `crates/server/src/peers/tests.rs` take only ports that are free for UDP too | Yes. [A replica might have no paths](bug-T13-port-taken-for-udp.md) | No assertion changed. Not yet reviewed |
+| `an_idle_connection_is_charged_for_the_most_frames…` waits for the count of refusals after a round that fails | Yes. [That count is published more rarely than it looked](bug-T15-count-that-comes-late.md) | It still demands five refused rounds in a row, each with a rise of the count. The 256 MiB and the 200 rounds are unchanged. Not yet reviewed |
