@@ -428,3 +428,8 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 | The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md). Promise 4 says `too old` "unless another replica may keep more", and `docs/backup.md` already had the clock count only while the replica runs, so naming the pause weakens no promise. Two sentences that left the lag out, even after a restart, now name it | **It was not; tightened.** The run ended while the lag was still allowed, so nothing checked that it ends. Of 400 runs with a stalled archive, a clock that stops for good once it lags failed 140 with the old oracle, and 18 with the first new one. The lag is now allowed only after a pause of over 15 s, and the run goes on until it must be over. Those 140 fail again, and 5 more. The sound system fails none, where it failed 24 |
 | `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Reviewed and run: stricter in what it demands. It failed 6 of 6 runs with the fix undone, on a crowded machine. It would miss a deletion that came over 3 s late, which the tests in `early_stamps.rs` would not |
 | `each_mistake_names_its_key_and_its_mend` no longer loads a `witness_dir` below a file, and loads a `data_dir` below a device | Yes. That check was [G5](bug-G5-stray-file-stops-recover.md) | Reviewed: a real start still refuses such a `witness_dir` by name, with 78. That was run by hand, and the change put no test in its place |
+| `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` wait, after their pause, until each replica has answered or ended | Yes. They took [a slow refusal](bug-T11-slow-refusal.md) for a crash | An exit must now have the code 78. It may come later than the pause, but only from a replica that does not answer by then. Not yet reviewed |
+| `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | No assertion or fault changed, and the extra payments must survive too. Not yet reviewed |
+| `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | No assertion changed. Not yet reviewed |
+| The tests in `crates/server/src/peers/tests.rs` take only ports that are free for UDP too | Yes. [A replica might have no paths](bug-T13-port-taken-for-udp.md) | No assertion changed. Not yet reviewed |
+| `an_idle_connection_is_charged_for_the_most_frames…` waits for the count of refusals after a round that fails | Yes. [That count is published more rarely than it looked](bug-T15-count-that-comes-late.md) | It still demands five refused rounds in a row, each with a rise of the count. The 256 MiB and the 200 rounds are unchanged. Not yet reviewed |
