@@ -389,7 +389,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | No assertion, limit or payment changed. Not yet reviewed |
-| `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Not yet reviewed. No assertion moved |
+| `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Reviewed and run: as strict. It still fails if the opening succeeds, and it fails if the stamp drops its earlier sum |
 | After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later | Not yet reviewed. No limit moved, and runs without a long pause are unchanged. A client that never hangs up fails 67 of 500 `long-pause` seeds, where it failed 68 |
 | The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md) | Not yet reviewed. The blocks must really be on that replica, and no other paused replica may lag. A clock that loses every pause fails 6 of 150 runs, where it failed 7, one of which also failed without that bug |
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | Reviewed: as strict, together with T10's test, which fails without the fix. No assertion, limit or payment changed, and only the set-up is repeated. The old test was partly right, since it found T10. But its last step needs a second certificate, which nothing promises |
@@ -422,5 +422,5 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
-| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Not yet reviewed. No assertion moved |
-| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Not yet reviewed. The earlier assertions are as they were |
+| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Reviewed and run: as strict. No assertion moved, and 13 tests of that file fail if the feed is not read |
+| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |

@@ -13,7 +13,10 @@ use super::{
 };
 
 /// Recovers as advised. Returns the height that members are to be told, and the whole advice.
-async fn recover_without(cluster: &Cluster, lost: &[ReplicaId]) -> Result<(Height, String)> {
+pub(super) async fn recover_without(
+    cluster: &Cluster,
+    lost: &[ReplicaId],
+) -> Result<(Height, String)> {
     let recovered = recover_unopened(cluster, lost).await?;
     cluster.open().await?;
     Ok(recovered)
@@ -75,7 +78,7 @@ async fn with_a_survivor_behind() -> Result<Cluster> {
 }
 
 /// Stops the last of three replicas, once it has all that was answered so far.
-async fn leave_the_survivor_behind(cluster: &Cluster) -> Result<()> {
+pub(super) async fn leave_the_survivor_behind(cluster: &Cluster) -> Result<()> {
     // While a follower is paused, no block is final until the survivor has synced and signed it.
     let follower = ReplicaId(u8::from(cluster.leader().await? == ReplicaId(0)));
     cluster.pause(follower);
@@ -181,7 +184,7 @@ async fn a_refused_payment_that_the_kept_log_settles_is_not_paid_twice() -> Resu
     Ok(())
 }
 
-async fn pay_invoice(logbook: &mut Logbook, name: &str) -> Result<Outcome, Error> {
+pub(super) async fn pay_invoice(logbook: &mut Logbook, name: &str) -> Result<Outcome, Error> {
     Ok(logbook.number(name, one_cent()).unwrap().send().await?.outcome)
 }
 

@@ -20,6 +20,7 @@ mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
 mod lost_revocations;
+mod overtaken_opening;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;
