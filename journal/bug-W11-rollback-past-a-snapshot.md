@@ -29,13 +29,17 @@ of those, or from the older snapshot. Retention does not wait for them, and a co
 That still left the blocks between the floor and the next state unchecked, up to the oldest quarter of the history. So a running replica now *spares* the segments that retention takes: it renames each file of blocks to
 `builds-blocks-FIRST-LAST`, and keeps those, with the last state below the floor, until retention has passed the next state. The check executes from that state through the spared files into the history.
 These files are no part of the history, so its floor, its size, its answers and the retention clock are as before. Had retention itself waited for the next state, all of those would have changed.
-Blocks are spared only while the disk has 2 GiB free and a quarter of the history's size besides. A start that applies retention spares nothing, and removes all that was spared, so it frees a full disk as before.
+Blocks are spared only while the disk has 2 GiB free and a quarter of the history's size besides.
+
+At first a start that applied retention spared nothing, and neither did one that finished what a crash had interrupted. With tiny segments, a review found the oldest blocks unchecked after 1 of 34 clean stops and 11 of 47 kills.
+A start now asks for each segment whether the disk has that room. So on a full disk it deletes until there is, and spares the rest. A quota need not show in the free space, so a start under a retention first writes
+a probe of 1 MiB. If that does not fit, it spares nothing and removes all that was spared. A start or a worker that fails for want of space removes the spared files too, so they cannot keep a replica down.
 
 ## Test
 
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
 Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `a_wrong_verdict_…` and `the_check_goes_on_above_a_gap_and_above_a_damaged_state` in `crates/node/tests/workers`.
-For the spared blocks, see `a_wrong_verdict_is_noticed_in_the_oldest_block_wherever_retention_stands` and the four tests after it.
+For the spared blocks, see `a_wrong_verdict_is_noticed_in_the_oldest_block_wherever_retention_stands` and the tests after it, such as `a_start_spares_what_it_takes_as_soon_as_it_has_room` and `a_crash_at_any_point_of_retention_hides_no_wrong_verdict`.
 
 ## Cost
 
@@ -47,6 +51,9 @@ now executes most of the history that it used only to hash.
 Under a retention, a disk that has the room also holds one more state, and up to about half as many spared blocks as kept ones ([J10](bug-J10-spared-blocks-outgrow-the-history.md)), or more while retention first sets in. With `retention_mib` at 4 and real processes, they took from 0.1 to 1.4 MiB.
 So a block stays on the disk that much longer than it is served, and the check executes it too. A quota that the file system's free space does not show must allow for that, and `KestrelDiskFilling` may fire sooner. An older release leaves these files where they are.
 
+On a disk that has room, a lower retention frees the blocks since the last state only once it has passed the next. Under a quota with more than 1 MiB left, a replica may therefore stop once more before they go.
+Each spared segment costs one more sync of the directory.
+
 ## Still open
 
 A verdict can be checked only by executing its block, which takes an earlier state and every block since. So a wrong verdict that was hashed rightly still goes unnoticed in these places, where only `kestrel audit` finds it:
@@ -54,9 +61,15 @@ A verdict can be checked only by executing its block, which takes an earlier sta
 - In a block that is gone.
 - In a kept block between a gap and the next state, or below the snapshot that a rebuilt replica fetched. No start can do better, since the disk holds no state that leads to that block, and a later state does not
   tell the values that were overwritten. The expected failure is `a_wrong_verdict_is_noticed_between_a_gap_and_the_next_state`.
-- In a kept block below the first state, if the blocks under it could not be spared. That is so if the disk was short of room, if a start applied retention, as after the setting was lowered, or if a spared file was damaged
-  or lost in a crash. With tiny segments, a review saw that in 1 of 34 checks after clean stops, and in 11 of 47 after kills. It lasts until retention passes the next state. A start must free a disk with no byte left, and cannot know whether a quota is reached. To spare the blocks there would keep the space that must be freed.
-  One fix has not been tried: the start could execute those blocks before it deletes them, and save the state afterwards. That would keep a replica with a full disk down for hours, and the state may not fit. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
+- In a kept block below the first state, if the blocks under it could not be spared. That is so if the disk was short of room or at its quota, if a spared file was damaged, or if a crash interrupted the removal of a segment that had no index yet.
+  It lasts until retention passes the next state on a disk with room. The expected failure is `a_wrong_verdict_is_noticed_after_a_start_has_freed_a_full_disk`.
+
+No fix closes that last case and still frees a full disk. The oldest kept block can be executed only from a state at or below the floor, and a full disk may have no room for one, or for the blocks since.
+To delete on up to the next state would drop history that the setting keeps.
+
+Executing the blocks before the start deletes them, and saving the state afterwards, was tried in `a_state_at_the_floor_of_a_full_disk_helps_only_until_retention_takes_a_segment`. The wrong verdict is then noticed,
+but only until retention takes one more segment, since nothing leads on from that state while the disk is short of room. To keep up, a replica would have to execute every block twice and write a whole state for each segment,
+on a disk that is short of space. The start would also execute up to half of the history while all seven disks are full, and an interruption would lose the result. So it was not kept.
 
 To refuse every start that cannot execute all kept blocks would stop each upgrade of a rebuilt replica, and to delete those blocks would lose history.
 

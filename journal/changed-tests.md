@@ -414,3 +414,9 @@ Neither rule checks that the attacker was served at all. The new one no longer n
 
 All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is over 0.05, `reads_with_a_token_add_no_blocks` makes the attack's read on an idle replica, and the test demands that the attacker was served.
 | `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left` is no longer expected to fail, and opens the history with `spares_blocks`, as a start does | It follows [W11](bug-W11-rollback-past-a-snapshot.md) | Reviewed and run: as strict. It fails if nothing is spared, the refusal names block 27, and a sound block 27 passes. Two new expected failures show the cases in which nothing can be spared |
+
+## A start that spares blocks
+
+| Change | Why | Review |
+|---|---|---|
+| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Not yet reviewed |

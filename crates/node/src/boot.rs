@@ -37,7 +37,7 @@ use kestrel_types::{
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
     archived::{continuation, last_archived},
-    builds::Builds,
+    builds::{Builds, make_room_after},
     divergence::Reporter,
     replay::replay,
     snapshots::{Flaw, SnapshotStore, restore, waypoints},
@@ -50,6 +50,18 @@ const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::M
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
 /// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
 pub fn boot<D: Disk>(
+    config: Config,
+    options: Options,
+    disk: D,
+    witness: D,
+    genesis: impl Fn() -> Result<Ledger, Fatal>,
+    clock: Clock,
+) -> Result<Node<D>, Fatal> {
+    try_boot(config, options, disk.clone(), witness, genesis, clock)
+        .inspect_err(|error| make_room_after(error, &disk))
+}
+
+fn try_boot<D: Disk>(
     mut config: Config,
     options: Options,
     disk: D,

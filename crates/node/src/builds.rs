@@ -148,6 +148,16 @@ impl Builds {
     }
 }
 
+/// Removes the spared blocks if the replica stops for want of space. Under a quota nothing else would, and they
+/// must not keep it down.
+pub(crate) fn make_room_after(error: &Fatal, disk: &impl Disk) {
+    if matches!(error, Fatal::Disk(error) if error.kind() == io::ErrorKind::StorageFull)
+        && let Err(error) = Spared::remove_all(disk)
+    {
+        tracing::warn!(%error, "could not remove the spared blocks");
+    }
+}
+
 /// The height of the snapshot from which the last build started.
 pub(crate) fn last_began(disk: &impl Disk) -> Height {
     Builds::read(disk, String::new()).earlier.last().map_or(Height(0), |(_, height)| *height)

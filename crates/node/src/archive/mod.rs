@@ -15,7 +15,7 @@ use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
 pub use self::resolve::Resolver;
-use crate::{Fatal, SnapshotWork, Work, Worker};
+use crate::{Fatal, SnapshotWork, Work, Worker, builds::make_room_after};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -163,6 +163,17 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
     type Job = ArchiveWork;
 
     fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<ArchiveWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        self.work(now, jobs, out).inspect_err(|error| make_room_after(error, self.history.disk()))
+    }
+}
+
+impl<D: Disk> ArchiveWorker<D> {
+    fn work(
         &mut self,
         now: Duration,
         jobs: Vec<ArchiveWork>,

@@ -30,7 +30,9 @@ pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
 use waypoints::Copying;
 
-use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker};
+use crate::{
+    ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker, builds::make_room_after,
+};
 
 /// Spared files fall due by the thousand, and a sync of the log may have to wait behind the removal of each.
 const REMOVAL_PAUSE: Duration = Duration::from_millis(20);
@@ -284,6 +286,17 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
     type Job = SnapshotWork;
 
     fn run(
+        &mut self,
+        now: Duration,
+        jobs: Vec<SnapshotWork>,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<Option<Duration>, Fatal> {
+        self.work(now, jobs, out).inspect_err(|error| make_room_after(error, self.store.disk()))
+    }
+}
+
+impl<D: Disk> SnapshotWorker<D> {
+    fn work(
         &mut self,
         now: Duration,
         jobs: Vec<SnapshotWork>,

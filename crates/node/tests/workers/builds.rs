@@ -289,8 +289,113 @@ fn a_start_that_applies_a_retention_frees_the_spared_blocks_too() {
     let mut host = sparing();
     let bytes = host.boot().node.history.extent().bytes;
     host.options.history.retention.bytes_max = Some(bytes - 1);
+    host.disk.limit_quota(host.disk.used_bytes());
     assert_eq!(host.boot().node.history.extent().oldest, Height(53));
     assert_eq!((spared_blocks(&host), waypoints(&host)), (0, vec![60]));
+}
+
+/// The next start takes the blocks up to 48. The last state below that is at 40.
+fn lowered() -> Host {
+    let mut host = on(&Host::new(0), || "1".into());
+    host.options.history.segment_blocks_max = 4;
+    host.trusted().settle(1..=72).unwrap();
+    let bytes = host.boot().node.history.extent().bytes;
+    host.options.history.retention.bytes_max = Some(bytes / 3);
+    host
+}
+
+/// The second disk has room only once the start has deleted some blocks.
+#[test]
+fn a_start_spares_what_it_takes_as_soon_as_it_has_room() {
+    for room in [1 << 40, (2 << 30) - 1] {
+        let host = lowered();
+        host.disk.limit_capacity(host.disk.used_bytes() + room);
+        assert_eq!(host.boot().node.history.extent().oldest, Height(49));
+        assert!(notices_a_wrong_verdict_in_the_oldest_block(&host));
+        assert_eq!((spared_blocks(&host), waypoints(&host)), (8, vec![40, 60]));
+    }
+}
+
+#[test]
+fn a_crash_at_any_point_of_retention_hides_no_wrong_verdict() {
+    let base = lowered();
+    for nth in 0.. {
+        let mut host = base.fork();
+        host.disk.fail_after(nth);
+        if host.try_boot().and_then(|mut rig| run(&mut rig, 73..=78)).is_ok() {
+            return assert!(nth > 20);
+        }
+        host.lose_power(nth);
+        host.boot();
+        assert!(notices_a_wrong_verdict_in_the_oldest_block(&host), "{nth}");
+        assert_eq!(host.files("builds-probe"), [""; 0]);
+    }
+}
+
+/// The quota leaves room for the start's probe, but not for all that follows.
+#[test]
+fn a_worker_that_reaches_a_quota_removes_the_spared_files() {
+    let (base, mut ledger) = (lowered(), genesis());
+    ledger.execute(&Vec::from_iter((1..=75).map(|height| block(2, height))));
+    ledger.finalize(Height(75));
+    for worker in ["log", "archive", "snapshots"] {
+        let host = base.fork();
+        let mut rig = host.boot();
+        assert_eq!(spared_blocks(&host), 8);
+        host.disk.limit_quota(host.disk.used_bytes());
+        let result = match worker {
+            "log" => (73..=99).try_for_each(|at| rig.write([Record::Block(block(2, at))])),
+            "archive" => {
+                rig.command(Command::Archive(ArchiveJob::Append([chain(73).clone()].into())))
+            }
+            _ => {
+                let certificate = certify(&header(75));
+                let finality =
+                    Finality { header: header(75), descendants: Vec::new(), certificate };
+                let job = SnapshotWork::Save(Box::new((ledger.checkpoint(), finality)));
+                rig.node.snapshots.run(rig.now, vec![job], &mut |_| {}).map(drop)
+            }
+        };
+        assert!(matches!(result, Err(Fatal::Disk(_))), "{worker}");
+        assert_eq!(spared_blocks(&host), 0, "{worker}");
+    }
+}
+
+/// The start must move the blocks that follow a damaged one. Without a retention it writes no probe.
+#[test]
+fn the_spared_files_fail_one_start_at_most_under_a_quota() {
+    for has_retention in [true, false] {
+        let mut host = sparing();
+        let name = host.files("history-0").into_iter().rfind(|it| it.ends_with(".index")).unwrap();
+        host.disk.flip_bit(&name.replace(".index", ".blocks"), 8 * 100);
+        host.disk.remove(&name).unwrap();
+        host.disk.limit_quota(host.disk.used_bytes());
+        host.options.history.retention.bytes_max.take_if(|_| !has_retention);
+        assert_eq!(host.try_boot().is_ok(), has_retention);
+        assert_eq!(spared_blocks(&host), 0);
+        host.boot();
+    }
+}
+
+/// A fix that was tried: execute the blocks before the start deletes them, and save the state once there is space.
+#[test]
+fn a_state_at_the_floor_of_a_full_disk_helps_only_until_retention_takes_a_segment() {
+    let host = lowered();
+    let mut ledger = load_snapshot(&host.disk, "builds-snapshot-40", Default::default()).unwrap().0;
+    ledger.execute(&Vec::from_iter((41..=48).map(|height| block(2, height))));
+    ledger.finalize(Height(48));
+    host.disk.limit_capacity(host.disk.used_bytes());
+    let mut rig = host.boot();
+    assert!(!notices_a_wrong_verdict_in_the_oldest_block(&host));
+    let certificate = certify(&header(48));
+    let finality = Finality { header: header(48), descendants: Vec::new(), certificate };
+    save_snapshot(&host.disk, "builds-snapshot-48", &ledger.checkpoint(), Some(finality)).unwrap();
+    assert!(notices_a_wrong_verdict_in_the_oldest_block(&host));
+
+    host.disk.limit_capacity(1 << 30);
+    run(&mut rig, 73..=75).unwrap();
+    assert_eq!(rig.node.history.extent().oldest, Height(53));
+    assert!(!notices_a_wrong_verdict_in_the_oldest_block(&host));
 }
 
 #[test]

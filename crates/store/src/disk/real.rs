@@ -23,7 +23,12 @@ pub struct RealFile {
 }
 
 fn cannot<'a>(verb: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> io::Error + 'a {
-    move |error| io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", path.display()))
+    move |error| {
+        // Whatever copes with a full disk must cope with a quota too.
+        let is_at_quota = error.kind() == io::ErrorKind::QuotaExceeded;
+        let kind = if is_at_quota { io::ErrorKind::StorageFull } else { error.kind() };
+        io::Error::new(kind, format!("cannot {verb} {}: {error}", path.display()))
+    }
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
@@ -146,5 +151,16 @@ impl File for RealFile {
         let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
         // SAFETY: the descriptor is open, and the call touches no memory of ours.
         unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quota_counts_as_a_full_disk() {
+        let error = cannot("write", Path::new("log"))(rustix::io::Errno::DQUOT.into());
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 }

@@ -42,6 +42,8 @@ struct State {
     fails_at: Option<u64>,
     syncs_fail: bool,
     capacity_bytes: Option<u64>,
+    /// Whether the free space does not show that capacity.
+    is_quota: bool,
     /// The read that fails, counted as `reads` does.
     failing_read: Option<u64>,
 }
@@ -263,7 +265,14 @@ impl SimDisk {
 
     /// Fails, half way, any write that would take the files past this size in all.
     pub fn limit_capacity(&self, bytes: u64) {
-        self.0.lock().capacity_bytes = Some(bytes);
+        let mut state = self.0.lock();
+        (state.capacity_bytes, state.is_quota) = (Some(bytes), false);
+    }
+
+    /// As [`SimDisk::limit_capacity`], but the free space does not show it.
+    pub fn limit_quota(&self, bytes: u64) {
+        let mut state = self.0.lock();
+        (state.capacity_bytes, state.is_quota) = (Some(bytes), true);
     }
 
     /// Lets this many more reads succeed, and fails the one that follows them.
@@ -335,7 +344,8 @@ impl Disk for SimDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let state = self.0.lock();
-        Ok(state.capacity_bytes.map_or(u64::MAX, |it| it.saturating_sub(state.used_bytes())))
+        let capacity = state.capacity_bytes.filter(|_| !state.is_quota);
+        Ok(capacity.map_or(u64::MAX, |it| it.saturating_sub(state.used_bytes())))
     }
 
     fn sync(&self) -> io::Result<()> {

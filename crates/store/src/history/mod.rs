@@ -108,7 +108,7 @@ pub struct HistoryOptions {
     pub retention: Retention,
     /// Retention by size takes no segment that would leave less than this.
     pub kept_bytes_min: u64,
-    /// Whether the blocks that are given up are [`Spared`], unless a start does that. The caller removes those files.
+    /// Whether the blocks that are given up are [`Spared`] while the disk has room. The caller removes those files.
     pub spares_blocks: bool,
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use kestrel_types::{Header, Height, Timestamp};
 
 use super::{
-    History, HistoryOptions, Retention, Spared,
+    History, HistoryOptions, Retention,
     catalog::{Catalog, Segment},
     files::Serial,
     segment::Summary,
@@ -41,6 +41,10 @@ fn expired(
     }
 }
 
+fn segments_through(catalog: &Catalog, height: Height) -> impl Iterator<Item = Summary> {
+    catalog.segments_from(Height(0)).map(|it| it.summary).take_while(move |it| it.last <= height)
+}
+
 impl<D: Disk> History<D> {
     /// Gives up the oldest segment, or the gap before it, if that is past retention and not above
     /// `snapshot`.
@@ -53,16 +57,17 @@ impl<D: Disk> History<D> {
     }
 
     /// Gives up at once all that was past retention when this snapshot was taken. That is the way out of a
-    /// full disk, so nothing is spared.
-    pub(super) fn expire_all(&mut self, snapshot: &Header) -> io::Result<()> {
+    /// full disk, so nothing is spared until the disk has room, and nothing at all without `spares`.
+    pub(super) fn expire_all(&mut self, snapshot: &Header, spares: bool) -> io::Result<()> {
         let (options, mut catalog) = (&self.shared.options, self.shared.catalog.write());
-        let (mut serials, before) = (Vec::new(), catalog.floor);
+        let (mut serials, mut spared, before) = (Vec::new(), Vec::new(), catalog.floor);
         while let Some(height) = expired(&catalog, options, snapshot, snapshot.height) {
+            spared.extend(segments_through(&catalog, height).filter(|_| spares));
             serials.extend(catalog.give_up_through(height));
         }
         let is_raised = catalog.floor > before;
         drop(catalog);
-        if is_raised { self.delete_below_floor(serials, &[]) } else { Ok(()) }
+        if is_raised { self.delete_below_floor(serials, &spared) } else { Ok(()) }
     }
 
     /// Puts this height and all below it past retention, for good. It must end a segment or lie in
@@ -71,9 +76,8 @@ impl<D: Disk> History<D> {
         if height <= self.shared.catalog.read().floor {
             return Ok(());
         }
-        let (may_spare, mut catalog) = (self.reader().may_spare(), self.shared.catalog.write());
-        let segments = catalog.segments_from(Height(0)).map(|it| it.summary);
-        let spared = Vec::from_iter(segments.take_while(|it| may_spare && it.last <= height));
+        let mut catalog = self.shared.catalog.write();
+        let spared = Vec::from_iter(segments_through(&catalog, height));
         let serials = catalog.give_up_through(height);
         drop(catalog);
         self.delete_below_floor(serials, &spared)
@@ -82,12 +86,9 @@ impl<D: Disk> History<D> {
     fn delete_below_floor(&mut self, serials: Vec<Serial>, spared: &[Summary]) -> io::Result<()> {
         let (disk, floor) = (self.shared.disk.clone(), self.shared.catalog.read().floor);
         self.manifest.rename_floor(&disk, floor)?;
-        for &Summary { serial, first, last, .. } in spared {
-            if let Err(error) = disk.rename(&serial.blocks_file(), &Spared { first, last }.name()) {
-                tracing::warn!(%error, "could not spare a segment, so another build may check less");
-            }
-        }
+        let mut spared = spared.iter().peekable();
         for serial in serials {
+            spared.next_if(|it| it.serial == serial).map_or(Ok(()), |it| self.spare(it))?;
             self.forget_unsealed(serial);
             self.remove_files(serial)?;
         }
