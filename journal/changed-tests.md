@@ -435,3 +435,9 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 | `an_idle_connection_is_charged_for_the_most_frames…` waits for the count of refusals after a round that fails | Yes. [That count is published more rarely than it looked](bug-T15-count-that-comes-late.md) | It still demands five refused rounds in a row, each with a rise of the count. The 256 MiB and the 200 rounds are unchanged. Not yet reviewed |
 | The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Reviewed and run: as strict. No assertion moved, and 13 tests of that file fail if the feed is not read |
 | `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
+
+## A start that spares blocks
+
+| Change | Why | Review |
+|---|---|---|
+| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Not yet reviewed |
