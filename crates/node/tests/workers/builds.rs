@@ -377,6 +377,41 @@ fn the_spared_files_fail_one_start_at_most_under_a_quota() {
     }
 }
 
+/// The file holds blocks 41 to 44, which the start takes and spares. No build mends such a file.
+#[test]
+#[should_panic(expected = "J12: ")]
+fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
+    let host = on(&lowered(), || "2".into());
+    host.disk.fail_reads_of("history-0000000010.blocks", 600..700);
+    let errors = [(); 2].map(|()| host.try_boot().err().unwrap());
+    host.disk.remove("builds-blocks-41-44").unwrap();
+    host.boot();
+    for error in errors {
+        assert!(matches!(error, Fatal::Disk(_)));
+        let says_so = error.to_string().contains("delete builds-blocks-41-44");
+        assert!(says_so, "J12: the advice leaves the upgrade stuck: {error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "J13: ")]
+fn a_start_that_refuses_anothers_manifest_leaves_the_spared_files() {
+    let manifest = Host::settled(1, 3).disk.read("history-manifest").unwrap().unwrap();
+    for is_quota in [false, true] {
+        let host = sparing();
+        host.disk.replace("history-manifest", &manifest).unwrap();
+        let (before, used) = (host.files(""), host.disk.used_bytes());
+        if is_quota {
+            host.disk.limit_quota(used)
+        } else {
+            host.disk.limit_capacity(1 << 30)
+        }
+        let error = host.try_boot().err().unwrap().to_string();
+        assert!(error.contains("belongs to replica 1. Nothing was changed"), "{error}");
+        assert_eq!(host.files(""), before, "J13: a start that was refused has removed files");
+    }
+}
+
 /// A fix that was tried: execute the blocks before the start deletes them, and save the state once there is space.
 #[test]
 fn a_state_at_the_floor_of_a_full_disk_helps_only_until_retention_takes_a_segment() {
