@@ -440,4 +440,4 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 
 | Change | Why | Review |
 |---|---|---|
-| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Not yet reviewed |
+| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
