@@ -7,12 +7,12 @@ Running the old build did not help. The error said "Delete no file yourself", an
 
 ## Cause
 
-The check of another build's results stops at a read error on purpose, since the error may pass. But no build mends a spared file. The remedy is to delete it, which only the table of files in the runbook says.
+The check of another build's results stops at a read error on purpose, since the error may pass. But no build mends a spared file. The remedy is to delete it, which only the table of files in the runbook said.
 
 ## Fix
 
-None yet. The error should name the remedy.
+The error names the remedy. The start still stops, so that a passing error excuses no wrong verdict.
 
 ## Test
 
-`a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted` in `crates/node/tests/workers/builds.rs` is expected to fail.
+`a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted` in `crates/node/tests/workers/builds.rs`.

@@ -7,12 +7,12 @@ No kept history is lost, and a start that succeeded would have removed them too.
 
 ## Cause
 
-Since [J11](bug-J11-start-needs-space-before-it-frees-spared-blocks.md), a start makes room before it opens the history, and only that opening checks whose manifest it is.
+Since [J11](bug-J11-start-needs-space-before-it-frees-spared-blocks.md), a start made room before it opened the history, and only that opening checked whose manifest it is.
 
 ## Fix
 
-None yet. The manifest should be checked first, which takes only reads.
+The start checks the manifest first, which takes only reads.
 
 ## Test
 
-`a_start_that_refuses_anothers_manifest_leaves_the_spared_files` in `crates/node/tests/workers/builds.rs` is expected to fail.
+`a_start_that_refuses_anothers_manifest_leaves_the_spared_files` in `crates/node/tests/workers/builds.rs`.

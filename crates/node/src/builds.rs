@@ -196,7 +196,15 @@ fn execute<D: Disk>(
     for file in Spared::all(disk)? {
         let wanted = ledger.final_header().height.next()..history.extent().oldest;
         if (file.first..=file.last).contains(&wanted.start) && !wanted.is_empty() {
-            let blocks = file.read(disk)?.into_iter();
+            let advise = |error: io::Error| {
+                let why = format!(
+                    "{error}. If that persists, delete {}, in spite of the advice that follows. Its \
+                     blocks are past retention, and this build will then check less",
+                    file.name()
+                );
+                io::Error::new(error.kind(), why)
+            };
+            let blocks = file.read(disk).map_err(advise)?.into_iter();
             let wrong =
                 execute_chain(ledger, blocks.filter(|it| wanted.contains(&it.header.height)))?;
             if wrong.is_some() {

@@ -379,7 +379,6 @@ fn the_spared_files_fail_one_start_at_most_under_a_quota() {
 
 /// The file holds blocks 41 to 44, which the start takes and spares. No build mends such a file.
 #[test]
-#[should_panic(expected = "J12: ")]
 fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
     let host = on(&lowered(), || "2".into());
     host.disk.fail_reads_of("history-0000000010.blocks", 600..700);
@@ -394,7 +393,6 @@ fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "J13: ")]
 fn a_start_that_refuses_anothers_manifest_leaves_the_spared_files() {
     let manifest = Host::settled(1, 3).disk.read("history-manifest").unwrap().unwrap();
     for is_quota in [false, true] {

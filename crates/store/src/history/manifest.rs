@@ -115,9 +115,12 @@ impl Manifest {
         Ok(records(disk)?.first().map(|record| record.keeper.salt))
     }
 
-    /// Reads both files, and refuses any that is another's before it changes anything. Then it writes
-    /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
-    pub(super) fn open(disk: &impl Disk, keeper: Keeper) -> io::Result<(Self, Height)> {
+    /// Refuses either file if it is another's. It changes nothing.
+    pub(super) fn check(disk: &impl Disk, keeper: Keeper) -> io::Result<()> {
+        Self::read_own(disk, keeper).map(drop)
+    }
+
+    fn read_own(disk: &impl Disk, keeper: Keeper) -> io::Result<(Vec<Record>, Keeper)> {
         let records = records(disk)?;
         let mut keeper =
             records.iter().try_fold(keeper, |own, it| own.join(&it.name, it.keeper))?;
@@ -133,6 +136,13 @@ impl Manifest {
                 one.name, other.name
             )));
         }
+        Ok((records, keeper))
+    }
+
+    /// Reads both files, and refuses any that is another's before it changes anything. Then it writes
+    /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
+    pub(super) fn open(disk: &impl Disk, keeper: Keeper) -> io::Result<(Self, Height)> {
+        let (records, keeper) = Self::read_own(disk, keeper)?;
         let floor = records.iter().map(|it| it.floor).max().unwrap_or_default();
         let written = records.first().filter(|it| it.name == MANIFEST);
         let named = records.iter().filter(|it| it.name != MANIFEST).max_by_key(|it| it.floor);
