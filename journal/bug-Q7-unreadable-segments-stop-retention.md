@@ -17,3 +17,7 @@ A read that fails is noted as one that shows nothing, so the next step goes on a
 ## Test
 
 `retention_passes_four_segments_that_cannot_be_read` in `crates/node/tests/workers/ages.rs`.
+
+## Cost
+
+A read that failed is not made again. If every segment that is past retention fails for a while, they all stay until another comes of age, or until a restart. Before, they went as soon as the error had passed.

@@ -14,8 +14,12 @@ They never reach the limit on a member's rate. Only its half of each `clients` t
 
 An invalid batch gets its error once its key has been screened, with no look at the state.
 
-A valid call still makes one look, whether or not a limit then refuses it. The member's share of the `clients` threads bounds those, as it does its payments.
+A valid call still makes one look, whether or not a limit then refuses it. The member's share of the `clients` threads bounds those, as it does its payments. That is [Q10](bug-Q10-valid-refused-batches-use-execution.md).
 
 ## Test
 
 `check/cases/invalid_batches_use_the_execution_thread.py`.
+
+## Cost
+
+For up to 0.1 s after its revocation, a key that is in use is told `invalid` of an invalid batch, where it was told `unauthenticated`. That error speaks only of the batch.
