@@ -383,13 +383,22 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The storm's judge excuses that refusal only for the logbook's client number | Yes. It excused any batch of the shipped client | Reviewed, and run on made-up calls: stricter. The refusal is excused only for that client number, and only if a recovery overlaps the call |
 | `a_members_reads_take_little_of_the_execution_thread` spares one follower, and allows the others 0.1 cores more than that one takes. It allowed 0.2 in all | Yes. It counted the honest load, whose cost [depends on the machine](bug-T6-reads-on-the-execution-thread.md) | Reviewed and run: the old test was wrong. The new one is stricter where the honest load takes under 0.1 cores, and weaker above that. See [below](#the-review-of-t6s-test) |
 | `statement_with_two_starts_is_too_old.py` also asks with a cursor, and with a time that is the later bound. Its first question names a last height | No. It needs a second payment for the cursor | Reviewed and run: stricter. Both questions are too old without the fix, and the old script holds with it |
-
-## Races that a crowded machine showed
-
-| Change | Was the old test wrong? | As strict? |
-|---|---|---|
-| `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Reviewed and run: as strict. It still fails if the opening succeeds, and it fails if the stamp drops its earlier sum |
 | `the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up` loses the tenth payment's block only if every replica holds certificates for the two before it. Otherwise it takes a later one, or a new cluster | Yes. It assumed those certificates, which a replica that lagged lacks. The fault that this also showed has [a test of its own](bug-T10-backup-takes-one-replicas-certificates.md) | Reviewed: as strict, together with T10's test, which fails without the fix. No assertion, limit or payment changed, and only the set-up is repeated. The old test was partly right, since it found T10. But its last step needs a second certificate, which nothing promises |
+| `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left` is no longer expected to fail, and opens the history with `spares_blocks`, as a start does | It follows [W11](bug-W11-rollback-past-a-snapshot.md) | Reviewed and run: as strict. It fails if nothing is spared, the refusal names block 27, and a sound block 27 passes. Two new expected failures show the cases in which nothing can be spared |
+| `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Reviewed and run: as strict. It still fails without the fix of [C5](bug-C5-mark-that-was-never-sent.md). The opening still waits 4 s after the stamp, and with five ranges it does not |
+| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes, for the Rust client, which is the one that it runs. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later: the real client dialled again within 3 s in all of 12 cuts. **The Python client [does stall there](bug-E6-first-ping-outlives-a-power-cut.md)** | **Nearly; tightened.** Resets came after pauses of 5 and 12 s too, which need none. They now come only after a pause that outlasts the oracle's patience of 15 s. On `long-pause` seeds 0 to 249, a client that never hangs up fails 34 with the old model, 33 with the first new one, and the same 34 now |
+| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md). Promise 4 says `too old` "unless another replica may keep more", and `docs/backup.md` already had the clock count only while the replica runs, so naming the pause weakens no promise. Two sentences that left the lag out, even after a restart, now name it | **It was not; tightened.** The run ended while the lag was still allowed, so nothing checked that it ends. Of 400 runs with a stalled archive, a clock that stops for good once it lags failed 140 with the old oracle, and 18 with the first new one. The lag is now allowed only after a pause of over 15 s, and the run goes on until it must be over. Those 140 fail again, and 5 more. The sound system fails none, where it failed 24 |
+| `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Reviewed and run: stricter in what it demands. It failed 6 of 6 runs with the fix undone, on a crowded machine. It would miss a deletion that came over 3 s late, which the tests in `early_stamps.rs` would not |
+| `each_mistake_names_its_key_and_its_mend` no longer loads a `witness_dir` below a file, and loads a `data_dir` below a device | Yes. That check was [G5](bug-G5-stray-file-stops-recover.md) | Reviewed: a real start still refuses such a `witness_dir` by name, with 78. That was run by hand, and the change put no test in its place |
+| `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` wait, after their pause, until each replica has answered or ended | Yes. They took [a slow refusal](bug-T11-slow-refusal.md) for a crash | Reviewed and run: stricter, since an exit must now have the code 78. The admin port does open only after the start's checks. With `Lineage::check` ignored, the second test never passes, but hangs. The first passes, because the scrub mends the history before it reads. The change did not cause that, but the test does not guard the refusal |
+| `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | Reviewed by reading, and run once: as strict. No assertion or fault changed, and the extra payments must survive too. A draft does not count as a snapshot, and a replica that saves none still fails the test |
+| `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | Reviewed and run: as strict. It finds its bug with the fix of [F1](bug-F1-joiner-keeps-an-older-closing.md) undone. The race keeps a test of its own |
+| The tests in `crates/server/src/peers/tests.rs` take only ports that are free for UDP too | Yes. [A replica might have no paths](bug-T13-port-taken-for-udp.md) | Reviewed by reading: as strict. No assertion changed. Another process can still take the port before the replica binds it, but only in that moment |
+| `an_idle_connection_is_charged_for_the_most_frames…` waits for the count of refusals after a round that fails | Yes. [That count is published more rarely than it looked](bug-T15-count-that-comes-late.md) | Reviewed and run: as strict. If unsent frames are not charged, it fails after 9 connections, at 273 MiB. It still demands five refused rounds in a row, each with a rise of the count. A refusal in an earlier round can supply only the first rise |
+| The planted bugs `deletes-before-floor`, `last-segment-offered` and `no-retention-at-start` were made anew | No. The code around them changed | Reviewed by reading: each plants the same fault |
+| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Reviewed and run: as strict. No assertion moved, and 13 tests of that file fail if the feed is not read |
+| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
+| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
 
 ## The review of T6's test
 
@@ -410,35 +419,3 @@ The new rule also subtracts any work that reads make every replica do, such as a
 Neither rule checks that the attacker was served at all. The new one no longer notices that execution as a whole has become dearer, which was never its claim.
 
 All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is over 0.05, `reads_with_a_token_add_no_blocks` makes the attack's read on an idle replica, and the test demands that the attacker was served.
-
-## Other changes
-
-| Change | Was the old test wrong? | As strict? |
-|---|---|---|
-| `a_wrong_verdict_is_noticed_below_every_state_that_retention_has_left` is no longer expected to fail, and opens the history with `spares_blocks`, as a start does | It follows [W11](bug-W11-rollback-past-a-snapshot.md) | Reviewed and run: as strict. It fails if nothing is spared, the refusal names block 27, and a sound block 27 passes. Two new expected failures show the cases in which nothing can be spared |
-| `without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded` allows the member four ranges, where it allowed one | It follows [M3](bug-M3-star-against-a-binding.md). The opening now needs a range for its pledge before it writes the stamp. Three are in use, so the mark is still over bound | Reviewed and run: as strict. It still fails without the fix of [C5](bug-C5-mark-that-was-never-sent.md). The opening still waits 4 s after the stamp, and with five ranges it does not |
-
-## A retirement that hid a pledge
-
-| Change | Was the old test wrong? | As strict? |
-|---|---|---|
-| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Not yet reviewed. No assertion moved |
-| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Not yet reviewed. The earlier assertions are as they were |
-| After a long pause, a simulated machine that comes back from a power cut resets the connections on which it had sent no response | Yes, for the Rust client, which is the one that it runs. [A real kernel does so](bug-E6-simulator-had-no-resets.md), and no later: the real client dialled again within 3 s in all of 12 cuts. **The Python client [does stall there](bug-E6-first-ping-outlives-a-power-cut.md)** | **Nearly; tightened.** Resets came after pauses of 5 and 12 s too, which need none. They now come only after a pause that outlasts the oracle's patience of 15 s. On `long-pause` seeds 0 to 249, a client that never hangs up fails 34 with the old model, 33 with the first new one, and the same 34 now |
-| The simulator's oracle lets retention lag on a replica that was paused with a reading of the wall clock in its archive's queue, for as long again as the pause | Yes. [It rejected true answers](bug-L4-retention-lags-after-a-pause.md). Promise 4 says `too old` "unless another replica may keep more", and `docs/backup.md` already had the clock count only while the replica runs, so naming the pause weakens no promise. Two sentences that left the lag out, even after a restart, now name it | **It was not; tightened.** The run ended while the lag was still allowed, so nothing checked that it ends. Of 400 runs with a stalled archive, a clock that stops for good once it lags failed 140 with the old oracle, and 18 with the first new one. The lag is now allowed only after a pause of over 15 s, and the run goes on until it must be over. Those 140 fail again, and 5 more. The sound system fails none, where it failed 24 |
-| `clock_that_is_behind_erases_new_history` waits until retention has taken a payment that is three days old, and for 3 s more. Then every replica must give the new payment's receipt. It waited 60 s for all three to lose it | No, but it took a minute once [Q6](bug-Q6-clock-behind-ages-new-blocks.md) was fixed, and passed if one replica kept the receipt or retention never ran | Reviewed and run: stricter in what it demands. It failed 6 of 6 runs with the fix undone, on a crowded machine. It would miss a deletion that came over 3 s late, which the tests in `early_stamps.rs` would not |
-| `each_mistake_names_its_key_and_its_mend` no longer loads a `witness_dir` below a file, and loads a `data_dir` below a device | Yes. That check was [G5](bug-G5-stray-file-stops-recover.md) | Reviewed: a real start still refuses such a `witness_dir` by name, with 78. That was run by hand, and the change put no test in its place |
-| `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` wait, after their pause, until each replica has answered or ended | Yes. They took [a slow refusal](bug-T11-slow-refusal.md) for a crash | Reviewed and run: stricter, since an exit must now have the code 78. The admin port does open only after the start's checks. With `Lineage::check` ignored, the second test never passes, but hangs. The first passes, because the scrub mends the history before it reads. The change did not cause that, but the test does not guard the refusal |
-| `disks_are_repaired_replaced_and_moved…` goes on paying until there is a snapshot to damage or to move | Yes. [There might be none](bug-T12-no-snapshot-to-damage.md) | Reviewed by reading, and run once: as strict. No assertion or fault changed, and the extra payments must survive too. A draft does not count as a snapshot, and a replica that saves none still fails the test |
-| `joiner_honours_the_key_of_an_earlier_closing.py` waits until the survivor no longer leads | Yes. It had the race of [T2](bug-T2-recover-races-the-leader.md) | Reviewed and run: as strict. It finds its bug with the fix of [F1](bug-F1-joiner-keeps-an-older-closing.md) undone. The race keeps a test of its own |
-| The tests in `crates/server/src/peers/tests.rs` take only ports that are free for UDP too | Yes. [A replica might have no paths](bug-T13-port-taken-for-udp.md) | Reviewed by reading: as strict. No assertion changed. Another process can still take the port before the replica binds it, but only in that moment |
-| `an_idle_connection_is_charged_for_the_most_frames…` waits for the count of refusals after a round that fails | Yes. [That count is published more rarely than it looked](bug-T15-count-that-comes-late.md) | Reviewed and run: as strict. If unsent frames are not charged, it fails after 9 connections, at 273 MiB. It still demands five refused rounds in a row, each with a rise of the count. A refusal in an earlier round can supply only the first rise |
-| The planted bugs `deletes-before-floor`, `last-segment-offered` and `no-retention-at-start` were made anew | No. The code around them changed | Reviewed by reading: each plants the same fault |
-| The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Reviewed and run: as strict. No assertion moved, and 13 tests of that file fail if the feed is not read |
-| `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
-
-## A start that spares blocks
-
-| Change | Why | Review |
-|---|---|---|
-| `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
