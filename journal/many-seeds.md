@@ -59,6 +59,8 @@ In both the simulator was wrong, and both now pass in `crates/sim/tests/known_se
 
 Of 40,000 ordinary seeds at 46998e7, one failed. In 35015605 gateways of 2 KiB answer a steady 80 batches a second, and a backlog outlasts the deadline, as in [H11](bug-H11-leader-wakes-and-serves.md#still-open).
 
+Of 60,000 more at 0d3beb6, three failed. Two were [Q11](bug-Q11-empty-block-ages-history.md). In 36032566 one errand is still open at the deadline, behind gateways of 2 KiB and a window of 1 KiB. That fits H11, and was not traced further.
+
 ## What CI does not run
 
 CI runs all three tests that are marked `#[ignore]`, and skips no Python or browser test. The nine tests that step aside on a machine that lacks a privilege [fail there instead](bug-T8-tests-that-did-not-run.md).

@@ -38,3 +38,11 @@ fn a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause() {
 fn readers_are_referred_to_a_replica_whose_retention_lags_after_a_long_pause() {
     assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_831, false).failures, []);
 }
+
+/// In each of these a new leader's empty block made some replicas give up blocks that others rightly kept.
+#[test]
+fn replicas_with_the_same_retention_agree_on_what_is_too_old_after_an_election() {
+    for seed in [36_023_132, 36_053_781] {
+        assert_eq!(run_hard_seed(None, seed, false).failures, []);
+    }
+}

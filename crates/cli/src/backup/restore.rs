@@ -12,6 +12,7 @@ use std::{
     fs, iter,
     path::{Path, PathBuf},
     process::ExitCode,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -20,9 +21,9 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, Certificate, ClientId, ClusterId, Effect, FinalBlock, Identity,
-    Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId, Request,
-    RulesSet, Seq, SigningKey, Term, Ticket, codec, quorum,
+    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
+    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
+    Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -171,9 +172,12 @@ fn replace_operator_keys(ledger: &mut Ledger) -> Result<(FinalBlock, MemberKey)>
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
 
     let parent = *ledger.final_header();
+    // Retention takes `holds_from` for the latest time at which this block or any before it was made.
+    let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+    let time = BlockTime { time: parent.time, holds_from: now };
     let block = Block {
         id: BlockId { height: parent.height.next(), ..parent.id() },
-        bytes: Block::pack(parent.time, &rand::random(), &[parcel]),
+        bytes: Block::pack(time, &rand::random(), &[parcel]),
     };
     let executed = ledger.try_execute(&[block], RulesSet::KNOWN)?.remove(0);
     let refusal = executed.effects.iter().find(|it| **it != Effect::Recorded(Outcome::Settled));

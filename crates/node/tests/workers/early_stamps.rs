@@ -32,12 +32,18 @@ struct Chain(Vec<FinalBlock>);
 impl Chain {
     /// The blocks that are stamped early have a `holds_from` so many seconds beyond their time.
     fn new(doubt: u64) -> Self {
+        Self::with_election(doubt, 0)
+    }
+
+    /// The block at `election` is empty, as a new leader's first one is.
+    fn with_election(doubt: u64, election: u64) -> Self {
         let blocks = Vec::from_iter((1..=99).map(|height| {
             let (time, doubt) =
                 if (11..=30).contains(&height) { (height, doubt) } else { (made(height), 0) };
             let time = BlockTime { time: at(time), holds_from: at(time + doubt) };
             let id = BlockId { term: Term(2), height: Height(height) };
-            Block { id, bytes: Block::pack(time, &[0; 32], &[]) }
+            let bytes = Some(Block::pack(time, &[0; 32], &[])).filter(|_| height != election);
+            Block { id, bytes: bytes.unwrap_or_default() }
         }));
         let executed = genesis().execute(&blocks).into_iter();
         Self(executed.map(|executed| FinalBlock { executed, certificate: None }).collect())
@@ -188,5 +194,19 @@ fn a_majority_of_clocks_that_is_behind_takes_no_block_before_half_of_the_retenti
         assert!(chain.run(&mut history, 31..=40) <= 30, "Q6: block 30 is gone within ten seconds");
         chain.run(&mut history, 41..=99);
         assert_eq!(age(&mut history, made(99) + PAUSE), 79);
+    }
+}
+
+#[test]
+fn a_new_leaders_empty_block_makes_no_block_old_and_stops_no_retention() {
+    for (segment_blocks, election) in [1, 4].into_iter().flat_map(|it| [(it, 24), (it, 25)]) {
+        let chain = Chain::with_election(PAUSE, election);
+        let mut history = chain.idle(&SimDisk::new(), segment_blocks);
+        assert!(chain.run(&mut history, 11..=30) <= 11, "Q11: an empty block ages those below it");
+        for height in 31..=99 {
+            let (oldest, due) = (chain.run(&mut history, height..=height), height - 20);
+            assert!(oldest <= due, "Q11: block {} is gone at block {height}", oldest - 1);
+            assert!(oldest + u64::from(segment_blocks) >= due, "block {oldest} is kept too long");
+        }
     }
 }

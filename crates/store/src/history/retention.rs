@@ -8,7 +8,7 @@ use std::io;
 use kestrel_types::{Header, Height, Timestamp};
 
 use super::{
-    History, HistoryOptions, Retention,
+    History, HistoryOptions, Retention, StoredBlock,
     catalog::{Catalog, Segment},
     files::Serial,
     segment::Summary,
@@ -17,6 +17,19 @@ use crate::Disk;
 
 /// One step of retention reads no more blocks than this, since appending waits for it.
 const READS_MAX: usize = 8;
+/// Stands for the time of a block that does not show when it was made.
+const UNDATED: Timestamp = Timestamp(u64::MAX);
+
+/// The latest time at which a block can have been made. A new leader's first block is empty, and only repeats
+/// the time of the one before.
+fn made_by(stored: &StoredBlock) -> Timestamp {
+    let (block, header) = (stored.block(), &stored.header);
+    if block.bytes.is_empty() {
+        UNDATED
+    } else {
+        block.open(header.rules).holds_from.max(header.time)
+    }
+}
 
 /// Blocks before this time are too old to keep.
 fn cutoff(catalog: &Catalog, retention: Retention, tip: &Header) -> Timestamp {
@@ -95,9 +108,7 @@ impl<D: Disk> History<D> {
             let Some(height) = next else { return };
             above = height;
             // A failure is noted too, or it would use up a read in every step.
-            let made_by = reader.visit().stored(height).map_or(Timestamp(u64::MAX), |stored| {
-                stored.block().open(stored.header.rules).holds_from.max(stored.header.time)
-            });
+            let made_by = reader.visit().stored(height).map_or(UNDATED, |it| made_by(&it));
             self.shared.catalog.write().made_by.insert(height, made_by);
             if height >= end && made_by < cutoff {
                 return;
@@ -163,8 +174,8 @@ impl<D: Disk> History<D> {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
                 && bytes - segment.bytes() >= options.kept_bytes_min;
             let Summary { first, first_time, .. } = segment.summary;
-            let is_young =
-                first_time >= cutoff || first > old && catalog.made_by.contains_key(&first);
+            let is_dated = catalog.made_by.get(&first).is_some_and(|it| *it != UNDATED);
+            let is_young = first_time >= cutoff || first > old && is_dated;
             if !too_large && is_young {
                 break;
             }
