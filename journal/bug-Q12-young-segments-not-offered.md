@@ -7,12 +7,12 @@ Only the last segment or two that retention is about to take may be left out. By
 
 ## Cause
 
-`keeps_from` dates a segment by its first block alone, and takes it for old if that block is empty or cannot be read. It does so even if a block below it is known to be young.
+`keeps_from` dated a segment by its first block alone, and took it for old if that block was empty or could not be read. It did so even if a block below it was known to be young.
 
 ## Fix
 
-None yet. A segment should count as young if any block at or below its first one is dated, and is not past retention.
+A segment counts as young if any block at or below its first one is dated, and is not past retention.
 
 ## Test
 
-`young_segments_that_begin_with_an_empty_block_are_offered` in `crates/node/tests/workers/early_stamps.rs` is expected to fail.
+`young_segments_that_begin_with_an_empty_block_are_offered` in `crates/node/tests/workers/early_stamps.rs`.

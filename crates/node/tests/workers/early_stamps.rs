@@ -213,7 +213,6 @@ fn a_new_leaders_empty_block_makes_no_block_old_and_stops_no_retention() {
 
 /// Segment 9 to 12 is the one that retention takes next. Each of the next three begins with an election.
 #[test]
-#[should_panic(expected = "Q12: ")]
 fn young_segments_that_begin_with_an_empty_block_are_offered() {
     let blocks = Chain::new(PAUSE).0.into_iter().map(|it| it.executed.block.clone());
     let blocks = Vec::from_iter(blocks.map(|block| match block.id.height.0 {

@@ -174,8 +174,9 @@ impl<D: Disk> History<D> {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
                 && bytes - segment.bytes() >= options.kept_bytes_min;
             let Summary { first, first_time, .. } = segment.summary;
-            let is_dated = catalog.made_by.get(&first).is_some_and(|it| *it != UNDATED);
-            let is_young = first_time >= cutoff || first > old && is_dated;
+            let mut dates = catalog.made_by.range(..=first).rev().take_while(|it| *it.0 > old);
+            let is_dated = dates.any(|it| *it.1 != UNDATED);
+            let is_young = first_time >= cutoff || is_dated;
             if !too_large && is_young {
                 break;
             }
