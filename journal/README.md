@@ -335,7 +335,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 
 Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.
 
-- [A review of the last repairs](review-of-repairs.md)
+- [A review of the first repairs](review-of-repairs.md)
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md)
 - [A review of the repairs at the edge](review-of-the-edge.md)
 - [A review of the links' windows and four other fixes](review-of-link-windows.md)

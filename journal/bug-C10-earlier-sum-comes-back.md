@@ -15,7 +15,7 @@ In step 3 the opening writes the ledger's sum into the stamp as the earlier one,
 
 ## Fix
 
-In both clients, an opening keeps the earlier sum only if the old stamp vouched for the stars. [One form remains](bug-C12-repeated-opening-takes-a-sum-back.md).
+In both clients, an opening keeps the earlier sum only if the old stamp vouched for the stars. One form remained, and is fixed as [C12](bug-C12-repeated-opening-takes-a-sum-back.md).
 
 It costs a sole holder one rare refusal: a recovery loses its mark, its next mark is never recorded, and it is next opened after another recovery, with its last binding past retention.
 

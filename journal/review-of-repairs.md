@@ -1,4 +1,4 @@
-# A review of the last repairs
+# A review of the first repairs
 
 The fixes for L1, L5, L6, L7, L9, L12 and S4 were each reviewed once and then repaired. This review attacked those repairs, at 47b0503.
 It found these bugs:

@@ -58,9 +58,9 @@ a log that no snapshot leads to.
 
 ## What is left
 
-- `history-manifest` and `history-floor-*` name no owner. If those of another disk are copied in with no file of blocks, or are left behind, a higher floor makes the replica drop its own oldest blocks.
-- A sealed file of the old cluster that lies below the restore, fills a gap exactly, and is not the highest, is taken. Its blocks may be the right ones, but their receipts bear the old signatures.
-- A file of another cluster with no certificate at all is judged by its heights alone.
+- `history-manifest` and `history-floor-*` name no owner. If those of another disk are copied in with no file of blocks, or are left behind, a higher floor makes the replica drop its own oldest blocks. Since fixed, as [L3](bug-L3-strangers-floor.md).
+- A sealed file of the old cluster that lies below the restore, fills a gap exactly, and is not the highest, is taken. Its blocks may be the right ones, but their receipts bear the old signatures. Since fixed, as [L11](bug-L11-history-put-back.md).
+- A file of another cluster with no certificate at all is judged by its heights alone. Since fixed, as L11 too.
 - The two cases in [timelines](timelines.md).
 - A log that is cut short cleanly, across a restart that took no new generation, passes for sound. It counts among the three disks that go back unnoticed, and what lies behind a hole in its history is set aside unasked. Since fixed, as [L7](bug-L7-log-cut-short.md).
 - A sound log's disk no longer tells `recover` of the blocks behind a hole. The command then says only that the lost disks may have certified later ones.
