@@ -76,7 +76,7 @@ pub(crate) struct Site {
     peer_port: u16,
     client_port: u16,
     admin_port: u16,
-    requires_member_certificates: bool,
+    pub(crate) requires_member_certificates: bool,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {

@@ -18,7 +18,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
-use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
+use kestrel_server::{
+    Config, list_restored_history, mark_closed, restored_history_dir, write_secret,
+};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
@@ -52,9 +54,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
+    let (layout, mut sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
     let old = args.cluster.load()?;
+    if requires_certificates(&args.cluster.layout()) {
+        sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
+    }
     let backup = Backup::open(&args.backups, old.keys())?;
     let end = backup.manifest.end.header;
     let old_tags = Vec::from_iter(
@@ -90,6 +95,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             name_missing(&missing)
         );
     }
+    if sites.iter().any(|site| site.requires_member_certificates) {
+        eprintln!(
+            "Members' certificates are required, and the old ones are refused. Give each member \
+             its own of {dir}/keys/member-*.pem."
+        );
+    } else {
+        eprintln!(
+            "Members' certificates are not required, since no settings beside the old profile ask \
+             for them. If they should be, restore again with --member-certificates."
+        );
+    }
     let summary = json!({
         "cluster": cluster.to_string(),
         "profile": layout.profile(),
@@ -113,6 +129,12 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          and retirement. Then let the members in, with `kestrel open --dir {dir}`."
     );
     show(json, &summary, text)
+}
+
+/// Whether the settings of any old replica require members' certificates. A backup does not record that.
+fn requires_certificates(old: &Layout) -> bool {
+    let mut configs = old.configs().filter_map(|path| Config::load(&path, &[]).ok());
+    configs.any(|config| config.tls.require_member_certificates)
 }
 
 /// Draws until the new cluster's cursors can be told from those with the old one's tags.

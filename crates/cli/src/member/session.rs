@@ -43,6 +43,11 @@ impl Cluster {
         self.profile.clone().unwrap_or_else(|| Layout(DEV_DIR.into()).profile())
     }
 
+    /// The directory of the profile.
+    pub(crate) fn layout(&self) -> Layout {
+        Layout(self.path().parent().map(Path::to_owned).unwrap_or_default())
+    }
+
     pub(crate) fn load(&self) -> Result<Profile> {
         let hint = "no cluster: start one with `kestrel dev`, or name one with --profile";
         Profile::load(self.path()).context(hint)
@@ -72,7 +77,7 @@ pub(crate) struct Connection {
 impl Connection {
     /// The directory of the profile.
     pub(super) fn layout(&self) -> Layout {
-        Layout(self.cluster.path().parent().map(Path::to_owned).unwrap_or_default())
+        self.cluster.layout()
     }
 
     /// Whether the command was told whose key to use.

@@ -1,7 +1,7 @@
 //! Requiring members' client certificates.
 
 use kestrel_client::Error;
-use kestrel_lab::cluster::eventually;
+use kestrel_lab::cluster::{Genesis, eventually};
 
 use super::*;
 
@@ -71,6 +71,34 @@ fn init_can_require_certificates_and_then_writes_one_for_each_member() -> Result
     }
     let config = kestrel_server::Config::load(&home.path().join("replica-0/replica.toml"), &[])?;
     assert!(config.tls.require_member_certificates);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restored_cluster_requires_certificates_if_the_old_ones_settings_do() -> Result<()> {
+    let old = launch(3).await?;
+    pay(&old, None, PATIENCE).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml --deadline-ms 120000")?;
+    let restore = |words: &str| -> Result<String> {
+        let output = kestrel(&old.dir(), &format!("restore backup --replicas 1 {words}"))?;
+        ensure!(output.status.success(), "{}", text(&output));
+        Ok(text(&output))
+    };
+    assert!(restore("--dir lax --profile cluster.toml")?.contains("--member-certificates"));
+    assert!(!old.dir().join("lax/keys/member-1.pem").exists());
+
+    // One replica's setting is enough, as it is in a cluster that runs.
+    sh(&old.dir(), "sed -i 's/certificates = false/certificates = true/' replica-2/replica.toml")?;
+    sh(&old.dir(), "echo damaged > replica-0/replica.toml")?;
+    assert!(restore("--dir strict --profile cluster.toml")?.contains("strict/keys/member-*.pem"));
+
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let (new, id) = (Cluster::init(Spec { genesis, ..spec(1) })?, ReplicaId(0));
+    new.start(id)?;
+    assert!(is_refused(&new, None, "CertificateRequired").await);
+    new.ready().await?;
+    new.open().await?;
+    pay(&new, Some(&certificate(&new, 1)?), PATIENCE).await?;
     Ok(())
 }
 
