@@ -329,7 +329,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [T11: two tests gave a replica a fixed time to refuse its files](bug-T11-slow-refusal.md) | fixed |
 | [T12: a test damaged a snapshot that was not there yet](bug-T12-no-snapshot-to-damage.md) | fixed |
 | [T13: a test's replica got a port that was taken for UDP](bug-T13-port-taken-for-udp.md) | fixed |
-| [T14: the test of churn saw a long outage on starved cores](bug-T14-outage-on-starved-cores.md) | open |
+| [T14: the test of churn saw a long outage, and a slow backup, on starved cores](bug-T14-outage-on-starved-cores.md) | open |
 | [T15: the test of idle connections could not end in one of its ways](bug-T15-count-that-comes-late.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
 
