@@ -244,7 +244,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q7: Four unreadable segments stop retention by age](bug-Q7-unreadable-segments-stop-retention.md) | fixed |
 | [Q8: A bad sector in a file that the start has deleted stops an upgrade once](bug-Q8-deleted-file-stops-an-upgrade.md) | fixed |
 | [Q9: Batches that are refused use the execution thread](bug-Q9-refused-batches-use-execution.md) | fixed |
-| [Q10: Valid batches that are refused still use the execution thread](bug-Q10-valid-refused-batches-use-execution.md) | open |
+| [Q10: Valid batches that are refused still use the execution thread](bug-Q10-valid-refused-batches-use-execution.md) | fixed |
 | [Q11: A new leader's empty block made retention take young blocks](bug-Q11-empty-block-ages-history.md) | fixed |
 | [Q12: Young segments that begin with an empty block are not offered](bug-Q12-young-segments-not-offered.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |

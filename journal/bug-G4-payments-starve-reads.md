@@ -24,3 +24,4 @@ The check of a key for a payment, or for opening a stream, is no longer charged 
 ## Test
 
 `check/cases/single_payments_starve_their_banks_reads.py`. It slows the replica's clock, so that a slow machine reaches the rate too.
+Since [Q10](bug-Q10-valid-refused-batches-use-execution.md) most payments make no look at all, so the case would show the charge only if that fix were undone too.

@@ -7,12 +7,27 @@ So suspending a member does not end such a flood, though revoking its keys does.
 
 ## Cause
 
-`Service::settle` checks the key by a look at the state before admission decides, and no budget pays for that look. By reading, so it is for batches over a member's rate, and for streams that are opened and closed.
+`Service::settle` checked the key by a look at the state before admission decided, and no budget paid for that look. So did the opening of a stream: 1,000 streams that were opened and closed ran the thread 1,001 times.
 
-## Still open
+## Fix
 
-No fix has been tried. The smallest is to ask admission, after `screen`, whether it would refuse the batch, and to return that refusal with no look. Charging the look to the `clients` thread's budget would cover the streams too.
+The look does two things. It finds a revocation that the lookout's tick has not yet seen, and it waits until admission control has the limits of the newest final block.
+Neither is needed unless the operator has changed something since the last tick. So the replica keeps the height of the last final block that may have revoked a key or set limits, or of the last snapshot that it installed.
+Once a tick has covered that height, `Service::authenticate` goes by the keys in use and makes no look. Until then it looks as before. Every call gets the answer that it got before, and only `crates/server` changed.
+
+Two other fixes were considered and not built. Returning admission's refusal before the look would tell a key that was just revoked of its member's suspension, and could refuse a payment just after a suspension was lifted.
+Charging the look to the `clients` thread's budget would slow honest single payments.
 
 ## Test
 
-`check/cases/refused_batches_use_the_execution_thread.py`, which is expected to fail.
+`check/cases/refused_batches_use_the_execution_thread.py`: 4,000 refusals ran the thread 4,001 times before the fix, and twice after it.
+Two tests are in `crates/cli/tests/api/limits.rs`:
+
+- `streams_that_are_opened_and_closed_do_not_use_the_execution_thread` fails without the fix.
+- `a_suspended_members_next_call_meets_a_revocation_or_the_end_of_the_suspension` fails if the look is always skipped: the revoked key is told `suspended`.
+
+No test covers a call that arrives just as a snapshot is installed.
+
+## Cost
+
+After the operator revokes a key, adds a member or sets limits, calls still make an uncharged look until the history has that block and the next tick has run. That is about 0.1 s, and no member can bring it about.

@@ -14,7 +14,7 @@ They never reach the limit on a member's rate. Only its half of each `clients` t
 
 An invalid batch gets its error once its key has been screened, with no look at the state.
 
-A valid call still makes one look, whether or not a limit then refuses it. The member's share of the `clients` threads bounds those, as it does its payments. That is [Q10](bug-Q10-valid-refused-batches-use-execution.md).
+A valid call still made one look, whether or not a limit then refused it. That was [Q10](bug-Q10-valid-refused-batches-use-execution.md).
 
 ## Test
 

@@ -33,6 +33,7 @@ Charging the measured time of the reply did not help, since most of the cost is 
 ## Test
 
 The test itself, in `crates/lab/tests/attacks.rs`, and `waking_another_thread_is_charged_however_little_it_does` in `crates/server/src/budget/cpu.rs`.
+The unit test was seen to fail with `WAKING_COST` taken out of `spend_weighted`, and to pass with it.
 
 ## Cost
 

@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use kestrel_admission::{AdmissionControl, Cost, Quota, Refusal};
 use kestrel_ledger::FinalState;
-use kestrel_node::ExecutionWork;
-use kestrel_replica::ExecutionJob;
-use kestrel_types::{Admin, FinalBlock, MemberId, Operation};
+use kestrel_node::{ArchiveWork, ExecutionWork, Work};
+use kestrel_replica::{ArchiveJob, ExecutionJob};
+use kestrel_types::{Admin, FinalBlock, Height, MemberId, Operation};
 use parking_lot::{Mutex, MutexGuard};
 
 /// Clones share it.
@@ -69,13 +69,31 @@ impl SharedAdmission {
     }
 }
 
-/// The members whose limits these blocks may have set.
+/// The height that `work` makes final, if that may revoke a key or change a member's limits.
+pub(crate) fn access_change(work: &Work) -> Option<Height> {
+    match work {
+        Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
+            let last = blocks.last().filter(|_| !changed_by(blocks).is_empty())?;
+            Some(last.executed.header.height)
+        }
+        // It comes with each snapshot that is installed.
+        Work::Archive(ArchiveWork::Job(ArchiveJob::SkipTo(snapshot))) => {
+            Some(snapshot.header.height)
+        }
+        _ => None,
+    }
+}
+
+/// The members whose limits these blocks may have set, or whose keys they may have revoked.
 fn changed_by(blocks: &[FinalBlock]) -> Vec<MemberId> {
     let batches = blocks.iter().flat_map(|block| &block.executed.body.batches);
     let operators = batches.filter(|batch| batch.client.member == MemberId::OPERATOR);
     let named = operators.flat_map(|batch| &batch.requests).filter_map(|request| {
         let Operation::Admin(admin) = &request.operation else { return None };
-        let (Admin::AddMember { member, .. } | Admin::SetLimits { member, .. }) = **admin else {
+        let (Admin::AddMember { member, .. }
+        | Admin::SetLimits { member, .. }
+        | Admin::RevokeKey { member, .. }) = **admin
+        else {
             return None;
         };
         Some(member)

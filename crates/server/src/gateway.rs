@@ -214,6 +214,12 @@ impl Gateway {
         self.board.archived.subscribe()
     }
 
+    /// Of the blocks that have become final since the start, none above this height has revoked a key or
+    /// changed a member's limits.
+    pub(crate) fn access_changed_at(&self) -> Height {
+        Height(self.board.access_changed_at.load(Ordering::SeqCst))
+    }
+
     /// The cluster's id and its replicas' public keys.
     pub fn keys(&self) -> &ClusterKeys {
         &self.keys

@@ -2,7 +2,10 @@
 
 use std::{
     iter,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -13,8 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    admission::SharedAdmission, bootstrap::Bootstrap, gate::Gate, gateway::Calls, inbox::Inbox,
-    mailbox::Mailbox, metrics::Metrics, peers::Peers,
+    admission::{SharedAdmission, access_change},
+    bootstrap::Bootstrap,
+    gate::Gate,
+    gateway::Calls,
+    inbox::Inbox,
+    mailbox::Mailbox,
+    metrics::Metrics,
+    peers::Peers,
 };
 
 /// Planning the snapshot of a large ledger takes a while, but not this long.
@@ -55,6 +64,8 @@ pub(crate) struct Switchboard {
     pub(crate) metrics: Metrics,
     pub(crate) status: watch::Sender<Arc<Status>>,
     pub(crate) archived: watch::Sender<Height>,
+    /// The height of the last [`access_change`]. It is set before any worker or client learns of that.
+    pub(crate) access_changed_at: AtomicU64,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
     pub(crate) gate: Arc<Gate>,
@@ -87,6 +98,7 @@ impl Switchboard {
             admission,
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
+            access_changed_at: AtomicU64::new(0),
             status: watch::Sender::new(status),
             bootstrap,
             gate,
@@ -118,6 +130,9 @@ impl Switchboard {
         let (mut repeats, mut replies, mut envelopes) = (vec![], vec![], vec![]);
         let (mut finalized, mut resolving) = (vec![], vec![]);
         for work in work {
+            if let Some(height) = access_change(&work) {
+                self.access_changed_at.fetch_max(height.0, Ordering::SeqCst);
+            }
             let losable = work.losable_bytes();
             match work {
                 Work::Archive(_) if losable.is_some_and(|it| !self.archive.admits(it)) => {}

@@ -3,6 +3,7 @@
 use futures_util::future::join_all;
 use kestrel_api::{ProblemCode, pb};
 use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_types::{Identity, KeyId, MemberId, MemberKey};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -221,4 +222,56 @@ async fn reads_with_a_token_add_no_blocks() {
     // An idle replica adds a few by itself.
     let (added, allowed) = (height().await - before, began.elapsed().as_secs() as i64 + 10);
     assert!(added <= allowed, "{READS} reads added {added} blocks");
+}
+
+/// How often the only replica's execution thread has been run, which no machine's speed changes.
+#[cfg(target_os = "linux")]
+fn execution_runs(cluster: &Cluster) -> u64 {
+    let pid = cluster.pid(cluster.ids().next().unwrap()).unwrap();
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let status = threads
+        .filter_map(|thread| std::fs::read_to_string(thread.path().join("status")).ok())
+        .find(|status| status.starts_with("Name:\texecution\n"))
+        .unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+    line.unwrap().trim().parse().unwrap()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn streams_that_are_opened_and_closed_do_not_use_the_execution_thread() {
+    const STREAMS: u64 = 1000;
+    let cluster = launch(1).await;
+    let bank = Caller::new(&cluster, 0, 1);
+    let before = execution_runs(&cluster);
+    for _ in 0..STREAMS {
+        let (_, mut responses) = bank.submit().await.unwrap();
+        while next(&mut responses).await.unwrap().is_some() {}
+    }
+    let runs = execution_runs(&cluster) - before;
+    assert!(runs < STREAMS / 2, "{STREAMS} streams ran it {runs} times");
+}
+
+/// The keys in use are checked only ten times a second, and a call must not go by that meanwhile.
+#[tokio::test]
+async fn a_suspended_members_next_call_meets_a_revocation_or_the_end_of_the_suspension() {
+    let cluster = launch(1).await;
+    let (mut operator, bank) = (Operator::new(&cluster), Caller::new(&cluster, 0, 1));
+    for id in 10..20 {
+        let identity = Identity { member: MemberId(1), key: KeyId(id) };
+        let key = MemberKey { identity, secret: [id as u8; 32] };
+        let holder = Caller::new(&cluster, 0, 1)
+            .with_authorization(Some(format!("Bearer {}", key.reveal())));
+        operator.command("add_key", json!({ "key": id, "hash": key.hash().to_string() })).await;
+        operator.command("set_limits", json!({ "suspended": true })).await;
+        assert_keeps_its_number(&pay(&holder, 1, id.into(), 1).await, 403, "suspended");
+        // So that only the revocation is new.
+        tokio::time::sleep(std::time::Duration::from_millis(120)).await;
+
+        operator.command("revoke_key", json!({ "key": id })).await;
+        assert_eq!(pay(&holder, 1, id.into(), 1).await.status, 401);
+        assert_eq!(code(&holder.submit().await.unwrap_err()), ProblemCode::Unauthenticated);
+        operator.command("set_limits", json!({ "suspended": false })).await;
+        assert_eq!(pay(&bank, 1, id.into(), 1).await.ok()["verdict"], "settled");
+    }
 }

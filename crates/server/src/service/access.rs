@@ -101,9 +101,15 @@ impl Service {
     /// Checks `key`. A replica that lags never calls a good key bad.
     ///
     /// It is free to the budget for reads. Transfers do not wait for that, so its debt would have no bound.
-    pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<Caller, Problem> {
-        self.screen(key).await?;
-        self.inspect(key, 0, |view| Ok(view.caller)).await
+    /// So it looks at the state only if the operator has revoked a key or changed limits since the
+    /// lookout's last tick. That look also waits until admission control has the new limits.
+    pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<(), Problem> {
+        let revoked = self.screen(key).await?;
+        // A tick marks the revoked before it clears a height, so `revoked` must come second.
+        if self.lookout.has_cleared(self.gateway.access_changed_at()) && !*revoked.borrow() {
+            return self.gateway.gate().admit(key.identity);
+        }
+        self.inspect(key, 0, |_| Ok(())).await
     }
 
     /// Turns strangers away before they can take up anything that members need. A key that is

@@ -134,6 +134,11 @@ impl Lookout {
         self.cleared.clone()
     }
 
+    /// Whether a tick has checked the keys in use against a final state that reaches `height`.
+    pub(super) fn has_cleared(&self, height: Height) -> bool {
+        *self.cleared.borrow() >= height
+    }
+
     pub(super) fn is_serving(&self) -> bool {
         *self.serving.borrow()
     }
