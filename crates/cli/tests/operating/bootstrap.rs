@@ -1,5 +1,7 @@
 //! A cluster comes into being once.
 
+use std::time::Instant;
+
 use kestrel_api::pb::BootstrapRequest;
 use kestrel_client::bootstrap_replica;
 
@@ -8,6 +10,9 @@ use super::*;
 /// What `kestrel status` says, and what each replica does.
 const IS_LOST: [&str; 2] = ["It refuses to serve", "a majority of the disks are empty"];
 const IS_NEW: [&str; 2] = ["It is new", "the cluster is new, and awaits `kestrel bootstrap`"];
+
+/// How long a replica may take to hear from its peers what `kestrel status` has heard from them.
+const TIME_TO_HEAR: Duration = Duration::from_secs(10);
 
 /// A cluster of three that runs, and has not been bootstrapped.
 fn start_new() -> Result<Cluster> {
@@ -28,9 +33,18 @@ async fn assert_stalled(cluster: &Cluster, ids: &[ReplicaId], words: [&str; 2]) 
     let [summary, reason] = words;
     assert_eq!(status_says(cluster, summary).await, Some(1));
     for &id in ids {
-        assert!(cluster.log(id).contains(reason), "{}", cluster.log(id));
-        let (code, why) = cluster.admin_get(id, "/readyz").await?;
-        assert!(code == 503 && why.contains(reason), "{code} {why}");
+        let began = Instant::now();
+        loop {
+            let (code, why) = cluster.admin_get(id, "/readyz").await?;
+            // A replica counts only the lost disks of the peers that it hears from just now.
+            let hears_too_few = words == IS_LOST && why == "not yet trusted\n";
+            assert!(code == 503 && (why.contains(reason) || hears_too_few), "{code} {why}");
+            if !hears_too_few && cluster.log(id).contains(reason) {
+                break;
+            }
+            assert!(began.elapsed() < TIME_TO_HEAR, "{why}{}", cluster.log(id));
+            sleep(Duration::from_millis(50)).await;
+        }
     }
     Ok(())
 }
