@@ -31,3 +31,13 @@ No test covers a call that arrives just as a snapshot is installed.
 ## Cost
 
 After the operator revokes a key, adds a member or sets limits, calls still make an uncharged look until the history has that block and the next tick has run. That is about 0.1 s, and no member can bring it about.
+
+## Review
+
+A review found no defect. On three real replicas, the builds before and after the fix gave the same answers:
+
+- Keys that were busy, idle, new to the replica or evicted were revoked 36 times. Every call that began after the acknowledgement was told `unauthenticated`, and each suspension and its end held from the next call. A build that always skips the look fails this for all four kinds of key.
+- A revoked key got only `unauthenticated`, `catching_up` or `stalled` from a replica that had been paused, was restarted or installed a snapshot. So it did across a recovery that lost its revocation, which was then made again, and so did a lost key whose id was used anew.
+
+The run with snapshots also passed with the rule for snapshots taken out, so that rule was checked only by reading. So were a replica that drains and a new member's limits.
+The tick checks a key's id and not its hash. That is sound only because a running replica never exchanges its final state for one that does not descend from it.

@@ -13,7 +13,7 @@ To confirm that, one of two emptied replicas was paused for 2 s. The other said 
 
 ## Fix
 
-The test looks until the replica gives the reason, in its log and at `/readyz`, for up to 10 s. Every answer must be 503, and `not yet trusted` is the only other reason that it may give meanwhile.
+The test looks until the replica gives the reason, in its log and five times in a row at `/readyz`, for up to 10 s. Every answer must be 503, and `not yet trusted` is the only other reason that it may give meanwhile.
 
 ## Test
 

@@ -13,6 +13,8 @@ const IS_NEW: [&str; 2] = ["It is new", "the cluster is new, and awaits `kestrel
 
 /// How long a replica may take to hear from its peers what `kestrel status` has heard from them.
 const TIME_TO_HEAR: Duration = Duration::from_secs(10);
+/// How many times in a row it must then give its reason, so that one that comes and goes does not pass.
+const LOOKS_IN_A_ROW: u32 = 5;
 
 /// A cluster of three that runs, and has not been bootstrapped.
 fn start_new() -> Result<Cluster> {
@@ -33,16 +35,18 @@ async fn assert_stalled(cluster: &Cluster, ids: &[ReplicaId], words: [&str; 2]) 
     let [summary, reason] = words;
     assert_eq!(status_says(cluster, summary).await, Some(1));
     for &id in ids {
-        let began = Instant::now();
-        loop {
+        let (began, mut in_a_row) = (Instant::now(), 0);
+        while in_a_row < LOOKS_IN_A_ROW {
             let (code, why) = cluster.admin_get(id, "/readyz").await?;
             // A replica counts only the lost disks of the peers that it hears from just now.
             let hears_too_few = words == IS_LOST && why == "not yet trusted\n";
             assert!(code == 503 && (why.contains(reason) || hears_too_few), "{code} {why}");
             if !hears_too_few && cluster.log(id).contains(reason) {
-                break;
+                in_a_row += 1;
+            } else {
+                assert!(began.elapsed() < TIME_TO_HEAR, "{why}{}", cluster.log(id));
+                in_a_row = 0;
             }
-            assert!(began.elapsed() < TIME_TO_HEAR, "{why}{}", cluster.log(id));
             sleep(Duration::from_millis(50)).await;
         }
     }

@@ -36,9 +36,9 @@ pub(crate) type Revocation = watch::Receiver<bool>;
 
 /// The good keys that a connection or a stream is using, with their hashes. Clones share them.
 ///
-/// They spare a call a trip to the execution worker before it may take its member's quotas, and never
-/// let anyone see anything. A key is added and removed only in a look at the state, so none that was
-/// revoked outlasts the next tick.
+/// They spare a call a trip to the execution worker before it may take its member's quotas or submit,
+/// but never stand in for the check of a read. A key is added and removed only in a look at the state,
+/// so none that was revoked outlasts the next tick.
 #[derive(Clone, Default)]
 pub(super) struct KeysInUse(Arc<RwLock<HashMap<Identity, KeyInUse, foldhash::fast::RandomState>>>);
 
