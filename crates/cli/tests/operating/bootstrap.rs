@@ -1,5 +1,7 @@
 //! A cluster comes into being once.
 
+use std::time::Instant;
+
 use kestrel_api::pb::BootstrapRequest;
 use kestrel_client::bootstrap_replica;
 
@@ -8,6 +10,11 @@ use super::*;
 /// What `kestrel status` says, and what each replica does.
 const IS_LOST: [&str; 2] = ["It refuses to serve", "a majority of the disks are empty"];
 const IS_NEW: [&str; 2] = ["It is new", "the cluster is new, and awaits `kestrel bootstrap`"];
+
+/// How long a replica may take to hear from its peers what `kestrel status` has heard from them.
+const TIME_TO_HEAR: Duration = Duration::from_secs(10);
+/// How many times in a row it must then give its reason, so that one that comes and goes does not pass.
+const LOOKS_IN_A_ROW: u32 = 5;
 
 /// A cluster of three that runs, and has not been bootstrapped.
 fn start_new() -> Result<Cluster> {
@@ -28,9 +35,20 @@ async fn assert_stalled(cluster: &Cluster, ids: &[ReplicaId], words: [&str; 2]) 
     let [summary, reason] = words;
     assert_eq!(status_says(cluster, summary).await, Some(1));
     for &id in ids {
-        assert!(cluster.log(id).contains(reason), "{}", cluster.log(id));
-        let (code, why) = cluster.admin_get(id, "/readyz").await?;
-        assert!(code == 503 && why.contains(reason), "{code} {why}");
+        let (began, mut in_a_row) = (Instant::now(), 0);
+        while in_a_row < LOOKS_IN_A_ROW {
+            let (code, why) = cluster.admin_get(id, "/readyz").await?;
+            // A replica counts only the lost disks of the peers that it hears from just now.
+            let hears_too_few = words == IS_LOST && why == "not yet trusted\n";
+            assert!(code == 503 && (why.contains(reason) || hears_too_few), "{code} {why}");
+            if !hears_too_few && cluster.log(id).contains(reason) {
+                in_a_row += 1;
+            } else {
+                assert!(began.elapsed() < TIME_TO_HEAR, "{why}{}", cluster.log(id));
+                in_a_row = 0;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
     }
     Ok(())
 }
